@@ -1,0 +1,156 @@
+// Package config holds the versioned routing config: servers, buckets, routes and their windows.
+//
+// A Config is immutable, and so is everything that it points to. Apply makes the next version, sharing all that
+// did not change, so a change costs in proportion to its own size and readers take no lock.
+package config
+
+import (
+	"iter"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"baton.example/baton/internal/record"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:4194304 maps:64"
+//msgp:ignore Config
+
+// Version counts config changes. Version 0 is the empty config.
+type Version uint64
+
+// Hash covers a config's whole history. Two configs of one version with different hashes come from a fork.
+type Hash [32]byte
+
+// ServerID numbers servers from 1. An id is never reused.
+type ServerID uint32
+
+// Time is an instant in Unix nanoseconds.
+type Time int64
+
+// TimeOf converts t.
+func TimeOf(t time.Time) Time { return Time(t.UnixNano()) }
+
+// Std converts t back, in UTC.
+func (t Time) Std() time.Time { return time.Unix(0, int64(t)).UTC() }
+
+// Settings are the cluster's spans of time. None of them is trusted for safety.
+type Settings struct {
+	LookBack     time.Duration // the fixed span of a pull
+	RenewEvery   time.Duration // how often a route gets a new window, and so a new floor
+	Grace        time.Duration // the wait before anything is forgotten
+	ReplaceAfter time.Duration // the wait before a dead server's routes are moved
+}
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() Settings {
+	return Settings{LookBack: 5 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute}
+}
+
+// Server is a storage server.
+type Server struct {
+	ID       ServerID
+	Name     string
+	Zone     string
+	Address  string // for other servers
+	Endpoint string // for S3 clients
+
+	// Boot is the version that registered its latest boot. It counts only for windows fixed later, unless vouched for.
+	Boot Version
+	// Lost is the version that registered its last boot that failed the disk check, or 0. No vouch reaches behind it.
+	Lost Version
+	// Log is where its change log stood at Boot.
+	Log record.Position
+}
+
+// Bucket is a named key space. Its routes are sorted, and together cover every hash.
+type Bucket struct {
+	ID      record.BucketID
+	Name    string
+	Created Time
+	Routes  []RouteRef
+}
+
+// RouteRef says that a route serves the hashes from From up to the next route's.
+type RouteRef struct {
+	From uint64
+	ID   RouteID
+}
+
+// Config is one version of the routing config. The zero Config is version 0.
+type Config struct {
+	Version  Version
+	Hash     Hash
+	Settings Settings
+	// Every bucket and route id up to these has been given out.
+	LastBucket record.BucketID
+	LastRoute  RouteID
+
+	servers btree.Map[ServerID, *Server]
+	names   btree.Map[string, *Bucket]
+	buckets btree.Map[record.BucketID, *Bucket]
+	routes  btree.Map[RouteID, *Route]
+}
+
+// Server returns nil for an unknown id.
+func (c *Config) Server(id ServerID) *Server { s, _ := c.servers.Get(id); return s }
+
+// ServerNamed returns nil for an unknown name.
+func (c *Config) ServerNamed(name string) *Server {
+	for s := range c.Servers() {
+		if s.Name == name {
+			return s
+		}
+	}
+	return nil
+}
+
+// Bucket returns nil for an unknown id.
+func (c *Config) Bucket(id record.BucketID) *Bucket { b, _ := c.buckets.Get(id); return b }
+
+// BucketNamed returns nil for an unknown name.
+func (c *Config) BucketNamed(name string) *Bucket { b, _ := c.names.Get(name); return b }
+
+// Route returns nil for an unknown id.
+func (c *Config) Route(id RouteID) *Route { r, _ := c.routes.Get(id); return r }
+
+// RouteOf returns the route that serves k, or nil if its bucket is unknown.
+func (c *Config) RouteOf(k record.Key) *Route {
+	b := c.Bucket(k.Bucket)
+	if b == nil {
+		return nil
+	}
+	i := len(b.Routes) - 1
+	if i > 0 {
+		for h := record.Hash(k.Name); b.Routes[i].From > h; {
+			i--
+		}
+	}
+	return c.Route(b.Routes[i].ID)
+}
+
+// Servers yields the servers in order of id.
+func (c *Config) Servers() iter.Seq[*Server] {
+	return func(yield func(*Server) bool) { c.servers.Scan(func(_ ServerID, s *Server) bool { return yield(s) }) }
+}
+
+// Buckets yields the buckets in order of name.
+func (c *Config) Buckets() iter.Seq[*Bucket] {
+	return func(yield func(*Bucket) bool) { c.names.Scan(func(_ string, b *Bucket) bool { return yield(b) }) }
+}
+
+// Routes yields the routes in order of id.
+func (c *Config) Routes() iter.Seq[*Route] {
+	return func(yield func(*Route) bool) { c.routes.Scan(func(_ RouteID, r *Route) bool { return yield(r) }) }
+}
+
+// Since returns the version after which a window of r must have been fixed for the server to count for it (rule 8).
+func (c *Config) Since(r *Route, id ServerID) Version {
+	s := c.Server(id)
+	for _, v := range r.Vouched {
+		if v.Server == id && v.Boot == s.Boot {
+			return s.Lost
+		}
+	}
+	return s.Boot
+}

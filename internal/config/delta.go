@@ -1,0 +1,69 @@
+package config
+
+import (
+	"baton.example/baton/internal/record"
+)
+
+//msgp:tuple Fix Progress Vouching Planning Unplanning
+
+// Delta is one config change, of any size. Apply takes its parts in the order of the fields.
+type Delta struct {
+	Settings      *Settings         `msg:",omitempty"`
+	Boots         []Boot            `msg:",omitempty"`
+	CreateBuckets []NewBucket       `msg:",omitempty"`
+	Settle        []Progress        `msg:",omitempty"`
+	AllPulled     []Progress        `msg:",omitempty"`
+	Complete      []Progress        `msg:",omitempty"`
+	Unplan        []Unplanning      `msg:",omitempty"`
+	Plan          []Planning        `msg:",omitempty"`
+	Fix           []Fix             `msg:",omitempty"`
+	Vouch         []Vouching        `msg:",omitempty"`
+	DeleteBuckets []record.BucketID `msg:",omitempty"`
+}
+
+// Boot registers a start of a server. A new name joins the cluster.
+type Boot struct {
+	Name, Zone, Address, Endpoint string
+	Log                           record.Position
+	Intact                        bool // it passed the disk check
+}
+
+// NewBucket creates a bucket of one route, whose first window is complete from the start.
+type NewBucket struct {
+	Name    string
+	Created Time
+	Owners  Owners
+}
+
+// Progress names a window that has reached a state.
+type Progress struct {
+	Route  RouteID
+	Window record.WindowNum
+}
+
+// Planning adds a planned window.
+type Planning struct {
+	Route   RouteID
+	Planned Planned
+}
+
+// Unplanning removes a planned window, because it was cancelled or is being fixed.
+type Unplanning struct {
+	Route RouteID
+	Plan  PlanID
+	Start Time
+}
+
+// Fix appends a window to a route's chain.
+type Fix struct {
+	Route        RouteID
+	Start        Time
+	Owners       Owners
+	Loan, Closed bool
+}
+
+// Vouching vouches for a server's present boot on one route.
+type Vouching struct {
+	Route  RouteID
+	Server ServerID
+}

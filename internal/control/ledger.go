@@ -1,0 +1,27 @@
+package control
+
+import (
+	"errors"
+	"time"
+
+	"baton.example/baton/internal/config"
+)
+
+// ErrConflict means that the version has already been written.
+var ErrConflict = errors.New("the config has changed")
+
+// Ledger is the replicated log of config changes, as one control member sees it. Its methods block, for a bounded time.
+type Ledger interface {
+	// Leads reports whether this member should act as the controller. It is a hint: two members may both think so.
+	Leads() bool
+	// Append writes a delta as the given version, if and only if the version before it is the latest.
+	// After any error but ErrConflict, it may or may not have been written.
+	Append(v config.Version, delta []byte) error
+	// Read returns some of the deltas that follow a version, waiting up to wait if there are none.
+	// If the next delta has been compacted away, it returns a snapshot instead.
+	Read(after config.Version, wait time.Duration) (deltas [][]byte, snapshot []byte, err error)
+	// Latest returns the latest version, linearizably.
+	Latest() (config.Version, error)
+	// Compact stores a snapshot of a version, and may then discard the deltas up to it.
+	Compact(v config.Version, snapshot []byte) error
+}

@@ -1,0 +1,87 @@
+// Package coord runs client requests against the owners of a route: rules 2 to 4, conditional writes and listings.
+// Any server coordinates any request.
+package coord
+
+import (
+	"errors"
+	"io"
+
+	"baton.example/baton/internal/record"
+)
+
+// The errors that a front end tells apart. With any but ErrIndeterminate, the request has changed nothing.
+var (
+	ErrNoSuchBucket   = errors.New("no such bucket")
+	ErrBucketExists   = errors.New("the bucket exists")
+	ErrBucketNotEmpty = errors.New("the bucket is not empty")
+	ErrNoSuchKey      = errors.New("no such key")
+	ErrPrecondition   = errors.New("the condition does not hold")
+	ErrFull           = errors.New("the servers that own this key are out of disk space")
+	ErrUnavailable    = errors.New("too few servers answered")
+	ErrAbandoned      = errors.New("the client has gone")
+	ErrIndeterminate  = errors.New("the write may or may not have taken effect")
+)
+
+// Write is a request to store or delete a file.
+type Write struct {
+	Bucket, Key string
+	// Body is nil for a delete. Otherwise it holds exactly Size bytes. Its errors are returned wrapped.
+	Body io.Reader
+	Size int64
+	// Describe is called once, after the body's last byte has been read. If it fails, nothing is stored.
+	Describe func() (record.Meta, error)
+	// If, when set, must accept the present record (which is not Live if there is no file) for the write to happen.
+	// It may be called several times. The error that it returns is the write's.
+	If func(present *record.Record) error
+	// Abandoned reports whether the client has stopped waiting. It must ask the connection itself, not a cached state.
+	Abandoned func() bool
+	// Reserved, when set, makes this one of several attempts that take effect once between them. It excludes If.
+	Reserved *Reservation
+}
+
+// Reservation is a version chosen ahead of a write. A front end must protect it from forgery.
+type Reservation struct {
+	Bucket  record.BucketID
+	Version record.Version
+	Floor   record.WindowNum
+}
+
+// File is the winning record of a key. Users see its Origin as the file's version.
+type File struct {
+	record.Record
+	// Body reads the bytes asked for. It is nil if none were.
+	Body io.WriterTo
+}
+
+// Read is a request for a file.
+type Read struct {
+	Bucket, Key string
+	// Range, when set, picks the bytes to read once the record is known. It may be called several times.
+	// A length of 0 reads nothing. Without Range only the record is read.
+	Range func(*record.Record) (offset, length int64)
+}
+
+// Listed is one file of a listing. Its record has no body.
+type Listed struct {
+	Name   string
+	Record record.Record
+}
+
+// Page is a run of a listing. Unless it is the last, Next is where the following one starts; it may hold no file.
+type Page struct {
+	Files []Listed
+	Next  string
+	Last  bool
+}
+
+// The methods of *Coordinator, all blocking and safe for concurrent use:
+//
+//	Write(Write) (record.Version, error)
+//	Reserve(bucket, key string) (Reservation, error)
+//	Read(Read) (*File, error)                                    // the first chunk is in hand when it returns
+//	List(bucket, prefix, from string, limit int) (Page, error)   // names >= from; at most limit files
+//	CreateBucket(name string) error
+//	DeleteBucket(name string) error
+//	HeadBucket(name string) error
+//	Latest() (*config.Config, error)                             // for ListBuckets
+//	Config() *config.Config                                      // this server's copy, free to call

@@ -1,0 +1,45 @@
+package env
+
+import (
+	"sync"
+	"time"
+)
+
+// Mailbox carries values from any number of tasks to one. Its user bounds it, by the number of answers it asks for.
+type Mailbox[T any] struct {
+	rt     Runtime
+	signal Signal
+	mu     sync.Mutex
+	queue  []T
+}
+
+// NewMailbox returns an empty mailbox.
+func NewMailbox[T any](rt Runtime) *Mailbox[T] { return &Mailbox[T]{rt: rt, signal: rt.NewSignal()} }
+
+// Put never blocks.
+func (m *Mailbox[T]) Put(v T) {
+	m.mu.Lock()
+	m.queue = append(m.queue, v)
+	m.mu.Unlock()
+	m.signal.Notify()
+}
+
+// Take returns the oldest value, waiting up to timeout for one.
+func (m *Mailbox[T]) Take(timeout time.Duration) (v T, ok bool) {
+	began, left := m.rt.Elapsed(), timeout
+	for {
+		m.mu.Lock()
+		if len(m.queue) > 0 {
+			v, m.queue = m.queue[0], m.queue[1:]
+			m.mu.Unlock()
+			return v, true
+		}
+		m.mu.Unlock()
+		if left <= 0 || !m.signal.Wait(left) {
+			return v, false
+		}
+		if timeout != Forever {
+			left = timeout - (m.rt.Elapsed() - began)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package env
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Real returns the machine's own runtime, with its wall clock shifted by skew.
+func Real(skew time.Duration) Runtime { return &machine{began: time.Now(), skew: skew} }
+
+type machine struct {
+	began time.Time
+	skew  time.Duration
+}
+
+func (m *machine) Now() time.Time         { return time.Now().Add(m.skew) }
+func (m *machine) Elapsed() time.Duration { return time.Since(m.began) }
+func (m *machine) Go(f func())            { go f() }
+func (m *machine) NewSignal() Signal      { return make(channelSignal, 1) }
+func (m *machine) Uint64() uint64         { return rand.Uint64() }
+
+type channelSignal chan struct{}
+
+func (s channelSignal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s channelSignal) Wait(timeout time.Duration) bool {
+	if timeout == Forever || len(s) > 0 {
+		<-s
+		return true
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-s:
+		return true
+	case <-timer.C:
+		return false
+	}
+}

@@ -1,0 +1,110 @@
+// Package feed holds a process's newest config, and passes its changes on to tasks and to other processes.
+// Servers do so as well as control members, so a fixed window reaches everyone even if the control plane stops.
+package feed
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	keptDeltas = 1 << 16
+	keptBytes  = 32 << 20
+	replyBytes = 4 << 20 // a reply stops at the first delta past this
+	maxWait    = 30 * time.Second
+)
+
+// Feed is safe for concurrent use, with one task publishing.
+type Feed struct {
+	rt    env.Runtime
+	state atomic.Pointer[state]
+
+	mu     sync.Mutex
+	recent []step // consecutive, and the last leads to the current config
+	bytes  int
+}
+
+type state struct {
+	config   *config.Config
+	replaced env.Latch
+}
+
+// step is a delta, with the hash of the config that it applies to.
+type step struct {
+	base  config.Hash
+	delta []byte
+}
+
+// New returns a feed that starts at c.
+func New(rt env.Runtime, c *config.Config) *Feed {
+	f := &Feed{rt: rt}
+	f.state.Store(&state{config: c})
+	return f
+}
+
+// Current returns the newest config.
+func (f *Feed) Current() *config.Config { return f.state.Load().config }
+
+// Publish makes next the current config. delta led to it, or is nil if it came as a snapshot.
+func (f *Feed) Publish(next *config.Config, delta []byte) {
+	f.mu.Lock()
+	old := f.state.Swap(&state{config: next})
+	if delta == nil {
+		f.recent, f.bytes = nil, 0
+	} else {
+		f.recent = append(f.recent, step{old.config.Hash, delta})
+		for f.bytes += len(delta); len(f.recent) > keptDeltas || f.bytes > keptBytes; f.recent = f.recent[1:] {
+			f.bytes -= len(f.recent[0].delta)
+		}
+	}
+	f.mu.Unlock()
+	old.replaced.Open()
+}
+
+// Await waits for a config of at least version v. It returns the current one, and whether that is new enough.
+func (f *Feed) Await(v config.Version, timeout time.Duration) (*config.Config, bool) {
+	s := f.state.Load()
+	if s.config.Version >= v {
+		return s.config, true
+	}
+	for deadline := f.rt.Elapsed() + timeout; s.config.Version < v; s = f.state.Load() {
+		if left := deadline - f.rt.Elapsed(); left <= 0 || !s.replaced.Wait(f.rt, left) {
+			return s.config, false
+		}
+	}
+	return s.config, true
+}
+
+// Answer serves a Watch. A watcher that is ahead gets nothing: this process may simply be late.
+func (f *Feed) Answer(w *wire.Watch) *wire.Reply {
+	f.Await(w.Have+1, min(w.Wait, maxWait))
+	c, steps := f.since(w.Have)
+	reply := &wire.Reply{Version: c.Version, Watch: &wire.WatchReply{}}
+	switch {
+	case c.Version == w.Have && c.Hash != w.Hash, len(steps) > 0 && steps[0].base != w.Hash:
+		return &wire.Reply{Status: wire.Conflict, Version: c.Version}
+	case c.Version > w.Have && len(steps) == 0:
+		reply.Watch.Snapshot = c.Encode()
+	}
+	for size := 0; len(steps) > 0 && size < replyBytes; steps = steps[1:] {
+		reply.Watch.Deltas = append(reply.Watch.Deltas, steps[0].delta)
+		size += len(steps[0].delta)
+	}
+	return reply
+}
+
+// since returns the current config and the steps from version have to it, or none if they are not all kept.
+func (f *Feed) since(have config.Version) (*config.Config, []step) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c := f.Current()
+	if have >= c.Version || c.Version-have > config.Version(len(f.recent)) {
+		return c, nil
+	}
+	return c, f.recent[len(f.recent)-int(c.Version-have):]
+}

@@ -1,0 +1,167 @@
+// Package record defines what Baton stores for a key, and the numbers that order it.
+package record
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:16384 maps:64"
+//msgp:tuple Key Version Header Blob Meta Record Entry Digest Position Span
+
+// BucketID names a bucket. An id is never reused, so a new bucket never sees an old one's records.
+type BucketID uint64
+
+// WindowNum numbers the windows of a route, from 1.
+type WindowNum uint32
+
+// Key names a file.
+type Key struct {
+	Bucket BucketID
+	Name   string
+}
+
+// Hash places a key name in its bucket's hash space. Stored data and clients depend on it, so it never changes.
+func Hash(name string) uint64 { return xxhash.Sum64String(name) }
+
+// Compare orders keys by bucket, then by the bytes of the name.
+func (k Key) Compare(o Key) int {
+	return cmp.Or(cmp.Compare(k.Bucket, o.Bucket), cmp.Compare(k.Name, o.Name))
+}
+
+// Next returns the least key above k.
+func (k Key) Next() Key { return Key{k.Bucket, k.Name + "\x00"} }
+
+// Span is the keys of one bucket whose hashes lie in [From, To].
+type Span struct {
+	Bucket   BucketID
+	From, To uint64
+}
+
+// Whole reports whether the span covers its bucket.
+func (s Span) Whole() bool { return s.From == 0 && s.To == 1<<64-1 }
+
+// Has reports whether k lies in the span.
+func (s Span) Has(k Key) bool {
+	if k.Bucket != s.Bucket || s.Whole() {
+		return k.Bucket == s.Bucket
+	}
+	h := Hash(k.Name)
+	return s.From <= h && h <= s.To
+}
+
+// WriteID is unique to one client call. All attempts of the call share it.
+type WriteID uint64
+
+// Version orders the writes of one key, and serves as the ballot of a conditional write. Zero is below every write.
+type Version struct {
+	Window  WindowNum // the window in which it was chosen
+	Counter uint64    // the highest counter seen, plus one
+	Write   WriteID
+	// Attempt tells apart the attempts of one call, which stage different blobs. Their versions are adjacent,
+	// so no other write can take effect between two of them.
+	Attempt uint32
+}
+
+// Compare orders versions by their fields, in order.
+func (v Version) Compare(o Version) int {
+	return cmp.Or(cmp.Compare(v.Window, o.Window), cmp.Compare(v.Counter, o.Counter),
+		cmp.Compare(v.Write, o.Write), cmp.Compare(v.Attempt, o.Attempt))
+}
+
+// Above reports whether v is higher than o.
+func (v Version) Above(o Version) bool { return v.Compare(o) > 0 }
+
+// Max returns the higher of v and o.
+func (v Version) Max(o Version) Version {
+	if o.Above(v) {
+		return o
+	}
+	return v
+}
+
+// IsZero reports whether v names no write.
+func (v Version) IsZero() bool { return v == Version{} }
+
+// String is the form that clients see. It sorts as text in version order, and is the same for all attempts of a call.
+func (v Version) String() string {
+	return fmt.Sprintf("%08x.%016x.%016x", uint32(v.Window), v.Counter, uint64(v.Write))
+}
+
+const (
+	// InlineLimit is the size of the largest body that is kept in its record.
+	InlineLimit = 16 << 10
+	// ChunkSize is the size of every chunk of a blob but the last. It is part of the stored format.
+	ChunkSize = 1 << 20
+)
+
+// BlobID is random, and unique to one upload.
+type BlobID [16]byte
+
+// Blob is a run of immutable bytes, stored as chunks.
+type Blob struct {
+	ID   BlobID
+	Size int64
+}
+
+// Chunks returns how many chunks the blob has.
+func (b Blob) Chunks() uint32 { return uint32((b.Size + ChunkSize - 1) / ChunkSize) }
+
+// Header is one piece of metadata that is stored with a file and returned with it.
+type Header struct{ Name, Value string }
+
+// Meta describes a file. Only ETag means anything below the S3 layer: conditional writes compare it.
+type Meta struct {
+	ETag     string // without quotes
+	Modified int64  // Unix nanoseconds; shown to users and never compared
+	Headers  []Header
+}
+
+// Record is one value of a key: a file or a tombstone. The zero Record is "absent".
+type Record struct {
+	Version Version
+	// Origin is the version under which the value was first written. A round commits it again under a higher Version.
+	Origin Version
+	// Conditional marks a value that names the one it replaced. Replaced is zero if that was "absent".
+	Conditional bool
+	Replaced    WriteID
+	// Stamp is the window in which a coordinator committed this copy.
+	Stamp WindowNum
+
+	Live bool // false in a tombstone
+	Size int64
+	Meta Meta
+	// The body is Inline if there are no Blobs. Reads that do not ask for the body leave Inline empty.
+	Inline []byte `msg:",zerocopy"`
+	Blobs  []Blob
+}
+
+// LacksInline reports whether this is a copy of an inline record that was read without its body.
+func (r *Record) LacksInline() bool { return len(r.Blobs) == 0 && int64(len(r.Inline)) != r.Size }
+
+// Entry is all that a server keeps for a key: the highest record and the highest promise.
+type Entry struct {
+	Key     Key
+	Record  Record
+	Promise Version
+}
+
+// Digest says which record and promise an entry has, without their content.
+type Digest struct {
+	Key              Key
+	Version, Promise Version
+}
+
+// Seq is a place in one server's change log. It grows with every change, by any amount.
+type Seq uint64
+
+// Epoch is a random name for the part of a change log that one run of a server wrote.
+type Epoch uint64
+
+// Position is a place in a change log that stays meaningful across restarts and rolled-back disks. Zero is no place.
+type Position struct {
+	Epoch Epoch
+	Seq   Seq
+}

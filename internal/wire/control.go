@@ -1,0 +1,83 @@
+package wire
+
+import (
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+)
+
+//msgp:tuple RouteProgress
+
+// Watch asks for what follows the sender's config, waiting up to Wait for a change.
+// The answer is Conflict if the receiver's config does not extend the sender's.
+type Watch struct {
+	Have config.Version
+	Hash config.Hash
+	Wait time.Duration
+}
+
+// WatchReply has the next deltas, or a snapshot if those are no longer kept, or nothing.
+type WatchReply struct {
+	Deltas   [][]byte
+	Snapshot []byte
+}
+
+// Witness asks for the furthest Sender that the receiver has seen from a server. It is part of the disk check.
+type Witness struct{ Server config.ServerID }
+
+// Register records a boot in the config, and the reply's Version is the one that did. Previous is the boot that the
+// disk was checked against, or 0 for a new server; the answer is Conflict if that is no longer the latest.
+type Register struct {
+	Boot     config.Boot
+	Previous config.Version
+}
+
+// Report is a server's heartbeat, with the progress that it has not yet reported in this Term.
+type Report struct {
+	Term     uint64
+	Progress []RouteProgress
+	Clock    config.Time
+	Usage    Usage
+}
+
+// RouteProgress names the last window for which the server ended its pull, and the last one that it finished.
+type RouteProgress struct {
+	Route            config.RouteID
+	Pulled, Finished record.WindowNum
+}
+
+// Usage is a server's disk space in bytes.
+type Usage struct{ Used, Free int64 }
+
+// ReportReply names the controller's term. A controller keeps progress only in memory, so a new term needs all of it.
+type ReportReply struct{ Term uint64 }
+
+// BucketAction is a step in the life of a bucket.
+type BucketAction uint8
+
+// The bucket actions.
+const (
+	// CreateBucket answers OK or Exists.
+	CreateBucket BucketAction = iota
+	// CloseBucket fixes a closed window on each of the bucket's routes. The controller reopens a bucket that stays closed.
+	CloseBucket
+	// ReopenBucket and DeleteBucket answer Conflict unless the windows fixed at ClosedAt are still the last.
+	ReopenBucket
+	DeleteBucket
+)
+
+// BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.
+// All but CreateBucket name the bucket by ID, and answer Absent if it is gone.
+type BucketChange struct {
+	Action   BucketAction
+	Name     string
+	ID       record.BucketID
+	ClosedAt config.Version
+}
+
+// Latest asks for a Version no lower than any that was committed before the request was sent.
+type Latest struct{}
+
+// Admin is an operator's command. Its arguments and its result are JSON in the Payloads.
+type Admin struct{ Command string }

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/env"
+)
+
+//msgp:ignore ControlPlane
+
+// ControlPlane sends requests to whichever control member is the controller.
+type ControlPlane struct {
+	rt      env.Runtime
+	net     Network
+	members []string
+	next    atomic.Uint32 // counts the members tried in vain
+}
+
+// NewControlPlane takes the members' addresses, of which there is at least one.
+func NewControlPlane(rt env.Runtime, net Network, members []string) *ControlPlane {
+	return &ControlPlane{rt: rt, net: net, members: members}
+}
+
+// Call asks the members in turn, giving each the attempt timeout, until the controller answers or patience runs out.
+// The request may take effect more than once.
+func (c *ControlPlane) Call(req *Request, attempt, patience time.Duration) (*Reply, error) {
+	began := c.rt.Elapsed()
+	for tried := 1; ; tried++ {
+		turn := c.next.Load()
+		address := c.members[int(turn)%len(c.members)]
+		reply, err := Call(c.rt, c.net, address, req, attempt)
+		if err == nil && reply.Status != NotLeader {
+			return reply, nil
+		}
+		c.next.CompareAndSwap(turn, turn+1)
+		if c.rt.Elapsed()-began >= patience {
+			if err == nil {
+				return nil, fmt.Errorf("no controller: %s does not lead", address)
+			}
+			return nil, fmt.Errorf("no controller: %s: %w", address, err)
+		}
+		if tried%len(c.members) == 0 {
+			env.Sleep(c.rt, 50*time.Millisecond)
+		}
+	}
+}
