@@ -1,0 +1,163 @@
+package rpc
+
+import (
+	"bufio"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+const (
+	// queueBytes bounds what waits for one connection. An empty queue takes any frame.
+	queueBytes = 64 << 20
+	// entryBytes is charged for each frame on top of its contents.
+	entryBytes = 128
+	// writeBytes is how much is gathered for one write to the socket.
+	writeBytes = 256 << 10
+	// keptFrames is the longest queue whose memory is kept for reuse.
+	keptFrames = 1024
+)
+
+// ErrBusy is the error of a call that was dropped because its connection has too much waiting.
+var ErrBusy = errors.New("too much is waiting for this peer")
+
+// outgoing is a frame to be sent. It is encoded only when its turn comes, straight into the write buffer.
+type outgoing struct {
+	id      callID
+	message msgp.MarshalSizer // may be nil
+	payload []byte
+	ended   *atomic.Bool // if it is set by then, the frame is not sent; may be nil
+	bytes   int64
+}
+
+// outbox is the queue of one connection. Any goroutine may push, and one drains.
+type outbox struct {
+	bytes atomic.Int64 // queued or being written
+	wake  chan struct{}
+
+	mu     sync.Mutex
+	frames []outgoing
+	closed bool
+}
+
+func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
+
+// push queues a frame unless that would take the queue past limit. A closed outbox discards it.
+func (o *outbox) push(f outgoing, limit int64) error {
+	messageBytes := 0
+	if f.message != nil {
+		messageBytes = f.message.Msgsize()
+	}
+	if n := max(messageBytes, len(f.payload)); n > maxPartBytes {
+		return tooLarge(n)
+	}
+	f.bytes = int64(entryBytes + messageBytes + len(f.payload))
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return nil
+	}
+	if queued := o.bytes.Load(); queued > 0 && queued+f.bytes > limit {
+		return ErrBusy
+	}
+	o.bytes.Add(f.bytes)
+	if o.frames = append(o.frames, f); len(o.frames) == 1 {
+		// There is room: the drain takes the last signal before it empties the queue.
+		o.wake <- struct{}{}
+	}
+	return nil
+}
+
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.closed {
+		o.closed, o.frames = true, nil
+		close(o.wake)
+	}
+}
+
+// drain writes the frames to l until the outbox is closed or a write fails.
+func (o *outbox) drain(l *link, buffers *bufferPool) error {
+	var batch []outgoing
+	for range o.wake {
+		// Goroutines that are ready to run often have frames for this peer, and can then share the write.
+		runtime.Gosched()
+		o.mu.Lock()
+		batch, o.frames = o.frames, batch[:0]
+		o.mu.Unlock()
+
+		b := buffers.get()
+		if err := o.write(l, batch, b); err != nil {
+			return err
+		}
+		buffers.put(b)
+		if cap(batch) > keptFrames {
+			batch = nil
+		}
+	}
+	return nil
+}
+
+func (o *outbox) write(l *link, batch []outgoing, b *writeBuffers) (err error) {
+	l.socket.cork(b.sealed)
+	for i, f := range batch {
+		batch[i] = outgoing{}
+		if f.ended == nil || !f.ended.Load() {
+			if err = b.add(l, f); err != nil {
+				return err
+			}
+		}
+		o.bytes.Add(-f.bytes)
+	}
+	if err = b.seal(l); err != nil {
+		return err
+	}
+	return l.socket.uncork()
+}
+
+// writeBuffers hold bytes before and after TLS. A connection has them only while it writes.
+type writeBuffers struct {
+	plain  []byte
+	sealed *bufio.Writer
+}
+
+func (b *writeBuffers) add(l *link, f outgoing) (err error) {
+	if b.plain, err = appendFrame(b.plain, f.id, f.message, len(f.payload)); err != nil {
+		return err
+	}
+	if len(f.payload) == 0 && len(b.plain) < writeBytes/4 {
+		return nil
+	}
+	if err = b.seal(l); err != nil {
+		return err
+	}
+	_, err = l.stream.Write(f.payload)
+	return err
+}
+
+func (b *writeBuffers) seal(l *link) error {
+	_, err := l.stream.Write(b.plain)
+	b.plain = b.plain[:0]
+	return err
+}
+
+type bufferPool struct{ pool sync.Pool }
+
+func (p *bufferPool) get() *writeBuffers {
+	if b, ok := p.pool.Get().(*writeBuffers); ok {
+		return b
+	}
+	return &writeBuffers{sealed: bufio.NewWriterSize(nil, writeBytes)}
+}
+
+func (p *bufferPool) put(b *writeBuffers) {
+	if cap(b.plain) > writeBytes {
+		b.plain = nil
+	}
+	p.pool.Put(b)
+}
