@@ -1,0 +1,81 @@
+// Package disk is the seam between the store and the machine's storage: a directory of files and an ordered index.
+// Each has a real implementation, and a deterministic one in memory that can lose power, fail, rot and fill up.
+package disk
+
+import (
+	"errors"
+	"io"
+	"syscall"
+)
+
+var (
+	// ErrNoSpace is the device's own refusal.
+	ErrNoSpace error = syscall.ENOSPC
+	// ErrIO is the device's report that it could not read or sync.
+	ErrIO error = syscall.EIO
+	// ErrCorrupt means that stored bytes fail their checksum.
+	ErrCorrupt = errors.New("stored data is corrupt")
+)
+
+// FS is one flat directory. A new or removed name may be undone by a power loss until SyncDir returns.
+// Only File.Sync and SyncDir block, in the sense of package env.
+type FS interface {
+	// List returns the names in order.
+	List() ([]string, error)
+	// Create makes an empty file, in place of any that has the name.
+	Create(name string) (File, error)
+	// Open opens a file for reading and writing, or fails with fs.ErrNotExist.
+	Open(name string) (File, error)
+	// Remove unlinks a file. Whoever has it open can still read it.
+	Remove(name string) error
+	SyncDir() error
+	// Space returns the free and the total bytes of the device.
+	Space() (free, total int64, err error)
+	Close() error
+}
+
+// File is an open file. Any part of a change may be undone by a power loss until Sync returns.
+type File interface {
+	io.ReaderAt
+	io.Closer
+	// WriteAt writes the buffers one after another, from off.
+	WriteAt(off int64, buffers ...[]byte) error
+	// Allocate extends the file with zeros to size, so that no write below that runs out of space.
+	Allocate(size int64) error
+	Truncate(size int64) error
+	Size() (int64, error)
+	Sync() error
+}
+
+// Rows reads an ordered map. The slices that it passes to a callback are valid until the callback returns.
+type Rows interface {
+	// Get calls use with the key's value, if it has one.
+	Get(key []byte, use func(value []byte)) error
+	// Scan yields the rows in [from, to) as they were when it began, until yield returns false.
+	Scan(from, to []byte, yield func(key, value []byte) bool) error
+}
+
+// Index is an ordered map with no log of its own.
+// A crash keeps some prefix of its transactions, which includes all that were committed before the last Flush.
+type Index interface {
+	Rows
+	// Begin starts a transaction. Its user runs one at a time.
+	Begin() (Txn, error)
+	// Flush is the only method that blocks, in the sense of package env.
+	Flush() error
+	// Size returns the bytes that the index takes on disk.
+	Size() int64
+	Close() error
+}
+
+// Txn is a set of changes that take effect together. Its reads see them. It copies what it is given.
+type Txn interface {
+	Rows
+	Set(key, value []byte)
+	Delete(key []byte)
+	// DeleteRange deletes the rows in [from, to).
+	DeleteRange(from, to []byte)
+	// Commit or Abort ends the transaction.
+	Commit() error
+	Abort()
+}

@@ -1,0 +1,133 @@
+package disk
+
+import (
+	"io"
+	"math/rand/v2"
+	"slices"
+)
+
+// sector is the unit in which a power loss tears a write. It is small, so that small writes tear too.
+const sector = 64
+
+// inode is the content of a file in memory.
+type inode struct {
+	cached []byte // what a process reads
+	synced []byte // what the device holds
+	dirty  []extent
+}
+
+type extent struct{ from, to int }
+
+func (n *inode) clone() *inode {
+	return &inode{slices.Clone(n.cached), slices.Clone(n.synced), slices.Clone(n.dirty)}
+}
+
+func (n *inode) syncedLen() int { return min(len(n.cached), len(n.synced)) }
+
+func resized(b []byte, size int) []byte {
+	if size <= len(b) {
+		return b[:size]
+	}
+	return append(b, make([]byte, size-len(b))...)
+}
+
+// store copies an extent from the page cache to the device, as far as both reach.
+func (n *inode) store(e extent) {
+	if to := min(e.to, n.syncedLen()); e.from < to {
+		copy(n.synced[e.from:to], n.cached[e.from:to])
+	}
+}
+
+func (n *inode) losePower(r *rand.Rand) {
+	if r.IntN(2) == 0 {
+		n.synced = resized(n.synced, len(n.cached))
+	}
+	for _, e := range n.dirty {
+		kept := r.IntN(3) // in halves: none, some or all of the sectors
+		for at := e.from / sector * sector; at < e.to; at += sector {
+			if r.IntN(2) < kept {
+				n.store(extent{max(at, e.from), min(at+sector, e.to)})
+			}
+		}
+	}
+	n.cached, n.dirty = slices.Clone(n.synced), nil
+}
+
+type memFile struct {
+	mount *mount
+	inode *inode
+}
+
+func (f memFile) ReadAt(b []byte, off int64) (n int, err error) {
+	err = f.mount.do(func(*Mem) error {
+		if n = copy(b, f.inode.cached[min(int(off), len(f.inode.cached)):]); n < len(b) {
+			return io.EOF
+		}
+		return nil
+	})
+	return n, err
+}
+
+func (f memFile) WriteAt(off int64, buffers ...[]byte) error {
+	return f.mount.do(func(m *Mem) error {
+		e := extent{int(off), int(off)}
+		for _, b := range buffers {
+			e.to += len(b)
+		}
+		if err := f.grow(m, e.to); err != nil {
+			return err
+		}
+		for _, b := range buffers {
+			off += int64(copy(f.inode.cached[off:], b))
+		}
+		f.inode.dirty = append(f.inode.dirty, e)
+		return nil
+	})
+}
+
+func (f memFile) grow(m *Mem, size int) error {
+	if more := size - len(f.inode.cached); more > 0 {
+		if int64(more) > m.free() {
+			return ErrNoSpace
+		}
+		f.inode.cached = resized(f.inode.cached, size)
+	}
+	return nil
+}
+
+func (f memFile) Allocate(size int64) error {
+	return f.mount.do(func(m *Mem) error { return f.grow(m, int(size)) })
+}
+
+func (f memFile) Truncate(size int64) error {
+	return f.mount.do(func(*Mem) error {
+		f.inode.dirty = append(f.inode.dirty, extent{int(size), len(f.inode.cached)})
+		f.inode.cached = resized(f.inode.cached, int(size))
+		return nil
+	})
+}
+
+func (f memFile) Size() (size int64, err error) {
+	err = f.mount.do(func(*Mem) error {
+		size = int64(len(f.inode.cached))
+		return nil
+	})
+	return size, err
+}
+
+func (f memFile) Sync() error {
+	return f.mount.sync(func(m *Mem) error {
+		n, dirty := f.inode, f.inode.dirty
+		if n.dirty = nil; m.failSync {
+			m.failSync = false
+			return ErrIO
+		}
+		n.synced = resized(n.synced, len(n.cached))
+		for _, e := range dirty {
+			n.store(e)
+		}
+		return nil
+	})
+}
+
+func (f memFile) Close() error { return nil }

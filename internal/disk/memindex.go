@@ -1,0 +1,122 @@
+package disk
+
+import (
+	"bytes"
+
+	"github.com/tidwall/btree"
+)
+
+type memRow struct{ key, value []byte }
+
+// memRows is one version of a Mem's index. It never changes once it is committed.
+type memRows struct{ tree *btree.BTreeG[*memRow] }
+
+type memIndexState struct {
+	current memRows
+	// survivor is what a crash would leave, drawn evenly from the versions since the last flush.
+	survivor memRows
+	versions int
+}
+
+func newMemIndexState() memIndexState {
+	less := func(a, b *memRow) bool { return bytes.Compare(a.key, b.key) < 0 }
+	empty := memRows{btree.NewBTreeGOptions(less, btree.Options{Degree: 8, NoLocks: true})}
+	return memIndexState{empty, empty, 1}
+}
+
+func (s *memIndexState) crash() { s.current, s.versions = s.survivor, 1 }
+
+func (r memRows) Get(key []byte, use func([]byte)) error {
+	if row, ok := r.tree.Get(&memRow{key: key}); ok {
+		use(row.value)
+	}
+	return nil
+}
+
+func (r memRows) Scan(from, to []byte, yield func(key, value []byte) bool) error {
+	r.tree.Ascend(&memRow{key: from}, func(row *memRow) bool {
+		return bytes.Compare(row.key, to) < 0 && yield(row.key, row.value)
+	})
+	return nil
+}
+
+// memIndex takes none of its disk's capacity, and does not rot.
+type memIndex struct{ mount *mount }
+
+func (x memIndex) rows() (rows memRows, err error) {
+	err = x.mount.do(func(m *Mem) error {
+		rows = m.index.current
+		return nil
+	})
+	return rows, err
+}
+
+func (x memIndex) Get(key []byte, use func([]byte)) error {
+	rows, err := x.rows()
+	if err != nil {
+		return err
+	}
+	return rows.Get(key, use)
+}
+
+func (x memIndex) Scan(from, to []byte, yield func(key, value []byte) bool) error {
+	rows, err := x.rows()
+	if err != nil {
+		return err
+	}
+	return rows.Scan(from, to, yield)
+}
+
+func (x memIndex) Begin() (t Txn, err error) {
+	err = x.mount.do(func(m *Mem) error {
+		t = memTxn{memRows{m.index.current.tree.Copy()}, x.mount}
+		return nil
+	})
+	return t, err
+}
+
+func (x memIndex) Flush() error {
+	return x.mount.sync(func(m *Mem) error {
+		m.index.survivor, m.index.versions = m.index.current, 1
+		return nil
+	})
+}
+
+func (x memIndex) Size() int64  { return 0 }
+func (x memIndex) Close() error { return nil }
+
+type memTxn struct {
+	memRows
+	mount *mount
+}
+
+// Scan reads a copy, since yield may change the transaction.
+func (t memTxn) Scan(from, to []byte, yield func(key, value []byte) bool) error {
+	return memRows{t.tree.Copy()}.Scan(from, to, yield)
+}
+
+func (t memTxn) Set(key, value []byte) {
+	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+	t.tree.Set(&memRow{both[:len(key)], both[len(key):]})
+}
+
+func (t memTxn) Delete(key []byte) { t.tree.Delete(&memRow{key: key}) }
+
+func (t memTxn) DeleteRange(from, to []byte) {
+	_ = t.Scan(from, to, func(key, _ []byte) bool { // it cannot fail
+		t.Delete(key)
+		return true
+	})
+}
+
+func (t memTxn) Commit() error {
+	return t.mount.do(func(m *Mem) error {
+		m.index.current = t.memRows
+		if m.index.versions++; m.rand.IntN(m.index.versions) == 0 {
+			m.index.survivor = t.memRows
+		}
+		return nil
+	})
+}
+
+func (t memTxn) Abort() {}

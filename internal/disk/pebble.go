@@ -1,0 +1,172 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	cacheBytes    = 256 << 20 // filled on demand
+	memTableBytes = 16 << 20
+)
+
+type pebbleIndex struct {
+	db *pebble.DB
+	// open is read-locked by every call in progress, and locked for good by Close: Pebble panics on use after that.
+	open sync.RWMutex
+}
+
+// OpenPebble opens the real index in a directory of files. fatal is told of a failure that Pebble cannot survive.
+func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (Index, error) {
+	o := &pebble.Options{
+		FS:                 files,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
+		CacheSize:          cacheBytes,
+		MemTableSize:       memTableBytes,
+		// A stalled write stalls fences too, so let a burst pile up instead.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
+		Logger:                      pebbleLogger{log, fatal},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				fatal(fmt.Errorf("%w: index file %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+		},
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	db, err := pebble.Open(dir, o)
+	if err != nil {
+		return nil, fmt.Errorf("opening the index: %w", classify(err))
+	}
+	return &pebbleIndex{db: db}, nil
+}
+
+func classify(err error) error {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+func (p *pebbleIndex) whileOpen(f func() error) error {
+	if !p.open.TryRLock() {
+		return fs.ErrClosed
+	}
+	defer p.open.RUnlock()
+	return f()
+}
+
+func (p *pebbleIndex) Get(key []byte, use func([]byte)) error {
+	return p.whileOpen(func() error { return pebbleRows{p.db}.Get(key, use) })
+}
+
+func (p *pebbleIndex) Scan(from, to []byte, yield func(key, value []byte) bool) error {
+	return p.whileOpen(func() error { return pebbleRows{p.db}.Scan(from, to, yield) })
+}
+
+func (p *pebbleIndex) Flush() error { return p.whileOpen(p.db.Flush) }
+
+func (p *pebbleIndex) Size() int64 {
+	if !p.open.TryRLock() {
+		return 0
+	}
+	defer p.open.RUnlock()
+	return int64(p.db.Metrics().DiskSpaceUsage())
+}
+
+func (p *pebbleIndex) Begin() (Txn, error) {
+	if !p.open.TryRLock() {
+		return nil, fs.ErrClosed
+	}
+	batch := p.db.NewIndexedBatch()
+	return &pebbleTxn{pebbleRows: pebbleRows{batch}, index: p, batch: batch}, nil
+}
+
+func (p *pebbleIndex) Close() error {
+	p.open.Lock()
+	return p.db.Close()
+}
+
+type pebbleRows struct{ reader pebble.Reader }
+
+func (r pebbleRows) Get(key []byte, use func([]byte)) error {
+	value, closer, err := r.reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return classify(err)
+	}
+	use(value)
+	return closer.Close()
+}
+
+func (r pebbleRows) Scan(from, to []byte, yield func(key, value []byte) bool) error {
+	it, err := r.reader.NewIterWithContext(context.Background(), &pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return classify(err)
+	}
+	for ok := it.First(); ok; ok = it.Next() {
+		// Close reports the error of a value that cannot be read.
+		if value, err := it.ValueAndErr(); err != nil || !yield(it.Key(), value) {
+			break
+		}
+	}
+	return classify(it.Close())
+}
+
+type pebbleTxn struct {
+	pebbleRows
+	index *pebbleIndex
+	batch *pebble.Batch
+	err   error
+}
+
+func (t *pebbleTxn) Set(key, value []byte) { t.err = errors.Join(t.err, t.batch.Set(key, value, nil)) }
+func (t *pebbleTxn) Delete(key []byte)     { t.err = errors.Join(t.err, t.batch.Delete(key, nil)) }
+
+func (t *pebbleTxn) DeleteRange(from, to []byte) {
+	t.err = errors.Join(t.err, t.batch.DeleteRange(from, to, nil))
+}
+
+func (t *pebbleTxn) Commit() error {
+	defer t.Abort()
+	if t.err != nil {
+		return t.err
+	}
+	return t.batch.Commit(pebble.NoSync)
+}
+
+func (t *pebbleTxn) Abort() {
+	_ = t.batch.Close() // fails only if it is called twice
+	t.index.open.RUnlock()
+}
+
+type pebbleLogger struct {
+	log   *slog.Logger
+	fatal func(error)
+}
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.log.Debug("index", "event", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Error("index", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf never returns: Pebble would go on as if the failed write had succeeded.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	err := fmt.Errorf("index: "+format, args...)
+	l.fatal(err)
+	panic(err)
+}
