@@ -19,17 +19,16 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	}
 	e := editor{Config: &Config{
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
-		Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute,
+		Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		servers: *c.servers.Copy(), names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
+		plans: *c.plans.Copy(),
 	}}
-	if d.Settings != nil {
-		e.Settings = *d.Settings
-	}
 	err := cmp.Or(
-		each(d.Boots, e.boot), each(d.CreateBuckets, e.createBucket),
+		e.set(d.Settings), each(d.Boots, e.boot), each(d.CreateBuckets, e.createBucket),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
-		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Vouch, e.vouch),
-		each(d.DeleteBuckets, e.deleteBucket))
+		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan),
+		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
+		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}
@@ -40,7 +39,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 func each[T any](items []T, f func(T) error) error {
 	for _, item := range items {
 		if err := f(item); err != nil {
-			return fmt.Errorf("%T%+v: %w", item, item, err)
+			return fmt.Errorf("%T %.200s: %w", item, fmt.Sprintf("%+v", item), err)
 		}
 	}
 	return nil
@@ -79,6 +78,14 @@ func (c *Config) checkOwners(o Owners) error {
 	return nil
 }
 
+func (e *editor) set(s *Settings) error {
+	if s == nil {
+		return nil
+	}
+	e.Settings = *s
+	return s.check()
+}
+
 func (e *editor) boot(b Boot) error {
 	s := Server{Name: b.Name, Zone: b.Zone, Address: b.Address, Endpoint: b.Endpoint, Boot: e.Version, Log: b.Log}
 	if old := e.ServerNamed(b.Name); old != nil {
@@ -95,8 +102,8 @@ func (e *editor) boot(b Boot) error {
 }
 
 func (e *editor) createBucket(n NewBucket) error {
-	if e.BucketNamed(n.Name) != nil {
-		return errors.New("the bucket exists")
+	if n.Name == "" || e.BucketNamed(n.Name) != nil {
+		return errors.New("a bucket needs a name of its own")
 	}
 	e.LastBucket++
 	e.LastRoute++
@@ -154,10 +161,25 @@ func (e *editor) complete(p Progress) error {
 	})
 }
 
+func (e *editor) putPlan(p Plan) error {
+	if p.ID == e.LastPlan+1 {
+		e.LastPlan++
+	} else if e.Plan(p.ID) == nil {
+		return errors.New("a plan must replace a kept one, or take the next id")
+	}
+	e.plans.Set(p.ID, &p)
+	return e.checkPlan(&p)
+}
+
+func (e *editor) forgetPlan(id PlanID) error {
+	_, ok := e.plans.Delete(id)
+	return require(ok, "no such plan")
+}
+
 func (e *editor) plan(p Planning) error {
 	return e.editRoute(p.Route, func(r *Route) error {
 		r.Planned = append(slices.Clone(r.Planned), p.Planned)
-		slices.SortStableFunc(r.Planned, func(a, b Planned) int { return cmp.Compare(a.Start, b.Start) })
+		slices.SortStableFunc(r.Planned, byStart)
 		return e.checkOwners(p.Planned.Owners)
 	})
 }
@@ -177,9 +199,16 @@ func (e *editor) fix(f Fix) error {
 	return e.editRoute(f.Route, func(r *Route) error {
 		r.Windows = append(slices.Clip(r.Windows), Window{
 			Num: r.Last().Num + 1, Start: max(f.Start, r.Last().Start), Owners: f.Owners,
-			FixedAt: e.Version, Loan: f.Loan, Closed: f.Closed,
+			FixedAt: e.Version, Loan: f.Loan, Closed: f.Closed, Periodic: f.Periodic,
 		})
-		return e.checkOwners(f.Owners)
+		return cmp.Or(e.checkOwners(f.Owners), require(r.Last().Num != 0, "the window numbers are used up"))
+	})
+}
+
+func (e *editor) open(p Progress) error {
+	return e.editRoute(p.Route, func(r *Route) error {
+		r.Opened = max(r.Opened, p.Window)
+		return require(p.Window <= r.Last().Num, "only a fixed window can open")
 	})
 }
 

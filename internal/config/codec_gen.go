@@ -252,11 +252,89 @@ func (z *Bucket) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Cancellation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Unplanned"
+	o = append(o, 0x83, 0xa9, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Unplanned)
+	// string "HandedBack"
+	o = append(o, 0xaa, 0x48, 0x61, 0x6e, 0x64, 0x65, 0x64, 0x42, 0x61, 0x63, 0x6b)
+	o = msgp.AppendInt(o, z.HandedBack)
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendInt64(o, int64(z.Start))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cancellation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Unplanned":
+			z.Unplanned, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplanned")
+				return
+			}
+		case "HandedBack":
+			z.HandedBack, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HandedBack")
+				return
+			}
+		case "Start":
+			{
+				var zb0002 int64
+				zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Start")
+					return
+				}
+				z.Start = Time(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Cancellation) Msgsize() (s int) {
+	s = 1 + 10 + msgp.IntSize + 11 + msgp.IntSize + 6 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -282,25 +360,37 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Unplan == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Plan == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Fix == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Vouch == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.DeleteBuckets == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Open == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Vouch == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.DeleteBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -390,64 +480,99 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0006 := range z.Unplan {
-				o, err = z.Unplan[za0006].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0006)
-					return
-				}
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0006 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0006]))
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0007 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0007].Route))
-				o, err = z.Plan[za0007].Planned.MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0007 := range z.PutPlans {
+				o, err = z.PutPlans[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0007, "Planned")
+					err = msgp.WrapError(err, "PutPlans", za0007)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0008 := range z.Fix {
-				o, err = z.Fix[za0008].MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0008 := range z.Unplan {
+				o, err = z.Unplan[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0008)
+					err = msgp.WrapError(err, "Unplan", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0009 := range z.Vouch {
-				o, err = z.Vouch[za0009].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0009 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0009].Route))
+				o, err = z.Plan[za0009].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0009)
+					err = msgp.WrapError(err, "Plan", za0009, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0010 := range z.Fix {
+				o, err = z.Fix[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0011 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0011].Route))
+				o, err = z.Open[za0011].Window.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0011, "Window")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0012 := range z.Vouch {
+				o, err = z.Vouch[za0012].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0012)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "DeleteBuckets"
 			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0010 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0010].MarshalMsg(o)
+			for za0013 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0013].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0010)
+					err = msgp.WrapError(err, "DeleteBuckets", za0013)
 					return
 				}
 			}
@@ -667,137 +792,229 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Unplan":
+		case "ForgetPlans":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0013 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0013) {
-				z.Unplan = (z.Unplan)[:zb0013]
+			if cap(z.ForgetPlans) >= int(zb0013) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0013]
 			} else {
-				z.Unplan = make([]Unplanning, zb0013)
+				z.ForgetPlans = make([]PlanID, zb0013)
 			}
-			for za0006 := range z.Unplan {
-				bts, err = z.Unplan[za0006].UnmarshalMsg(bts)
+			for za0006 := range z.ForgetPlans {
+				{
+					var zb0014 uint64
+					zb0014, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0006)
+						return
+					}
+					z.ForgetPlans[za0006] = PlanID(zb0014)
+				}
+			}
+		case "PutPlans":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0015 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0015) {
+				z.PutPlans = (z.PutPlans)[:zb0015]
+			} else {
+				z.PutPlans = make([]Plan, zb0015)
+			}
+			for za0007 := range z.PutPlans {
+				bts, err = z.PutPlans[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0006)
+					err = msgp.WrapError(err, "PutPlans", za0007)
+					return
+				}
+			}
+		case "Unplan":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplan")
+				return
+			}
+			if zb0016 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unplan) >= int(zb0016) {
+				z.Unplan = (z.Unplan)[:zb0016]
+			} else {
+				z.Unplan = make([]Unplanning, zb0016)
+			}
+			for za0008 := range z.Unplan {
+				bts, err = z.Unplan[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0008)
 					return
 				}
 			}
 		case "Plan":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Plan")
-				return
-			}
-			if zb0014 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Plan) >= int(zb0014) {
-				z.Plan = (z.Plan)[:zb0014]
-			} else {
-				z.Plan = make([]Planning, zb0014)
-			}
-			for za0007 := range z.Plan {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0007)
-					return
-				}
-				if zb0015 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0015}
-					return
-				}
-				{
-					var zb0016 uint64
-					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0007, "Route")
-						return
-					}
-					z.Plan[za0007].Route = RouteID(zb0016)
-				}
-				bts, err = z.Plan[za0007].Planned.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0007, "Planned")
-					return
-				}
-			}
-		case "Fix":
 			var zb0017 uint32
 			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fix")
+				err = msgp.WrapError(err, "Plan")
 				return
 			}
 			if zb0017 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0017) {
-				z.Fix = (z.Fix)[:zb0017]
+			if cap(z.Plan) >= int(zb0017) {
+				z.Plan = (z.Plan)[:zb0017]
 			} else {
-				z.Fix = make([]Fix, zb0017)
+				z.Plan = make([]Planning, zb0017)
 			}
-			for za0008 := range z.Fix {
-				bts, err = z.Fix[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Plan {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0008)
+					err = msgp.WrapError(err, "Plan", za0009)
+					return
+				}
+				if zb0018 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0018}
+					return
+				}
+				{
+					var zb0019 uint64
+					zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Plan", za0009, "Route")
+						return
+					}
+					z.Plan[za0009].Route = RouteID(zb0019)
+				}
+				bts, err = z.Plan[za0009].Planned.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0009, "Planned")
+					return
+				}
+			}
+		case "Fix":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fix")
+				return
+			}
+			if zb0020 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Fix) >= int(zb0020) {
+				z.Fix = (z.Fix)[:zb0020]
+			} else {
+				z.Fix = make([]Fix, zb0020)
+			}
+			for za0010 := range z.Fix {
+				bts, err = z.Fix[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0010)
+					return
+				}
+			}
+		case "Open":
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Open")
+				return
+			}
+			if zb0021 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Open) >= int(zb0021) {
+				z.Open = (z.Open)[:zb0021]
+			} else {
+				z.Open = make([]Progress, zb0021)
+			}
+			for za0011 := range z.Open {
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0011)
+					return
+				}
+				if zb0022 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0022}
+					return
+				}
+				{
+					var zb0023 uint64
+					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Open", za0011, "Route")
+						return
+					}
+					z.Open[za0011].Route = RouteID(zb0023)
+				}
+				bts, err = z.Open[za0011].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0011, "Window")
 					return
 				}
 			}
 		case "Vouch":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0018 > zf88ce922limitArrays {
+			if zb0024 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0018) {
-				z.Vouch = (z.Vouch)[:zb0018]
+			if cap(z.Vouch) >= int(zb0024) {
+				z.Vouch = (z.Vouch)[:zb0024]
 			} else {
-				z.Vouch = make([]Vouching, zb0018)
+				z.Vouch = make([]Vouching, zb0024)
 			}
-			for za0009 := range z.Vouch {
-				bts, err = z.Vouch[za0009].UnmarshalMsg(bts)
+			for za0012 := range z.Vouch {
+				bts, err = z.Vouch[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0009)
+					err = msgp.WrapError(err, "Vouch", za0012)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0019 > zf88ce922limitArrays {
+			if zb0025 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0019) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0019]
+			if cap(z.DeleteBuckets) >= int(zb0025) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0025]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0019)
+				z.DeleteBuckets = make([]record.BucketID, zb0025)
 			}
-			for za0010 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0010].UnmarshalMsg(bts)
+			for za0013 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0010)
+					err = msgp.WrapError(err, "DeleteBuckets", za0013)
 					return
 				}
 			}
@@ -841,25 +1058,33 @@ func (z *Delta) Msgsize() (s int) {
 	for za0005 := range z.Complete {
 		s += 1 + msgp.Uint64Size + z.Complete[za0005].Window.Msgsize()
 	}
+	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
+	for za0007 := range z.PutPlans {
+		s += z.PutPlans[za0007].Msgsize()
+	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0006 := range z.Unplan {
-		s += z.Unplan[za0006].Msgsize()
+	for za0008 := range z.Unplan {
+		s += z.Unplan[za0008].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0007 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0007].Planned.Msgsize()
+	for za0009 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0009].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0008 := range z.Fix {
-		s += z.Fix[za0008].Msgsize()
+	for za0010 := range z.Fix {
+		s += z.Fix[za0010].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0011 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0011].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0009 := range z.Vouch {
-		s += z.Vouch[za0009].Msgsize()
+	for za0012 := range z.Vouch {
+		s += z.Vouch[za0012].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0010 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0010].Msgsize()
+	for za0013 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0013].Msgsize()
 	}
 	return
 }
@@ -867,8 +1092,8 @@ func (z *Delta) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Route))
 	o = msgp.AppendInt64(o, int64(z.Start))
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -877,6 +1102,7 @@ func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Loan)
 	o = msgp.AppendBool(o, z.Closed)
+	o = msgp.AppendBool(o, z.Periodic)
 	return
 }
 
@@ -888,8 +1114,8 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -941,13 +1167,108 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Closed")
 		return
 	}
+	z.Periodic, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Periodic")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fix) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Handover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Route))
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0001 := range z.From {
+		o = msgp.AppendUint32(o, uint32(z.From[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0002 := range z.To {
+		o = msgp.AppendUint32(o, uint32(z.To[za0002]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Handover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		z.Route = RouteID(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	if zb0003 != uint32(3) {
+		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0003}
+		return
+	}
+	for za0001 := range z.From {
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From", za0001)
+				return
+			}
+			z.From[za0001] = ServerID(zb0004)
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	if zb0005 != uint32(3) {
+		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0005}
+		return
+	}
+	for za0002 := range z.To {
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To", za0002)
+				return
+			}
+			z.To[za0002] = ServerID(zb0006)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Handover) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size))
 	return
 }
 
@@ -1116,6 +1437,180 @@ func (z *Owners) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "ID"
+	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.ID))
+	// string "Token"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendUint64(o, z.Token)
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendInt64(o, int64(z.Start))
+	// string "End"
+	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+	o = msgp.AppendInt64(o, int64(z.End))
+	// string "Handovers"
+	o = append(o, 0xa9, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Handovers)))
+	for za0001 := range z.Handovers {
+		o, err = z.Handovers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Handovers", za0001)
+			return
+		}
+	}
+	// string "Skipped"
+	o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Skipped)
+	// string "Cancelled"
+	o = append(o, 0xa9, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x6c, 0x65, 0x64)
+	if z.Cancelled == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Cancelled.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cancelled")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = PlanID(zb0002)
+			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "Start":
+			{
+				var zb0003 int64
+				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Start")
+					return
+				}
+				z.Start = Time(zb0003)
+			}
+		case "End":
+			{
+				var zb0004 int64
+				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "End")
+					return
+				}
+				z.End = Time(zb0004)
+			}
+		case "Handovers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handovers")
+				return
+			}
+			if zb0005 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Handovers) >= int(zb0005) {
+				z.Handovers = (z.Handovers)[:zb0005]
+			} else {
+				z.Handovers = make([]Handover, zb0005)
+			}
+			for za0001 := range z.Handovers {
+				bts, err = z.Handovers[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Handovers", za0001)
+					return
+				}
+			}
+		case "Skipped":
+			z.Skipped, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skipped")
+				return
+			}
+		case "Cancelled":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Cancelled = nil
+			} else {
+				if z.Cancelled == nil {
+					z.Cancelled = new(Cancellation)
+				}
+				bts, err = z.Cancelled.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cancelled")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Plan) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 4 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Handovers {
+		s += z.Handovers[za0001].Msgsize()
+	}
+	s += 8 + msgp.IntSize + 10
+	if z.Cancelled == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cancelled.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z PlanID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -1146,8 +1641,8 @@ func (z PlanID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Planned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Plan))
 	o = msgp.AppendInt64(o, int64(z.Start))
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -1155,6 +1650,7 @@ func (z *Planned) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.Owners[za0001]))
 	}
 	o = msgp.AppendBool(o, z.Loan)
+	o = msgp.AppendBool(o, z.Back)
 	return
 }
 
@@ -1166,8 +1662,8 @@ func (z *Planned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -1214,13 +1710,18 @@ func (z *Planned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Loan")
 		return
 	}
+	z.Back, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Back")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Planned) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1327,9 +1828,9 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Span"
 	o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
@@ -1360,6 +1861,13 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.AllPulled.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "AllPulled")
+		return
+	}
+	// string "Opened"
+	o = append(o, 0xa6, 0x4f, 0x70, 0x65, 0x6e, 0x65, 0x64)
+	o, err = z.Opened.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Opened")
 		return
 	}
 	// string "Planned"
@@ -1458,6 +1966,12 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
+		case "Opened":
+			bts, err = z.Opened.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Opened")
+				return
+			}
 		case "Planned":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1522,7 +2036,7 @@ func (z *Route) Msgsize() (s int) {
 	for za0001 := range z.Windows {
 		s += z.Windows[za0001].Msgsize()
 	}
-	s += 8 + z.Settled.Msgsize() + 10 + z.AllPulled.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s += 8 + z.Settled.Msgsize() + 10 + z.AllPulled.Msgsize() + 7 + z.Opened.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Planned {
 		s += z.Planned[za0002].Msgsize()
 	}
@@ -1856,9 +2370,9 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "Version"
-	o = append(o, 0x88, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8a, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
@@ -1880,6 +2394,9 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LastRoute"
 	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x52, 0x6f, 0x75, 0x74, 0x65)
 	o = msgp.AppendUint64(o, uint64(z.LastRoute))
+	// string "LastPlan"
+	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x50, 0x6c, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.LastPlan))
 	// string "Servers"
 	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
@@ -1918,6 +2435,20 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			o, err = z.Routes[za0004].MarshalMsg(o)
 			if err != nil {
 				err = msgp.WrapError(err, "Routes", za0004)
+				return
+			}
+		}
+	}
+	// string "Plans"
+	o = append(o, 0xa5, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Plans)))
+	for za0005 := range z.Plans {
+		if z.Plans[za0005] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Plans[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Plans", za0005)
 				return
 			}
 		}
@@ -1985,21 +2516,31 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.LastRoute = RouteID(zb0003)
 			}
+		case "LastPlan":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastPlan")
+					return
+				}
+				z.LastPlan = PlanID(zb0004)
+			}
 		case "Servers":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Servers")
 				return
 			}
-			if zb0004 > zf88ce922limitArrays {
+			if zb0005 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Servers) >= int(zb0004) {
-				z.Servers = (z.Servers)[:zb0004]
+			if cap(z.Servers) >= int(zb0005) {
+				z.Servers = (z.Servers)[:zb0005]
 			} else {
-				z.Servers = make([]*Server, zb0004)
+				z.Servers = make([]*Server, zb0005)
 			}
 			for za0002 := range z.Servers {
 				if msgp.IsNil(bts) {
@@ -2020,20 +2561,20 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Buckets":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0005 > zf88ce922limitArrays {
+			if zb0006 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0005) {
-				z.Buckets = (z.Buckets)[:zb0005]
+			if cap(z.Buckets) >= int(zb0006) {
+				z.Buckets = (z.Buckets)[:zb0006]
 			} else {
-				z.Buckets = make([]*Bucket, zb0005)
+				z.Buckets = make([]*Bucket, zb0006)
 			}
 			for za0003 := range z.Buckets {
 				if msgp.IsNil(bts) {
@@ -2054,20 +2595,20 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Routes":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Routes")
 				return
 			}
-			if zb0006 > zf88ce922limitArrays {
+			if zb0007 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Routes) >= int(zb0006) {
-				z.Routes = (z.Routes)[:zb0006]
+			if cap(z.Routes) >= int(zb0007) {
+				z.Routes = (z.Routes)[:zb0007]
 			} else {
-				z.Routes = make([]*Route, zb0006)
+				z.Routes = make([]*Route, zb0007)
 			}
 			for za0004 := range z.Routes {
 				if msgp.IsNil(bts) {
@@ -2087,6 +2628,40 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Plans":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plans")
+				return
+			}
+			if zb0008 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Plans) >= int(zb0008) {
+				z.Plans = (z.Plans)[:zb0008]
+			} else {
+				z.Plans = make([]*Plan, zb0008)
+			}
+			for za0005 := range z.Plans {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Plans[za0005] = nil
+				} else {
+					if z.Plans[za0005] == nil {
+						z.Plans[za0005] = new(Plan)
+					}
+					bts, err = z.Plans[za0005].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Plans", za0005)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2101,7 +2676,7 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Snapshot) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Settings.Msgsize() + 11 + z.LastBucket.Msgsize() + 10 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Settings.Msgsize() + 11 + z.LastBucket.Msgsize() + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Servers {
 		if z.Servers[za0002] == nil {
 			s += msgp.NilSize
@@ -2123,6 +2698,14 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += msgp.NilSize
 		} else {
 			s += z.Routes[za0004].Msgsize()
+		}
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0005 := range z.Plans {
+		if z.Plans[za0005] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Plans[za0005].Msgsize()
 		}
 	}
 	return
@@ -2420,8 +3003,8 @@ func (z Vouching) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Num.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Num")
@@ -2435,6 +3018,7 @@ func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.FixedAt))
 	o = msgp.AppendBool(o, z.Loan)
 	o = msgp.AppendBool(o, z.Closed)
+	o = msgp.AppendBool(o, z.Periodic)
 	return
 }
 
@@ -2446,8 +3030,8 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Num.UnmarshalMsg(bts)
@@ -2504,12 +3088,17 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Closed")
 		return
 	}
+	z.Periodic, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Periodic")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Window) Msgsize() (s int) {
-	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

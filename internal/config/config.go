@@ -34,19 +34,6 @@ func TimeOf(t time.Time) Time { return Time(t.UnixNano()) }
 // Std converts t back, in UTC.
 func (t Time) Std() time.Time { return time.Unix(0, int64(t)).UTC() }
 
-// Settings are the cluster's spans of time. None of them is trusted for safety.
-type Settings struct {
-	LookBack     time.Duration // the fixed span of a pull
-	RenewEvery   time.Duration // how often a route gets a new window, and so a new floor
-	Grace        time.Duration // the wait before anything is forgotten
-	ReplaceAfter time.Duration // the wait before a dead server's routes are moved
-}
-
-// DefaultSettings returns the settings of a new cluster.
-func DefaultSettings() Settings {
-	return Settings{LookBack: 5 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute}
-}
-
 // Server is a storage server.
 type Server struct {
 	ID       ServerID
@@ -82,7 +69,8 @@ type Config struct {
 	Version  Version
 	Hash     Hash
 	Settings Settings
-	// Every bucket and route id up to these has been given out.
+	// Every bucket, route and plan id up to these has been given out.
+	LastPlan   PlanID
 	LastBucket record.BucketID
 	LastRoute  RouteID
 
@@ -90,6 +78,7 @@ type Config struct {
 	names   btree.Map[string, *Bucket]
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]
+	plans   btree.Map[PlanID, *Plan]
 }
 
 // Server returns nil for an unknown id.
@@ -135,8 +124,13 @@ func (c *Config) Servers() iter.Seq[*Server] {
 }
 
 // Buckets yields the buckets in order of name.
-func (c *Config) Buckets() iter.Seq[*Bucket] {
-	return func(yield func(*Bucket) bool) { c.names.Scan(func(_ string, b *Bucket) bool { return yield(b) }) }
+func (c *Config) Buckets() iter.Seq[*Bucket] { return c.BucketsFrom("") }
+
+// BucketsFrom yields the buckets in order of name, from the given name on.
+func (c *Config) BucketsFrom(name string) iter.Seq[*Bucket] {
+	return func(yield func(*Bucket) bool) {
+		c.names.Ascend(name, func(_ string, b *Bucket) bool { return yield(b) })
+	}
 }
 
 // Routes yields the routes in order of id.

@@ -14,9 +14,12 @@ type Delta struct {
 	Settle        []Progress        `msg:",omitempty"`
 	AllPulled     []Progress        `msg:",omitempty"`
 	Complete      []Progress        `msg:",omitempty"`
+	ForgetPlans   []PlanID          `msg:",omitempty"`
+	PutPlans      []Plan            `msg:",omitempty"`
 	Unplan        []Unplanning      `msg:",omitempty"`
 	Plan          []Planning        `msg:",omitempty"`
 	Fix           []Fix             `msg:",omitempty"`
+	Open          []Progress        `msg:",omitempty"`
 	Vouch         []Vouching        `msg:",omitempty"`
 	DeleteBuckets []record.BucketID `msg:",omitempty"`
 }
@@ -60,6 +63,7 @@ type Fix struct {
 	Start        Time
 	Owners       Owners
 	Loan, Closed bool
+	Periodic     bool
 }
 
 // Vouching vouches for a server's present boot on one route.

@@ -20,9 +20,11 @@ type Snapshot struct {
 	Settings   Settings
 	LastBucket record.BucketID
 	LastRoute  RouteID
+	LastPlan   PlanID
 	Servers    []*Server
 	Buckets    []*Bucket
 	Routes     []*Route
+	Plans      []*Plan
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -51,21 +53,25 @@ func (d *Delta) Encode() []byte { return encode(d) }
 // Encode returns the whole config as bytes that Decode takes.
 func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
-		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute,
-		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()),
+		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
+		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()),
 	})
 }
 
-// Decode reads a whole config.
+// Decode reads a whole config. It refuses one that Apply could not have made.
 func Decode(b []byte) (*Config, error) {
 	var s Snapshot
 	if err := decode(b, &s); err != nil {
 		return nil, fmt.Errorf("config snapshot: %w", err)
 	}
-	if slices.Contains(s.Servers, nil) || slices.Contains(s.Buckets, nil) || slices.Contains(s.Routes, nil) {
+	if slices.Contains(s.Servers, nil) || slices.Contains(s.Buckets, nil) || slices.Contains(s.Routes, nil) ||
+		slices.Contains(s.Plans, nil) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
-	c := &Config{Version: s.Version, Hash: s.Hash, Settings: s.Settings, LastBucket: s.LastBucket, LastRoute: s.LastRoute}
+	c := &Config{
+		Version: s.Version, Hash: s.Hash, Settings: s.Settings,
+		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan,
+	}
 	for _, v := range s.Servers {
 		c.servers.Set(v.ID, v)
 	}
@@ -74,6 +80,12 @@ func Decode(b []byte) (*Config, error) {
 	}
 	for _, v := range s.Routes {
 		c.routes.Set(v.ID, v)
+	}
+	for _, v := range s.Plans {
+		c.plans.Set(v.ID, v)
+	}
+	if err := c.check(&s); err != nil {
+		return nil, fmt.Errorf("config snapshot: %w", err)
 	}
 	return c, nil
 }

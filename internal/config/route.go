@@ -11,9 +11,6 @@ import (
 // RouteID names a route. An id is never reused.
 type RouteID uint64
 
-// PlanID names an operator's order, which plans windows for any number of routes.
-type PlanID uint64
-
 // Quorum is how many of a window's three owners suffice.
 const Quorum = 2
 
@@ -33,6 +30,8 @@ type Window struct {
 	Loan bool
 	// Closed marks a window that serves only the check that its bucket is empty, before the bucket is deleted.
 	Closed bool
+	// Periodic marks a renewal that was due by time alone. The window before it was complete.
+	Periodic bool
 }
 
 // Counts reports whether a server that counts since the given version is one of the window's voters (rule 8).
@@ -46,6 +45,7 @@ type Planned struct {
 	Start  Time
 	Owners Owners
 	Loan   bool
+	Back   bool // it hands back what its plan moved
 }
 
 // Vouch lets a restarted server count again for a route's older windows. It lapses at the server's next boot.
@@ -57,6 +57,7 @@ type Vouch struct {
 // Route is a span of keys and the chain of windows that own it.
 //
 //	Floor() <= AllPulled <= Settled <= Last().Num
+//	Opened <= Last().Num
 type Route struct {
 	ID   RouteID
 	Span record.Span
@@ -64,6 +65,7 @@ type Route struct {
 	Windows   []Window
 	Settled   record.WindowNum // two of its owners have pulled
 	AllPulled record.WindowNum // all three have
+	Opened    record.WindowNum // the controller has declared it open, whatever the clocks say
 	Planned   []Planned        // in order of start
 	Vouched   []Vouch
 }
@@ -84,7 +86,7 @@ func (r *Route) Window(n record.WindowNum) *Window {
 
 // Current returns the window that is open at now, or a later one that is known to have opened.
 func (r *Route) Current(now Time, opened record.WindowNum) *Window {
-	opened = max(opened, r.Settled)
+	opened = max(opened, r.Settled, r.Opened)
 	i := len(r.Windows) - 1
 	for r.Windows[i].Num > opened && r.Windows[i].Start > now {
 		i--
