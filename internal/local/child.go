@@ -1,0 +1,79 @@
+package local
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+)
+
+// child is one run of a Process's command.
+type child struct {
+	cmd      *exec.Cmd
+	exited   chan struct{}
+	expected atomic.Bool // it has been told to end
+	err      error       // how it ended; set before exited closes
+}
+
+// startChild calls died if the child ends without having been told to.
+func startChild(p Process, died func(error)) (*child, error) {
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	c := &child{cmd: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
+	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = log, log, childAttributes()
+	if err := c.cmd.Start(); err != nil {
+		return nil, fmt.Errorf("starting %s: %w", p.Name, err)
+	}
+	go func() {
+		_ = c.cmd.Wait() // ProcessState says it all
+		c.err = fmt.Errorf("%s ended (%s); %s", p.Name, c.cmd.ProcessState, p.lastWords())
+		close(c.exited)
+		if !c.expected.Load() {
+			died(c.err)
+		}
+	}()
+	return c, nil
+}
+
+func (c *child) running() bool {
+	select {
+	case <-c.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// end asks the child to end, and wakes it in case it is paused. It does not wait.
+func (c *child) end(with syscall.Signal) {
+	c.expected.Store(true)
+	// The only failure is that it has already ended.
+	_ = c.cmd.Process.Signal(with)
+	_ = c.cmd.Process.Signal(syscall.SIGCONT)
+}
+
+// lastWords quotes the last line of the process's log.
+func (p *Process) lastWords() string {
+	const tailBytes = 2048
+	f, err := os.Open(p.Log)
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err.Error()
+	}
+	tail := make([]byte, tailBytes)
+	n, _ := f.ReadAt(tail, max(0, info.Size()-tailBytes)) // a short log ends in EOF
+	tail = bytes.TrimSpace(tail[:n])
+	if len(tail) == 0 {
+		return p.Log + " is empty"
+	}
+	return fmt.Sprintf("%s ends: %s", p.Log, tail[bytes.LastIndexByte(tail, '\n')+1:])
+}

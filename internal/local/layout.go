@@ -1,0 +1,148 @@
+package local
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/durable"
+	"baton.example/baton/internal/secret"
+)
+
+// The defaults for a new cluster.
+const (
+	DefaultServers = 6
+	DefaultPort    = 9000
+)
+
+const (
+	minServers = 3
+	maxServers = 1000
+	controls   = 3
+	zones      = 3
+)
+
+// Options describe a cluster. When Dir already holds one, a zero Servers or Port means the one that it has.
+type Options struct {
+	Binary  string // the baton program
+	Dir     string
+	Servers int // more than Dir has adds servers
+	Port    int // the first of PortsFor(Servers) ports
+	Skew    time.Duration
+	// Settings are NAME=VALUE. Those of earlier runs in Dir stay unless they are named again.
+	Settings []string
+	// Died, if set, is told of each child that ends by itself once the cluster has started.
+	Died func(error)
+}
+
+// PortsFor returns how many consecutive ports a cluster uses.
+func PortsFor(servers int) int { return 2 * (servers + controls) }
+
+// layout is what makes a reopened cluster the same cluster. The config holds addresses, so they never change.
+//
+// The first servers' S3 ports are consecutive from Port, and so are their peer ports after those.
+// Each control member and each added server then takes the next two.
+type layout struct {
+	Format   int      `json:"format"`
+	Port     int      `json:"port"`
+	First    int      `json:"first_servers"`
+	Servers  int      `json:"servers"`
+	Settings []string `json:"settings,omitempty"`
+}
+
+func layoutPath(dir string) string { return filepath.Join(dir, "layout.json") }
+
+// resolve combines the options with what Dir holds, and checks them. It changes nothing.
+func (o Options) resolve() (*layout, error) {
+	servers := cmp.Or(o.Servers, DefaultServers)
+	l := &layout{Format: format, Port: cmp.Or(o.Port, DefaultPort), First: servers, Servers: servers}
+	if err := readJSON(layoutPath(o.Dir), l); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	servers = cmp.Or(o.Servers, l.Servers)
+	switch {
+	case l.Format != format:
+		return nil, fmt.Errorf("%s has format %d, and this build reads %d", layoutPath(o.Dir), l.Format, format)
+	case servers < minServers || servers > maxServers:
+		return nil, fmt.Errorf("--servers must be from %d to %d", minServers, maxServers)
+	case servers < l.Servers:
+		return nil, fmt.Errorf("the cluster in %s has %d servers, and --servers cannot shrink it", o.Dir, l.Servers)
+	case o.Port != 0 && o.Port != l.Port:
+		return nil, fmt.Errorf("the cluster in %s uses --port %d, which cannot change", o.Dir, l.Port)
+	case l.Port < 1 || l.Port > 1<<16-PortsFor(servers):
+		return nil, fmt.Errorf("--port must be from 1 to %d for %d servers", 1<<16-PortsFor(servers), servers)
+	case o.Skew < 0:
+		return nil, errors.New("--skew must not be negative")
+	}
+	l.Servers = servers
+	for _, setting := range o.Settings {
+		name, _, _ := strings.Cut(setting, "=")
+		l.Settings = append(slices.DeleteFunc(l.Settings, func(old string) bool { return strings.HasPrefix(old, name+"=") }), setting)
+	}
+	return l, nil
+}
+
+// prepare fills Dir with all that the commands need, and describes the processes.
+func (l *layout) prepare(o Options) (*Cluster, error) {
+	c := l.describe(o)
+	if _, err := os.Stat(layoutPath(o.Dir)); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(c.SecretFile); errors.Is(err, fs.ErrNotExist) {
+			if err := durable.WriteFile(c.SecretFile, secret.Generate().Reveal()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	s, err := secret.Load(c.SecretFile)
+	if err != nil {
+		return nil, err
+	}
+	c.AccessKey, c.SecretKey = s.S3Credentials()
+	if err := os.MkdirAll(filepath.Join(o.Dir, "logs"), 0o700); err != nil {
+		return nil, err
+	}
+	return c, writeJSON(layoutPath(o.Dir), l)
+}
+
+func (l *layout) describe(o Options) *Cluster {
+	c := &Cluster{Format: format, SecretFile: filepath.Join(o.Dir, "secret")}
+	process := func(name string, port int) Process {
+		return Process{Name: name, Address: loopback(port), Dir: filepath.Join(o.Dir, name), Log: filepath.Join(o.Dir, "logs", name+".log")}
+	}
+	for i := range controls {
+		c.Controls = append(c.Controls, process("c"+strconv.Itoa(i+1), l.Port+2*(l.First+i)))
+	}
+	common := []string{"--controls", strings.Join(c.ControlAddresses(), ","), "--secret-file", c.SecretFile}
+	for i := range l.Servers {
+		s3, peer := l.Port+i, l.Port+l.First+i
+		if i >= l.First {
+			s3, peer = l.Port+PortsFor(i), l.Port+PortsFor(i)+1
+		}
+		p := process("s"+strconv.Itoa(i+1), peer)
+		p.Zone, p.Endpoint = "z"+strconv.Itoa(i%zones+1), "http://"+loopback(s3)
+		p.Command = append([]string{
+			o.Binary, "server", "--name", p.Name, "--zone", p.Zone, "--dir", p.Dir, "--listen", loopback(s3), "--peer-listen", p.Address,
+		}, common...)
+		if o.Skew > 0 {
+			offset := time.Duration(float64(o.Skew) * (float64(i)/float64(l.Servers-1) - 0.5))
+			p.Command = append(p.Command, "--clock-offset="+offset.Round(time.Microsecond).String())
+		}
+		c.Servers = append(c.Servers, p)
+	}
+	for i := range c.Controls {
+		p := &c.Controls[i]
+		p.Command = append([]string{
+			o.Binary, "control", "--dir", p.Dir, "--listen", p.Address, "--witnesses", strings.Join(addresses(c.Servers), ","),
+		}, common...)
+		for _, setting := range l.Settings {
+			p.Command = append(p.Command, "--set", setting)
+		}
+	}
+	return c
+}

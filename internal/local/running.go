@@ -1,0 +1,218 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"baton.example/baton/internal/durable"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	stopTimeout  = 5 * time.Second
+	readyPoll    = 20 * time.Millisecond
+)
+
+// Running is a cluster whose processes are children of this one. Its methods are safe for concurrent use,
+// but Restart changes a PID in Cluster.
+type Running struct {
+	*Cluster
+	// File is the path of cluster.json.
+	File string
+
+	claim io.Closer
+
+	mu       sync.Mutex
+	children map[string]*child // nil once stopped
+	died     func(error)
+}
+
+// Start launches the cluster in Dir, or a new one, and returns once every server is serving. ctx bounds only that wait.
+func Start(ctx context.Context, o Options) (_ *Running, err error) {
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return nil, err
+	}
+	if o.Binary, err = filepath.Abs(o.Binary); err != nil {
+		return nil, err
+	}
+	l, err := o.resolve()
+	if err != nil {
+		return nil, err
+	}
+	r := &Running{File: filepath.Join(o.Dir, "cluster.json"), children: map[string]*child{}}
+	if r.claim, err = durable.Claim(o.Dir); err != nil {
+		return nil, err
+	}
+	if err := r.launch(ctx, o, l); err != nil {
+		r.Stop()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Running) launch(ctx context.Context, o Options, l *layout) (err error) {
+	if err := checkFree(l.Port, PortsFor(l.Servers)); err != nil {
+		return err
+	}
+	// Scripts take the file as the sign that the cluster is serving.
+	if err := os.Remove(r.File); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if r.Cluster, err = l.prepare(o); err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r.died = fail
+	for _, p := range r.processes() {
+		r.mu.Lock()
+		err := r.start(p)
+		r.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	for _, p := range r.Servers {
+		if err := r.AwaitReady(ctx, p.Name); err != nil {
+			return err
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.died = o.Died
+	return writeJSON(r.File, r.Cluster)
+}
+
+// start needs mu.
+func (r *Running) start(p *Process) error {
+	c, err := startChild(*p, func(err error) {
+		r.mu.Lock()
+		died := r.died
+		r.mu.Unlock()
+		if died != nil {
+			died(err)
+		}
+	})
+	if err == nil {
+		r.children[p.Name], p.PID = c, c.cmd.Process.Pid
+	}
+	return err
+}
+
+func (r *Running) child(name string) (*child, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.children[name]
+	if c == nil {
+		return nil, fmt.Errorf("the cluster has no process %q, or has stopped", name)
+	}
+	return c, nil
+}
+
+// AwaitReady waits until a server is serving. It fails if the server ends first.
+func (r *Running) AwaitReady(ctx context.Context, server string) error {
+	c, err := r.child(server)
+	if err != nil {
+		return err
+	}
+	p := r.Process(server)
+	if p.Endpoint == "" {
+		return fmt.Errorf("%s is not a server", server)
+	}
+	for giveUp := time.After(startTimeout); !ready(ctx, p.Endpoint); {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not serving: %w", server, context.Cause(ctx))
+		case <-c.exited:
+			return c.err
+		case <-giveUp:
+			return fmt.Errorf("%s is not serving after %s; %s; %s", server, startTimeout, p.lastWords(), r.Controls[0].lastWords())
+		case <-time.After(readyPoll):
+		}
+	}
+	return nil
+}
+
+func ready(ctx context.Context, endpoint string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/-/ready", nil)
+	if err != nil {
+		return false
+	}
+	res, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	if err != nil {
+		return false
+	}
+	_ = res.Body.Close()
+	return res.StatusCode == http.StatusOK
+}
+
+// Kill ends a process with SIGKILL, and returns once it is gone.
+func (r *Running) Kill(name string) error {
+	c, err := r.child(name)
+	if err == nil {
+		c.end(syscall.SIGKILL)
+		<-c.exited
+	}
+	return err
+}
+
+// Pause freezes a process until Resume.
+func (r *Running) Pause(name string) error { return r.signal(name, syscall.SIGSTOP) }
+
+// Resume wakes a paused process.
+func (r *Running) Resume(name string) error { return r.signal(name, syscall.SIGCONT) }
+
+func (r *Running) signal(name string, s syscall.Signal) error {
+	c, err := r.child(name)
+	if err != nil {
+		return err
+	}
+	return c.cmd.Process.Signal(s)
+}
+
+// Restart runs the command of a process that has ended, and puts its new PID in the cluster file.
+// It does not wait for it to serve.
+func (r *Running) Restart(name string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c := r.children[name]; c == nil || c.running() {
+		return fmt.Errorf("the cluster has no process %q that has ended", name)
+	}
+	if err := r.start(r.Process(name)); err != nil {
+		return err
+	}
+	return writeJSON(r.File, r.Cluster)
+}
+
+// Stop ends every child, with SIGTERM and after a few seconds with SIGKILL, and returns once all are gone.
+func (r *Running) Stop() {
+	r.mu.Lock()
+	children := r.children
+	r.children, r.died = nil, nil
+	r.mu.Unlock()
+	if children == nil {
+		return
+	}
+	endAll := func(with syscall.Signal) {
+		for _, c := range children {
+			c.end(with)
+		}
+	}
+	endAll(syscall.SIGTERM)
+	defer time.AfterFunc(stopTimeout, func() { endAll(syscall.SIGKILL) }).Stop()
+	for _, c := range children {
+		<-c.exited
+	}
+	_ = r.claim.Close()
+}
