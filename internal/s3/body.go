@@ -1,0 +1,149 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+
+	"baton.example/baton/internal/sigv4"
+)
+
+// body is a request's decoded body. Nothing read from it may be trusted until finish has succeeded.
+type body struct {
+	share
+	source     io.Reader
+	chunks     *sigv4.ChunkReader // the source, if the body is aws-chunked
+	size, left int64
+
+	md5, sha256         hash.Hash // sha256 is nil unless the signature covers the body's hash
+	wantMD5, wantSHA256 []byte
+	checksum            *checksum
+}
+
+// openBody checks all that the headers say about the body, and waits for the memory to read it. The caller releases it.
+func (q *request) openBody(limit int64) (*body, error) {
+	b := &body{source: q, md5: md5.New()}
+	var err error
+	if b.size, err = q.bodySize(limit); err != nil {
+		return nil, err
+	}
+	b.left = b.size
+	if b.checksum, err = q.parseChecksum(); err != nil {
+		return nil, err
+	}
+	if q.r.Header["Content-Md5"] != nil {
+		if b.wantMD5, err = base64.StdEncoding.DecodeString(q.header("Content-Md5")); err != nil || len(b.wantMD5) != md5.Size {
+			return nil, badRequest("InvalidDigest", "Content-MD5 is not an MD5 in base64.")
+		}
+	}
+	if q.payload.Hashed {
+		b.sha256, b.wantSHA256 = sha256.New(), q.payload.Hash[:]
+	}
+	if q.payload.Chunked {
+		b.chunks = sigv4.NewChunkReader(q, q.payload)
+		b.source = b.chunks
+	}
+	b.share, err = q.uploads.admit(q.r.Context(), b.size)
+	return b, err
+}
+
+func (q *request) bodySize(limit int64) (int64, error) {
+	size, decoded := q.r.ContentLength, q.header("X-Amz-Decoded-Content-Length")
+	if q.payload.Chunked {
+		var err error
+		if size, err = strconv.ParseInt(decoded, 10, 64); err != nil {
+			size = -1
+		}
+	} else if _, chunked := withoutAWSChunked(q.header("Content-Encoding")); chunked || decoded != "" {
+		// Taking the body as it is would store the chunks' framing as the file.
+		return 0, badRequest("InvalidRequest", "An aws-chunked body needs a STREAMING form of x-amz-content-sha256.")
+	}
+	if size < 0 {
+		return 0, &apiError{http.StatusLengthRequired, "MissingContentLength", "The request needs Content-Length, or x-amz-decoded-content-length if it is aws-chunked."}
+	}
+	if size > limit {
+		return 0, badRequest("EntityTooLarge", fmt.Sprintf("The body of this request is at most %d bytes.", limit))
+	}
+	return size, nil
+}
+
+// Read yields exactly size bytes, or fails.
+func (b *body) Read(p []byte) (int, error) {
+	if b.left == 0 {
+		return 0, io.EOF
+	}
+	n, err := b.source.Read(p[:min(int64(len(p)), b.left)])
+	b.left -= int64(n)
+	b.md5.Write(p[:n])
+	if b.sha256 != nil {
+		b.sha256.Write(p[:n])
+	}
+	if b.checksum != nil {
+		b.checksum.Write(p[:n])
+	}
+	if err == nil || errors.Is(err, io.EOF) && b.left == 0 {
+		return n, nil
+	}
+	return n, readFailure(err)
+}
+
+func readFailure(err error) error {
+	if _, ok := errors.AsType[*sigv4.Error](err); ok {
+		return err
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return badRequest("RequestTimeout", "The body stopped arriving.")
+	}
+	return badRequest("IncompleteBody", "The body ended before its stated length.")
+}
+
+// finish checks the body against every digest that the request gave, and returns its ETag.
+func (b *body) finish() (string, error) {
+	if b.left > 0 {
+		return "", fmt.Errorf("%d bytes of the body were never read", b.left)
+	}
+	if b.chunks != nil {
+		if err := b.finishChunks(); err != nil {
+			return "", err
+		}
+	}
+	if b.sha256 != nil && !bytes.Equal(b.sha256.Sum(nil), b.wantSHA256) {
+		return "", badRequest("XAmzContentSHA256Mismatch", "The body does not match its x-amz-content-sha256.")
+	}
+	sum := b.md5.Sum(nil)
+	if b.wantMD5 != nil && !bytes.Equal(sum, b.wantMD5) {
+		return "", badRequest("BadDigest", "The body does not match its Content-MD5.")
+	}
+	if b.checksum != nil {
+		if err := b.checksum.verify(); err != nil {
+			return "", err
+		}
+	}
+	return hex.EncodeToString(sum), nil
+}
+
+// finishChunks reads what follows the last byte: the last signatures and the trailer.
+func (b *body) finishChunks() error {
+	if _, err := io.ReadFull(b.chunks, make([]byte, 1)); err == nil {
+		return badRequest("InvalidRequest", "The body is longer than x-amz-decoded-content-length.")
+	} else if !errors.Is(err, io.EOF) {
+		return readFailure(err)
+	}
+	name, value := b.chunks.Trailer()
+	switch announced := b.checksum != nil && b.checksum.trailing; {
+	case announced && name == b.checksum.name:
+		return b.checksum.expect(value)
+	case announced || name != "":
+		return badRequest("MalformedTrailerError", "The body's trailer is not the one that x-amz-trailer names.")
+	}
+	return nil
+}

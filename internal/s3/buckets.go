@@ -1,0 +1,121 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"baton.example/baton/internal/sigv4"
+)
+
+const regionHeader = "X-Amz-Bucket-Region"
+
+func validBucketName(name string) bool {
+	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 {
+		return false
+	}
+	for label := range strings.SplitSeq(name, ".") {
+		if label == "" || strings.Trim(label, "-") != label || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *request) createBucket() error {
+	if !validBucketName(q.bucket) {
+		return badRequest("InvalidBucketName", "A bucket's name is a host name of 3 to 63 lower-case letters, digits, hyphens and dots, and not an IP address.")
+	}
+	b, err := q.openBody(maxXMLBytes)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	var settings struct {
+		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		LocationConstraint string
+		Unknown            *xml.Name `xml:",any"`
+	}
+	if err := decodeXML(b, &settings); err != nil {
+		return err
+	}
+	if settings.Unknown != nil {
+		return notImplemented("the element " + settings.Unknown.Local)
+	}
+	if settings.LocationConstraint != "" && settings.LocationConstraint != sigv4.Region {
+		return badRequest("InvalidLocationConstraint", "The only region is "+sigv4.Region+".")
+	}
+	if err := q.Backend.CreateBucket(q.bucket); err != nil {
+		return err
+	}
+	q.set("Location", "/"+q.bucket)
+	return q.respond(http.StatusOK)
+}
+
+func (q *request) headBucket() error {
+	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+		return err
+	}
+	q.set(regionHeader, sigv4.Region)
+	return q.respond(http.StatusOK)
+}
+
+func (q *request) deleteBucket() error {
+	if err := q.Backend.DeleteBucket(q.bucket); err != nil {
+		return err
+	}
+	return q.respond(http.StatusNoContent)
+}
+
+func (q *request) getBucketLocation() error {
+	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+		return err
+	}
+	// S3 writes us-east-1 as no constraint.
+	return q.respondXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
+	}{})
+}
+
+type listedBucket struct{ Name, CreationDate, BucketRegion string }
+
+type bucketList struct {
+	XMLName           xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListAllMyBucketsResult"`
+	Owner             *owner
+	Buckets           struct{ Bucket []listedBucket }
+	Prefix            string `xml:",omitempty"`
+	ContinuationToken string `xml:",omitempty"`
+}
+
+// listBuckets returns every bucket unless max-buckets is given: a client that does not ask for pages would not follow them.
+func (q *request) listBuckets() error {
+	limit, err := q.count("max-buckets", maxPageBuckets)
+	if err != nil {
+		return err
+	}
+	if limit == 0 {
+		return invalidArgument("max-buckets must be at least 1.")
+	}
+	from, err := parsePageToken(q.query.Get("continuation-token"))
+	if err != nil {
+		return err
+	}
+	cfg, err := q.Backend.Latest()
+	if err != nil {
+		return err
+	}
+	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
+	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
+	for b := range cfg.Buckets() {
+		if b.Name < from || !strings.HasPrefix(b.Name, list.Prefix) || region != "" && region != sigv4.Region {
+			continue
+		}
+		if paged && len(list.Buckets.Bucket) == limit {
+			list.ContinuationToken = pageToken(b.Name)
+			break
+		}
+		list.Buckets.Bucket = append(list.Buckets.Bucket, listedBucket{b.Name, b.Created.Std().Format(xmlTimeFormat), sigv4.Region})
+	}
+	return q.respondXML(http.StatusOK, list)
+}

@@ -1,0 +1,112 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+)
+
+func quoted(etag string) string { return `"` + etag + `"` }
+
+// modified returns a file's time as clients see it, in whole seconds.
+func modified(r *record.Record) time.Time {
+	return time.Unix(0, r.Meta.Modified).Truncate(time.Second).UTC()
+}
+
+// etagListed reports whether a list of entity tags, or "*", covers etag. As in S3, the quotes are optional.
+func etagListed(list, etag string, allowWeak bool) bool {
+	for tag := range strings.SplitSeq(list, ",") {
+		if tag = strings.TrimSpace(tag); allowWeak {
+			tag = strings.TrimPrefix(tag, "W/")
+		}
+		if tag == "*" || strings.Trim(tag, `"`) == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// readConditions are the conditional headers of a GET or HEAD. Zero values are absent ones.
+type readConditions struct {
+	match, noneMatch, ifRange      string
+	modifiedSince, unmodifiedSince time.Time
+}
+
+func (q *request) parseReadConditions() (c readConditions, err error) {
+	c = readConditions{match: q.header("If-Match"), noneMatch: q.header("If-None-Match"), ifRange: q.header("If-Range")}
+	if c.modifiedSince, err = q.dateHeader("If-Modified-Since"); err != nil {
+		return c, err
+	}
+	c.unmodifiedSince, err = q.dateHeader("If-Unmodified-Since")
+	return c, err
+}
+
+func (q *request) dateHeader(name string) (time.Time, error) {
+	value := q.header(name)
+	if value == "" {
+		return time.Time{}, nil
+	}
+	t, err := http.ParseTime(value)
+	if err != nil {
+		return t, invalidArgument(name + " is not an HTTP date.")
+	}
+	return t, nil
+}
+
+// failed reports whether the answer is 412. Here and in unchanged, a tag overrules a date.
+func (c *readConditions) failed(r *record.Record) bool {
+	if c.match != "" {
+		return !etagListed(c.match, r.Meta.ETag, false)
+	}
+	return !c.unmodifiedSince.IsZero() && modified(r).After(c.unmodifiedSince)
+}
+
+// unchanged reports whether the answer is 304.
+func (c *readConditions) unchanged(r *record.Record) bool {
+	if c.noneMatch != "" {
+		return etagListed(c.noneMatch, r.Meta.ETag, true)
+	}
+	return !c.modifiedSince.IsZero() && !modified(r).After(c.modifiedSince)
+}
+
+// allowsRange reports whether If-Range lets a Range apply. A date never does: two versions can share one,
+// and the client would splice them.
+func (c *readConditions) allowsRange(r *record.Record) bool {
+	return c.ifRange == "" || c.ifRange == quoted(r.Meta.ETag)
+}
+
+// writeCondition returns the Write.If that the request asks for, or nil.
+func (q *request) writeCondition() (func(*record.Record) error, error) {
+	match, noneMatch := q.r.Header["If-Match"] != nil, q.r.Header["If-None-Match"] != nil
+	switch {
+	case noneMatch && (match || q.header("If-None-Match") != "*"):
+		return nil, notImplemented("If-None-Match on a write, except as * and without If-Match")
+	case noneMatch:
+		return ifAbsent, nil
+	case match:
+		return ifMatch(q.header("If-Match")), nil
+	}
+	return nil, nil
+}
+
+func ifAbsent(present *record.Record) error {
+	if present.Live {
+		return coord.ErrPrecondition
+	}
+	return nil
+}
+
+func ifMatch(list string) func(*record.Record) error {
+	return func(present *record.Record) error {
+		if !present.Live {
+			return coord.ErrNoSuchKey
+		}
+		if !etagListed(list, present.Meta.ETag, false) {
+			return coord.ErrPrecondition
+		}
+		return nil
+	}
+}

@@ -1,0 +1,108 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/s3/extension"
+)
+
+// parallelDeletes is how many keys of one DeleteObjects are in flight.
+const parallelDeletes = 32
+
+func (q *request) deleteObject() error {
+	write, err := q.newWrite()
+	if err != nil {
+		return err
+	}
+	version, err := q.Backend.Write(write)
+	if err != nil {
+		return err
+	}
+	q.set(extension.VersionHeader, version.String())
+	return q.respond(http.StatusNoContent)
+}
+
+type deleteRequest struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []keyToDelete `xml:"Object"`
+	Unknown *xml.Name     `xml:",any"`
+}
+
+type keyToDelete struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	ETag      *string
+	Unknown   *xml.Name `xml:",any"`
+}
+
+type deleteOutcome struct {
+	Key     exactText
+	Code    string `xml:",omitempty"`
+	Message string `xml:",omitempty"`
+}
+
+type deleteResult struct {
+	XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ DeleteResult"`
+	Deleted []deleteOutcome
+	Errors  []deleteOutcome `xml:"Error"`
+}
+
+func (q *request) deleteObjects() error {
+	b, err := q.openBody(maxXMLBytes)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	var order deleteRequest
+	if err := decodeXML(b, &order); err != nil {
+		return err
+	}
+	if order.Unknown != nil || len(order.Objects) == 0 || len(order.Objects) > maxPageKeys {
+		return badRequest("MalformedXML", "Delete must hold from 1 to 1,000 Object elements, and otherwise only Quiet.")
+	}
+	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+		return err
+	}
+	failures := make([]error, len(order.Objects))
+	var group errgroup.Group
+	group.SetLimit(parallelDeletes)
+	for i, object := range order.Objects {
+		group.Go(func() error { failures[i] = q.deleteOne(object); return nil })
+	}
+	_ = group.Wait() // each key has its own outcome
+	var result deleteResult
+	for i, object := range order.Objects {
+		if failures[i] != nil {
+			e := q.explain(failures[i])
+			result.Errors = append(result.Errors, deleteOutcome{exactText(object.Key), e.code, e.message})
+		} else if !order.Quiet {
+			result.Deleted = append(result.Deleted, deleteOutcome{Key: exactText(object.Key)})
+		}
+	}
+	return q.respondXML(http.StatusOK, result)
+}
+
+func (q *request) deleteOne(object keyToDelete) error {
+	switch {
+	case object.Unknown != nil:
+		return notImplemented("the element " + object.Unknown.Local)
+	case object.VersionID != "" && object.VersionID != "null":
+		return notImplemented("versioning")
+	case object.Key == "":
+		return invalidArgument("The key is empty.")
+	}
+	if err := checkKey(object.Key); err != nil {
+		return err
+	}
+	write := coord.Write{Bucket: q.bucket, Key: object.Key, Abandoned: q.abandoned}
+	if object.ETag != nil {
+		write.If = ifMatch(*object.ETag)
+	}
+	_, err := q.Backend.Write(write)
+	return err
+}

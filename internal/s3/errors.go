@@ -1,0 +1,81 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/sigv4"
+)
+
+// apiError is an error as S3 reports it. Only status 500 leaves open whether the request took effect.
+type apiError struct {
+	status        int
+	code, message string
+}
+
+func (e *apiError) Error() string { return e.code + ": " + e.message }
+
+func badRequest(code, message string) error { return &apiError{http.StatusBadRequest, code, message} }
+
+func invalidArgument(message string) error { return badRequest("InvalidArgument", message) }
+
+func notImplemented(what string) error {
+	return &apiError{http.StatusNotImplemented, "NotImplemented", "Baton does not implement " + what + "."}
+}
+
+// explain turns any error into S3's form.
+func (q *request) explain(err error) *apiError {
+	// Checked first: whatever else went wrong, the client must not conclude that nothing changed.
+	if errors.Is(err, coord.ErrIndeterminate) {
+		q.Log.Warn("write is indeterminate", "bucket", q.bucket, "error", err)
+		return &apiError{http.StatusInternalServerError, "InternalError", "The write may or may not have taken effect."}
+	}
+	if e, ok := errors.AsType[*apiError](err); ok {
+		return e
+	}
+	if e, ok := errors.AsType[*sigv4.Error](err); ok {
+		switch e.Code {
+		case "AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed":
+			return &apiError{http.StatusForbidden, e.Code, e.Message}
+		}
+		return &apiError{http.StatusBadRequest, e.Code, e.Message}
+	}
+	switch {
+	case errors.Is(err, coord.ErrNoSuchKey):
+		return &apiError{http.StatusNotFound, "NoSuchKey", "The key does not exist."}
+	case errors.Is(err, coord.ErrNoSuchBucket):
+		return &apiError{http.StatusNotFound, "NoSuchBucket", "The bucket does not exist."}
+	case errors.Is(err, coord.ErrBucketExists):
+		return &apiError{http.StatusConflict, "BucketAlreadyOwnedByYou", "The bucket already exists."}
+	case errors.Is(err, coord.ErrBucketNotEmpty):
+		return &apiError{http.StatusConflict, "BucketNotEmpty", "The bucket still holds files."}
+	case errors.Is(err, coord.ErrPrecondition):
+		return &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "A condition of the request does not hold."}
+	case errors.Is(err, coord.ErrFull):
+		return &apiError{http.StatusInsufficientStorage, "InsufficientStorage", "The servers that own this key are out of disk space. Nothing was stored."}
+	case errors.Is(err, coord.ErrUnavailable):
+		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "Too few servers answered. Nothing has changed; try again."}
+	case errors.Is(err, coord.ErrAbandoned):
+		return &apiError{http.StatusBadRequest, "RequestTimeout", "The client closed its side of the connection, so the request was dropped."}
+	}
+	q.Log.Error("request failed", "method", q.r.Method, "bucket", q.bucket, "error", err)
+	return &apiError{http.StatusInternalServerError, "InternalError", "The request failed. The server's log has the cause."}
+}
+
+func (q *request) fail(err error) {
+	e := q.explain(err)
+	document := struct {
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
+		Resource      string
+		Region        string `xml:",omitempty"`
+	}{Code: e.code, Message: e.message, Resource: q.r.URL.Path}
+	if e.code == "AuthorizationHeaderMalformed" {
+		// Clients that guessed another region sign again for this one.
+		document.Region = sigv4.Region
+		q.set(regionHeader, sigv4.Region)
+	}
+	_ = q.respondXML(e.status, document) // a struct of strings always marshals
+}

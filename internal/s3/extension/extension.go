@@ -1,0 +1,45 @@
+// Package extension defines what Baton adds to S3. The front end and the routing client share it.
+package extension
+
+import "time"
+
+const (
+	// VersionHeader carries a file's version in responses.
+	VersionHeader = "X-Baton-Version"
+	// StampHeader carries, in responses, the config version that last gave the key's route a window.
+	// Routes whose Version is lower are out of date.
+	StampHeader = "X-Baton-Routes"
+	// ReservationHeader carries a token: in the response to ReserveParam, and then in every attempt of the write.
+	ReservationHeader = "X-Baton-Reservation"
+
+	// RoutesParam makes a GET of a bucket return its Routes.
+	RoutesParam = "baton-routes"
+	// ReserveParam makes a POST to a key reserve a version for one write.
+	ReserveParam = "baton-reserve"
+
+	// ReadyPath answers 200, without authentication, on a server that is serving. No bucket can be named "-".
+	ReadyPath = "/-/ready"
+)
+
+// RoutesFormat changes only when an older reader would misread Routes. Readers skip fields that they do not know.
+const RoutesFormat = 1
+
+// Routes is one bucket's part of one version of the config.
+type Routes struct {
+	Format  int     `json:"format"`
+	Version uint64  `json:"version"`
+	Routes  []Route `json:"routes"` // in order of From, starting at 0
+}
+
+// Route serves the key hashes from From up to the next route's.
+type Route struct {
+	From    uint64   `json:"from,string"`
+	Windows []Window `json:"windows"` // from the settled one to the last fixed one; never empty
+}
+
+// Window lasts from Start to its successor's.
+type Window struct {
+	Number uint32    `json:"number"`
+	Start  time.Time `json:"start"`
+	Owners []string  `json:"owners"` // their S3 endpoints
+}

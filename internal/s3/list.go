@@ -1,0 +1,165 @@
+package s3
+
+import (
+	"encoding/base64"
+	"encoding/xml"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/sigv4"
+)
+
+// pageTokenFormat starts every continuation token. The rest is the name from which the listing goes on.
+const pageTokenFormat = "1."
+
+func pageToken(from string) string {
+	return pageTokenFormat + base64.RawURLEncoding.EncodeToString([]byte(from))
+}
+
+func parsePageToken(token string) (string, error) {
+	encoded, ok := strings.CutPrefix(token, pageTokenFormat)
+	from, err := base64.RawURLEncoding.DecodeString(encoded)
+	if token != "" && (!ok || err != nil || len(from) > maxKeyBytes+1) {
+		return "", invalidArgument("The continuation token is not one that Baton gave out.")
+	}
+	return string(from), nil
+}
+
+// count returns a parameter that limits a page. It is at most the given default.
+func (q *request) count(name string, most int) (int, error) {
+	text, ok := q.query.Lookup(name)
+	if !ok {
+		return most, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, invalidArgument(name + " must be a number from 0 to 2147483647.")
+	}
+	return min(int(n), most), nil
+}
+
+type listedFile struct {
+	Key                exactText
+	LastModified, ETag string
+	Size               int64
+	StorageClass       string
+	Owner              *owner
+}
+
+type listedPrefix struct{ Prefix exactText }
+
+// objectList is what both versions of ListObjects answer.
+type objectList struct {
+	Name           string
+	Prefix         exactText
+	Delimiter      exactText `xml:",omitempty"`
+	MaxKeys        int
+	EncodingType   string `xml:",omitempty"`
+	IsTruncated    bool
+	Contents       []listedFile
+	CommonPrefixes []listedPrefix
+}
+
+func (l *objectList) encode(key string) exactText {
+	if l.EncodingType != "" {
+		key = sigv4.EscapePath(key)
+	}
+	return exactText(key)
+}
+
+// listObjects lists the keys that are above after, or, if from is given, that are not below from.
+func (q *request) listObjects(after, from string, filesOwner *owner) (*objectList, *walk, error) {
+	w := &walk{prefix: q.query.Get("prefix"), delimiter: q.query.Get("delimiter"), from: from}
+	for _, text := range []string{w.prefix, w.delimiter, after} {
+		if len(text) > maxKeyBytes || !utf8.ValidString(text) {
+			return nil, nil, invalidArgument("A prefix, delimiter or marker is at most 1,024 bytes of UTF-8.")
+		}
+	}
+	encoding := q.query.Get("encoding-type")
+	if encoding != "" && encoding != "url" {
+		return nil, nil, invalidArgument("encoding-type must be url.")
+	}
+	var err error
+	if w.limit, err = q.count("max-keys", maxPageKeys); err != nil {
+		return nil, nil, err
+	}
+	if from == "" && after != "" {
+		w.skip(after)
+	}
+	if w.limit == 0 {
+		err = q.Backend.HeadBucket(q.bucket)
+	} else {
+		err = w.run(func(from string, limit int) (coord.Page, error) {
+			if q.r.Context().Err() != nil {
+				return coord.Page{}, coord.ErrAbandoned
+			}
+			return q.Backend.List(q.bucket, w.prefix, from, limit)
+		})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	l := &objectList{Name: q.bucket, MaxKeys: w.limit, EncodingType: encoding, IsTruncated: w.truncated}
+	l.Prefix, l.Delimiter = l.encode(w.prefix), l.encode(w.delimiter)
+	for _, f := range w.files {
+		l.Contents = append(l.Contents, listedFile{
+			l.encode(f.Name), modified(&f.Record).Format(xmlTimeFormat), quoted(f.Record.Meta.ETag), f.Record.Size, storageClass, filesOwner,
+		})
+	}
+	for _, p := range w.prefixes {
+		l.CommonPrefixes = append(l.CommonPrefixes, listedPrefix{l.encode(p)})
+	}
+	return l, w, nil
+}
+
+func (q *request) listObjectsV1() error {
+	marker := q.query.Get("marker")
+	l, w, err := q.listObjects(marker, "", soleOwner())
+	if err != nil {
+		return err
+	}
+	result := struct {
+		XMLName    xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListBucketResult"`
+		Marker     exactText
+		NextMarker exactText `xml:",omitempty"`
+		objectList
+	}{Marker: l.encode(marker), objectList: *l}
+	if w.truncated {
+		result.NextMarker = l.encode(w.last)
+	}
+	return q.respondXML(http.StatusOK, result)
+}
+
+func (q *request) listObjectsV2() error {
+	if q.query.Get("list-type") != "2" {
+		return invalidArgument("list-type must be 2.")
+	}
+	token, after := q.query.Get("continuation-token"), q.query.Get("start-after")
+	from, err := parsePageToken(token)
+	if err != nil {
+		return err
+	}
+	var filesOwner *owner
+	if strings.EqualFold(q.query.Get("fetch-owner"), "true") {
+		filesOwner = soleOwner()
+	}
+	l, w, err := q.listObjects(after, from, filesOwner)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		XMLName               xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListBucketResult"`
+		KeyCount              int
+		StartAfter            exactText `xml:",omitempty"`
+		ContinuationToken     string    `xml:",omitempty"`
+		NextContinuationToken string    `xml:",omitempty"`
+		objectList
+	}{KeyCount: w.count(), StartAfter: l.encode(after), ContinuationToken: token, objectList: *l}
+	if w.truncated {
+		result.NextContinuationToken = pageToken(w.from)
+	}
+	return q.respondXML(http.StatusOK, result)
+}

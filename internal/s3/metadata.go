@@ -1,0 +1,101 @@
+package s3
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"baton.example/baton/internal/record"
+)
+
+const (
+	metadataPrefix = "X-Amz-Meta-"
+	overridePrefix = "response-"
+	storageClass   = "STANDARD"
+)
+
+// contentHeaders returns the standard headers that are stored with a file, and that a read may override.
+func contentHeaders() [6]string {
+	return [...]string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires"}
+}
+
+// headersToStore returns the request's metadata, spelled as responses spell it: x-amz-* in lower case.
+func (q *request) headersToStore() ([]record.Header, error) {
+	var headers []record.Header
+	user := 0
+	for name := range q.r.Header {
+		if strings.HasPrefix(name, metadataPrefix) {
+			value := q.header(name)
+			headers = append(headers, record.Header{Name: strings.ToLower(name), Value: value})
+			user += len(name) - len(metadataPrefix) + len(value)
+		}
+	}
+	if user > maxMetadataBytes {
+		return nil, badRequest("MetadataTooLarge", "User metadata is at most 2,048 bytes.")
+	}
+	slices.SortFunc(headers, func(a, b record.Header) int { return strings.Compare(a.Name, b.Name) })
+	for _, name := range contentHeaders() {
+		value := q.header(name)
+		if name == "Content-Encoding" {
+			value, _ = withoutAWSChunked(value)
+		}
+		if value != "" {
+			headers = append(headers, record.Header{Name: name, Value: value})
+		}
+	}
+	total := 0
+	for _, h := range headers {
+		total += len(h.Name) + len(h.Value)
+	}
+	if total > maxStoredBytes {
+		return nil, badRequest("RequestHeaderSectionTooLarge", "The headers stored with a file are at most 8,192 bytes.")
+	}
+	return headers, nil
+}
+
+// withoutAWSChunked removes from a Content-Encoding the coding that describes the request and not the file.
+func withoutAWSChunked(encoding string) (rest string, found bool) {
+	if encoding == "" {
+		return "", false
+	}
+	all := strings.Split(encoding, ",")
+	kept := slices.DeleteFunc(all, func(c string) bool { return strings.EqualFold(strings.TrimSpace(c), "aws-chunked") })
+	return strings.TrimSpace(strings.Join(kept, ",")), len(kept) < len(all)
+}
+
+// overrides returns the headers that the response-* parameters ask for.
+func (q *request) overrides() ([]record.Header, error) {
+	var headers []record.Header
+	for _, p := range q.query {
+		wanted, ok := strings.CutPrefix(p.Name, overridePrefix)
+		if !ok {
+			continue
+		}
+		if !httpguts.ValidHeaderFieldValue(p.Value) {
+			return nil, invalidArgument("The parameter " + p.Name + " is not valid as a header.")
+		}
+		for _, name := range contentHeaders() {
+			if strings.EqualFold(name, wanted) {
+				headers = append(headers, record.Header{Name: name, Value: p.Value})
+			}
+		}
+	}
+	return headers, nil
+}
+
+// setStored sets a file's stored headers on the response. Its checksum is among them only if asked for.
+func (q *request) setStored(headers []record.Header, withChecksum bool) {
+	for _, h := range headers {
+		if !strings.HasPrefix(h.Name, "x-amz-checksum-") {
+			q.set(h.Name, h.Value)
+		} else if withChecksum {
+			q.setChecksum(h.Name, h.Value)
+		}
+	}
+}
+
+func (q *request) setChecksum(name, value string) {
+	q.set(name, value)
+	q.set(checksumTypeHeader, fullObject)
+}

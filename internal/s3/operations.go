@@ -1,0 +1,155 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/sigv4"
+)
+
+// target is what a path names.
+type target int
+
+const (
+	onService target = iota
+	onBucket
+	onKey
+)
+
+// operation is one S3 call, with everything that it honours. A request that holds anything else is refused.
+type operation struct {
+	target   target
+	method   string
+	selector string // the query parameter that picks it, if any
+	serve    func(*request) error
+	params   []string
+	// headers lists those for which changesMeaning holds. A name that ends in "-" is a prefix.
+	headers []string
+}
+
+// operations returns every call that is served. The first match wins.
+func operations() []operation {
+	digests := []string{"X-Amz-Decoded-Content-Length", "X-Amz-Trailer", "X-Amz-Sdk-Checksum-Algorithm"}
+	for _, a := range checksumAlgorithms() {
+		digests = append(digests, a.header)
+	}
+	writeConditions := []string{"If-Match", "If-None-Match", extension.ReservationHeader}
+	putHeaders := slices.Concat(digests, writeConditions, []string{metadataPrefix})
+	readHeaders := []string{"Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", checksumModeHeader}
+	var overrides []string
+	for _, name := range contentHeaders() {
+		overrides = append(overrides, overridePrefix+strings.ToLower(name))
+	}
+	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
+	return []operation{
+		{onKey, http.MethodGet, "", (*request).getObject, overrides, readHeaders},
+		{onKey, http.MethodHead, "", (*request).getObject, overrides, readHeaders},
+		{onKey, http.MethodPut, "", (*request).putObject, nil, putHeaders},
+		{onKey, http.MethodDelete, "", (*request).deleteObject, nil, writeConditions},
+		{onKey, http.MethodPost, extension.ReserveParam, (*request).reserve, nil, nil},
+		{onBucket, http.MethodGet, extension.RoutesParam, (*request).getRoutes, nil, nil},
+		{onBucket, http.MethodGet, "location", (*request).getBucketLocation, nil, nil},
+		{onBucket, http.MethodGet, "list-type", (*request).listObjectsV2, slices.Concat(listParams, []string{"continuation-token", "start-after", "fetch-owner"}), nil},
+		{onBucket, http.MethodGet, "", (*request).listObjectsV1, slices.Concat(listParams, []string{"marker"}), nil},
+		{onBucket, http.MethodHead, "", (*request).headBucket, nil, nil},
+		{onBucket, http.MethodPut, "", (*request).createBucket, nil, digests},
+		{onBucket, http.MethodDelete, "", (*request).deleteBucket, nil, nil},
+		{onBucket, http.MethodPost, "delete", (*request).deleteObjects, nil, digests},
+		{onService, http.MethodGet, "", (*request).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
+	}
+}
+
+// operation picks the request's operation, and makes sure that it honours all of the request.
+func (q *request) operation() (*operation, error) {
+	on := onService
+	if q.key != "" {
+		on = onKey
+	} else if q.bucket != "" {
+		on = onBucket
+	}
+	for i := range q.operations {
+		op := &q.operations[i]
+		if op.target == on && op.method == q.r.Method && (op.selector == "" || q.query.Has(op.selector)) {
+			if err := q.screenParams(op); err != nil {
+				return nil, err
+			}
+			return op, q.screenHeaders(op)
+		}
+	}
+	if q.query.Has("uploads") || q.query.Has("uploadId") {
+		return nil, notImplemented(multipart)
+	}
+	return nil, notImplemented("this " + q.r.Method + " request")
+}
+
+const multipart = "multipart uploads; send the file in one PUT of at most 5 GiB"
+
+// screenParams also turns x-amz-* parameters into the headers that they stand for in a presigned URL.
+func (q *request) screenParams(op *operation) error {
+	for _, p := range q.query {
+		switch {
+		case p.Name == op.selector, slices.Contains(op.params, p.Name), sigv4.IsAuthParam(p.Name):
+		case p.Name == "versionId" && p.Value == "null" && op.target == onKey: // an unversioned file's only version
+		case strings.HasPrefix(strings.ToLower(p.Name), "x-amz-"):
+			if !httpguts.ValidHeaderFieldName(p.Name) || !httpguts.ValidHeaderFieldValue(p.Value) {
+				return invalidArgument("The parameter " + p.Name + " is not valid as a header.")
+			}
+			if !slices.Contains(q.r.Header.Values(p.Name), p.Value) {
+				q.r.Header.Add(p.Name, p.Value)
+			}
+		case strings.HasPrefix(p.Name, "x-"): // S3 leaves these to clients, and SDKs send x-id
+		case p.Name == "uploads", p.Name == "uploadId", p.Name == "partNumber":
+			return notImplemented(multipart)
+		default:
+			return notImplemented("the parameter " + p.Name + " on this request")
+		}
+	}
+	return nil
+}
+
+func (q *request) screenHeaders(op *operation) error {
+	for name := range q.r.Header {
+		if changesMeaning(name) && !op.honours(name) && !statesDefault(name, q.header(name)) {
+			return notImplemented("the header " + strings.ToLower(name) + " on this request")
+		}
+	}
+	return nil
+}
+
+func (op *operation) honours(header string) bool {
+	return slices.ContainsFunc(op.headers, func(h string) bool {
+		return h == header || strings.HasSuffix(h, "-") && strings.HasPrefix(header, h)
+	})
+}
+
+// changesMeaning reports whether ignoring a header could make a request do what its sender did not ask for.
+func changesMeaning(name string) bool {
+	switch name {
+	case "X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-User-Agent", "X-Amz-Api-Version", "X-Amz-Te":
+		return false
+	case "Range", "Content-Range":
+		return true
+	}
+	return strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "If-") || strings.HasPrefix(name, "X-Baton-")
+}
+
+// statesDefault reports whether a header only asks for what Baton does anyway. Several clients always send these.
+func statesDefault(name, value string) bool {
+	switch name {
+	case "X-Amz-Acl":
+		return value == "private" || value == "bucket-owner-full-control"
+	case "X-Amz-Storage-Class":
+		return value == storageClass
+	case "X-Amz-Bucket-Object-Lock-Enabled":
+		return strings.EqualFold(value, "false")
+	case "X-Amz-Object-Ownership":
+		return value == "BucketOwnerEnforced"
+	case checksumTypeHeader:
+		return value == fullObject
+	}
+	return false
+}

@@ -1,0 +1,62 @@
+package s3
+
+import (
+	"net/http"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/s3/extension"
+)
+
+// newWrite returns what a PUT and a DELETE share. As it stands, it is a delete.
+func (q *request) newWrite() (w coord.Write, err error) {
+	w = coord.Write{Bucket: q.bucket, Key: q.key, Abandoned: q.abandoned}
+	if w.If, err = q.writeCondition(); err != nil {
+		return w, err
+	}
+	if q.r.Header[extension.ReservationHeader] == nil {
+		return w, nil
+	}
+	if w.If != nil {
+		return w, invalidArgument("A conditional write cannot use a reservation.")
+	}
+	w.Reserved, err = q.openReservation(q.header(extension.ReservationHeader))
+	return w, err
+}
+
+func (q *request) putObject() error {
+	write, err := q.newWrite()
+	if err != nil {
+		return err
+	}
+	var meta record.Meta
+	if meta.Headers, err = q.headersToStore(); err != nil {
+		return err
+	}
+	b, err := q.openBody(maxObjectBytes)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	write.Body, write.Size = b, b.size
+	write.Describe = func() (_ record.Meta, err error) {
+		if meta.ETag, err = b.finish(); err != nil {
+			return record.Meta{}, err
+		}
+		if b.checksum != nil {
+			meta.Headers = append(meta.Headers, record.Header{Name: b.checksum.name, Value: b.checksum.value()})
+		}
+		meta.Modified = q.Now().UnixNano()
+		return meta, nil
+	}
+	version, err := q.Backend.Write(write)
+	if err != nil {
+		return err
+	}
+	q.set("ETag", quoted(meta.ETag))
+	q.set(extension.VersionHeader, version.String())
+	if b.checksum != nil {
+		q.setChecksum(b.checksum.name, b.checksum.value())
+	}
+	return q.respond(http.StatusOK)
+}

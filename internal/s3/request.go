@@ -1,0 +1,125 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/sigv4"
+)
+
+// request is one request being served.
+type request struct {
+	*handler
+	w    http.ResponseWriter
+	r    *http.Request
+	conn net.Conn
+
+	bucket, key string
+	query       sigv4.Query
+	payload     sigv4.Payload
+
+	// values backs the response's header values, which would otherwise cost an allocation each.
+	values [10]string
+	used   int
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
+	if r.ContentLength != 0 {
+		// This also covers what net/http does by itself: sending 100 Continue, and draining a refused body.
+		_ = q.conn.SetDeadline(time.Now().Add(h.limits.idle))
+	}
+	if err := q.serve(); err != nil {
+		q.fail(err)
+	}
+}
+
+// serve returns an error only if it has not begun to respond.
+func (q *request) serve() (err error) {
+	if q.r.URL.Path == extension.ReadyPath && (q.r.Method == http.MethodGet || q.r.Method == http.MethodHead) {
+		return q.respond(http.StatusOK)
+	}
+	if q.r.ContentLength == 0 && strings.EqualFold(q.header("Expect"), "100-continue") {
+		// net/http skips this for an empty body, and botocore then misreads the connection's next response.
+		q.w.WriteHeader(http.StatusContinue)
+	}
+	if q.query, err = sigv4.ParseQuery(q.r.URL.RawQuery); err != nil {
+		return err
+	}
+	if q.payload, err = q.keyring.Verify(q.r, q.query, q.Now()); err != nil {
+		return err
+	}
+	if err := q.parsePath(); err != nil {
+		return err
+	}
+	op, err := q.operation()
+	if err != nil {
+		return err
+	}
+	q.setStamp()
+	return op.serve(q)
+}
+
+// parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.
+func (q *request) parsePath() error {
+	path, rooted := strings.CutPrefix(q.r.URL.Path, "/")
+	q.bucket, q.key, _ = strings.Cut(path, "/")
+	if !rooted || q.bucket == "" && path != "" {
+		return badRequest("InvalidURI", "The path must be /, /BUCKET or /BUCKET/KEY.")
+	}
+	return checkKey(q.key)
+}
+
+func checkKey(key string) error {
+	if len(key) > maxKeyBytes {
+		return badRequest("KeyTooLongError", "A key is at most 1,024 bytes.")
+	}
+	if !utf8.ValidString(key) {
+		return badRequest("InvalidURI", "A key must be UTF-8.")
+	}
+	return nil
+}
+
+// header returns a request header by its canonical name. Repeats are joined, so that none is overlooked.
+func (q *request) header(name string) string { return strings.Join(q.r.Header[name], ",") }
+
+// set sets a response header under exactly the given spelling.
+func (q *request) set(name, value string) {
+	if q.used == len(q.values) {
+		q.w.Header()[name] = []string{value}
+		return
+	}
+	q.values[q.used] = value
+	q.used++
+	q.w.Header()[name] = q.values[q.used-1 : q.used : q.used]
+}
+
+// respond sends the status and headers. Its result is always nil, for operations to return.
+func (q *request) respond(status int) error {
+	q.allowWrite()
+	q.w.WriteHeader(status)
+	return nil
+}
+
+func (q *request) respondWith(status int, contentType string, body []byte) error {
+	q.set("Content-Type", contentType)
+	q.set("Content-Length", strconv.Itoa(len(body)))
+	_ = q.respond(status)
+	_, _ = q.Write(body) // if the client has gone, there is nobody to tell
+	return nil
+}
+
+// respondXML sends a struct that encoding/xml can marshal.
+func (q *request) respondXML(status int, document any) error {
+	body, err := xml.Marshal(document)
+	if err != nil {
+		return err
+	}
+	return q.respondWith(status, "application/xml", append([]byte(xml.Header), body...))
+}

@@ -1,0 +1,48 @@
+package s3
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/s3/extension"
+)
+
+// setStamp lets a routing client see, at no cost in requests, that its copy of the key's route is out of date.
+func (q *request) setStamp() {
+	cfg := q.Backend.Config()
+	if b := cfg.BucketNamed(q.bucket); b != nil {
+		route := cfg.RouteOf(record.Key{Bucket: b.ID, Name: q.key})
+		q.set(extension.StampHeader, strconv.FormatUint(uint64(route.Last().FixedAt), 10))
+	}
+}
+
+func (q *request) getRoutes() error {
+	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+		return err
+	}
+	cfg := q.Backend.Config()
+	b := cfg.BucketNamed(q.bucket)
+	if b == nil {
+		return coord.ErrNoSuchBucket
+	}
+	routes := extension.Routes{Format: extension.RoutesFormat, Version: uint64(cfg.Version)}
+	for _, ref := range b.Routes {
+		r, route := cfg.Route(ref.ID), extension.Route{From: ref.From}
+		for _, w := range r.Consulted(r.Last().Num) {
+			window := extension.Window{Number: uint32(w.Num), Start: w.Start.Std()}
+			for _, id := range w.Owners {
+				window.Owners = append(window.Owners, cfg.Server(id).Endpoint)
+			}
+			route.Windows = append(route.Windows, window)
+		}
+		routes.Routes = append(routes.Routes, route)
+	}
+	body, err := json.Marshal(routes)
+	if err != nil {
+		return err
+	}
+	return q.respondWith(http.StatusOK, "application/json", body)
+}

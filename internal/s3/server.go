@@ -1,0 +1,111 @@
+// Package s3 is the S3 front end: it authenticates and parses requests, and hands them to a coordinator.
+package s3
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/sigv4"
+)
+
+// Backend is what the front end needs of a coordinator. Package coord states each method's contract.
+type Backend interface {
+	Write(coord.Write) (record.Version, error)
+	Reserve(bucket, key string) (coord.Reservation, error)
+	Read(coord.Read) (*coord.File, error)
+	List(bucket, prefix, from string, limit int) (coord.Page, error)
+	CreateBucket(name string) error
+	DeleteBucket(name string) error
+	HeadBucket(name string) error
+	Latest() (*config.Config, error)
+	Config() *config.Config
+}
+
+// Options configure a front end. All are required.
+type Options struct {
+	Backend     Backend
+	Credentials sigv4.Credentials
+	// ReservationKey protects reservations from forgery. All servers of a cluster need the same one.
+	ReservationKey []byte
+	Now            func() time.Time
+	Log            *slog.Logger
+}
+
+// The limits on what one request may hold. docs/s3.md states them.
+const (
+	maxHeaderBytes   = 32 << 10
+	maxKeyBytes      = 1024
+	maxObjectBytes   = 5 << 30
+	maxXMLBytes      = 4 << 20
+	maxMetadataBytes = 2 << 10 // user metadata, names without their prefix
+	maxStoredBytes   = 8 << 10 // all the headers stored with a file
+	maxPageKeys      = 1000    // in a listing, and in DeleteObjects
+	maxPageBuckets   = 10000
+)
+
+// limits are the bounds on what all clients together may hold, and for how long.
+type limits struct {
+	connections int64
+	header      time.Duration // for a request's whole header
+	idle        time.Duration // for any progress on a body, in either direction
+	keepAlive   time.Duration // longer than clients keep idle connections, so that they close first
+	bodyBytes   int64         // held by uploads, and again by downloads
+	admission   time.Duration // the wait for a share of bodyBytes
+}
+
+func defaultLimits() limits {
+	return limits{
+		connections: 16384, header: 20 * time.Second, idle: time.Minute, keepAlive: 2 * time.Minute,
+		bodyBytes: 512 << 20, admission: 5 * time.Second,
+	}
+}
+
+type handler struct {
+	Options
+	limits             limits
+	keyring            *sigv4.Keyring
+	operations         []operation
+	uploads, downloads *budget
+	connections        atomic.Int64
+}
+
+// connKey finds a request's net.Conn in its context.
+type connKey struct{}
+
+// NewServer returns a server for a TCP or TLS listener. It speaks HTTP/1 only, where a client that gives up
+// on a request closes a socket, which is how abandoned writes are recognized.
+func NewServer(o Options) *http.Server { return newServer(o, defaultLimits()) }
+
+func newServer(o Options, l limits) *http.Server {
+	if o.Credentials.AccessKey == "" || o.Credentials.SecretKey == "" || len(o.ReservationKey) == 0 {
+		panic("s3: credentials and a reservation key are required")
+	}
+	h := &handler{
+		Options: o, limits: l, keyring: sigv4.NewKeyring(o.Credentials), operations: operations(),
+		uploads: newBudget(l), downloads: newBudget(l),
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler: h, Protocols: &protocols, DisableGeneralOptionsHandler: true,
+		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: l.header, IdleTimeout: l.keepAlive,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState:   h.countConnection,
+		ErrorLog:    slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn),
+	}
+}
+
+func (h *handler) countConnection(c net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		h.connections.Add(-1)
+	} else if state == http.StateNew && h.connections.Add(1) > h.limits.connections {
+		_ = c.Close()
+	}
+}

@@ -1,0 +1,56 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"strings"
+)
+
+const (
+	xmlTimeFormat = "2006-01-02T15:04:05.000Z"
+	// maxXMLTags bounds a document's elements and its depth, and so the memory that decoding it takes.
+	maxXMLTags = 16 * maxPageKeys
+)
+
+// decodeXML verifies a whole body and then decodes it into a struct. An empty body leaves the struct as it is.
+func decodeXML(b *body, into any) error {
+	text := make([]byte, b.size)
+	if _, err := io.ReadFull(b, text); err != nil {
+		return err
+	}
+	if _, err := b.finish(); err != nil || len(text) == 0 {
+		return err
+	}
+	if bytes.Count(text, []byte("<")) > maxXMLTags {
+		return badRequest("MalformedXML", "The XML has too many elements.")
+	}
+	if err := xml.Unmarshal(text, into); err != nil {
+		return badRequest("MalformedXML", "The XML cannot be read: "+err.Error()+".")
+	}
+	return nil
+}
+
+// exactText is a key, or part of one, in a response. encoding/xml would replace the characters that XML 1.0 lacks,
+// and so name another key. Like S3, this writes them as character references.
+type exactText string
+
+func (t exactText) MarshalXML(e *xml.Encoder, start xml.StartElement) error {
+	var b strings.Builder
+	for _, r := range string(t) {
+		if r < ' ' || r == '<' || r == '>' || r == '&' || r == 0xFFFE || r == 0xFFFF {
+			fmt.Fprintf(&b, "&#x%X;", r)
+		} else {
+			b.WriteRune(r)
+		}
+	}
+	return e.EncodeElement(struct {
+		Text string `xml:",innerxml"`
+	}{b.String()}, start)
+}
+
+// owner owns every bucket and file.
+type owner struct{ ID, DisplayName string }
+
+func soleOwner() *owner { return &owner{"baton", "baton"} }
