@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// attempt is one sending of a request to one server.
+type attempt struct {
+	server  *server
+	started int64 // an instant of the pool
+	cancel  context.CancelFunc
+	upload  *upload // nil without a body
+
+	// These are set before the attempt is sent to its call's results.
+	response *http.Response
+	err      error
+	// collected means that the call has received it, and may read response and err.
+	collected bool
+}
+
+func (a *attempt) age() time.Duration { return time.Duration(a.server.pool.instant() - a.started) }
+
+// send returns the attempt through results, which must have room.
+func (a *attempt) send(r *http.Request, results chan<- *attempt) {
+	target := *r.URL
+	target.Scheme, target.Host = a.server.url.Scheme, a.server.url.Host
+	r.URL = &target
+	if a.upload != nil {
+		// Without GetBody the transport cannot read the body behind the upload's back.
+		r.Body, r.GetBody = io.NopCloser(a.upload), nil
+	}
+	a.server.inFlight.Add(1)
+	a.response, a.err = a.server.pool.transport.RoundTrip(r)
+	a.server.inFlight.Add(-1)
+	results <- a
+}
+
+// unsent reports whether a collected attempt certainly reached no server, and read none of its body.
+func (a *attempt) unsent() bool {
+	op, ok := errors.AsType[*net.OpError](a.err)
+	return ok && op.Op == "dial" && (a.upload == nil || !a.upload.touched.Load())
+}
+
+// uncertain reports whether the attempt, if it is a write, may have taken effect without saying so.
+func (a *attempt) uncertain() bool {
+	if !a.collected {
+		return true
+	}
+	if a.err != nil {
+		return !a.unsent()
+	}
+	switch status := a.response.StatusCode; status {
+	case http.StatusNotImplemented, http.StatusServiceUnavailable, http.StatusInsufficientStorage:
+		return false
+	default:
+		return status >= 500
+	}
+}
+
+// end stops the attempt. Once it returns, no copy of a repeatable body is being read.
+func (a *attempt) end() {
+	a.cancel()
+	if a.upload != nil {
+		a.upload.stop()
+	}
+}
+
+// upload is one attempt's reader of the caller's body.
+type upload struct {
+	source io.ReadCloser
+	// borrowed marks the only copy of a body. The call closes it, since another server may yet need it.
+	borrowed bool
+
+	touched, reading, failed atomic.Bool
+	waited                   atomic.Int64 // nanoseconds spent in the source
+
+	mu      sync.Mutex // held while the source is read
+	stopped bool
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.stopped {
+		return 0, context.Canceled
+	}
+	u.touched.Store(true)
+	u.reading.Store(true)
+	start := time.Now()
+	n, err := u.source.Read(p)
+	u.waited.Add(int64(time.Since(start)))
+	u.reading.Store(false)
+	if err != nil && !errors.Is(err, io.EOF) {
+		u.failed.Store(true)
+	}
+	return n, err
+}
+
+// trickles reports whether the caller's reader, and not the server, accounts for much of a delay.
+func (u *upload) trickles(delay time.Duration) bool {
+	return u != nil && (u.reading.Load() || time.Duration(u.waited.Load()) > delay/2)
+}
+
+// stop waits for a Read in progress. The caller may reuse its buffer once the call is over, and a losing
+// attempt that read on would send those new bytes under a valid reservation.
+func (u *upload) stop() {
+	if u.borrowed {
+		return
+	}
+	_ = u.source.Close()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.stopped = true
+}

@@ -1,0 +1,219 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/sigv4"
+)
+
+// maxAttempts covers a route's three owners and two other servers.
+const maxAttempts = 5
+
+var errNoServer = errors.New("baton: no other server is known")
+
+// call is one request on its way to an answer, through one or more attempts, each to another server.
+type call struct {
+	client      *Client
+	request     *http.Request // signed; its URL's host is a placeholder
+	query       sigv4.Query
+	bucket, key string
+	owners      []*server
+	first       *server // if set, the server to start with
+	shunned     *server // if set, a server to leave out
+	// repeatable means that any number of servers may receive the request.
+	repeatable bool
+
+	attempts []*attempt
+	pending  int
+	results  chan *attempt
+	winner   *attempt // the one whose outcome run returned
+}
+
+// run returns the first conclusive response, or else the last failure. It closes the request's body,
+// at the latest when the response's is closed.
+func (k *call) run() (*http.Response, error) {
+	k.client.hedging.earn()
+	k.results = make(chan *attempt, maxAttempts)
+	if !k.launch() {
+		return nil, errNoServer
+	}
+	k.winner = k.race()
+	k.dismissLosers()
+	if k.winner.err != nil {
+		k.finish()
+		return nil, k.winner.err
+	}
+	response := k.winner.response
+	response.Body = &responseBody{ReadCloser: response.Body, call: k}
+	k.client.followStamp(k.bucket, response, k.winner.server)
+	return response, nil
+}
+
+func (k *call) race() *attempt {
+	latency := k.latency()
+	delay := latency.hedgeDelay()
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			timer.Reset(k.onSilence(delay))
+		case a := <-k.results:
+			a.collected = true
+			k.pending--
+			if a.err == nil && (a.response.StatusCode < 500 || a.response.StatusCode == http.StatusNotImplemented) {
+				if !k.slowByNature(a, delay) {
+					latency.observe(a.age())
+				}
+				k.credit(a)
+				return a
+			}
+			if k.onFailure(a) {
+				timer.Reset(delay)
+			} else if k.pending == 0 {
+				return a
+			}
+		}
+	}
+}
+
+// onFailure reports whether it started another attempt.
+func (k *call) onFailure(a *attempt) bool {
+	switch {
+	case k.request.Context().Err() != nil, a.upload != nil && a.upload.failed.Load():
+		return false // not the server's doing
+	case a.err != nil:
+		a.server.penalize()
+	case a.response.StatusCode == http.StatusInsufficientStorage:
+		return false // any server would write to the same owners
+	}
+	if !k.repeatable && !a.unsent() || !k.launch() {
+		return false
+	}
+	k.client.failovers.Add(1)
+	return true
+}
+
+// onSilence may start another attempt. It returns how long to wait before it is called again.
+func (k *call) onSilence(delay time.Duration) time.Duration {
+	var latest *attempt
+	for _, a := range k.attempts {
+		if !a.collected {
+			latest = a
+		}
+	}
+	switch gone := latest.server.gone(); {
+	case !k.repeatable || len(k.attempts) == maxAttempts:
+	case gone:
+		if k.launch() {
+			k.client.failovers.Add(1)
+		}
+	case !k.slowByNature(latest, delay) && k.client.hedging.afford() && k.launch():
+		k.client.hedges.Add(1)
+		return delay << (len(k.attempts) - 1)
+	}
+	return quietSpan
+}
+
+// slowByNature reports whether an attempt's duration says nothing about its server.
+func (k *call) slowByNature(a *attempt, delay time.Duration) bool {
+	return a.upload != nil && (k.request.ContentLength <= 0 || k.request.ContentLength > hugeUpload || a.upload.trickles(delay))
+}
+
+func (k *call) latency() *latency {
+	switch h := &k.client.hedging; {
+	case k.key == "":
+		return &h.listings
+	case k.request.Method != http.MethodPut && k.request.Method != http.MethodDelete:
+		return &h.reads
+	case k.request.ContentLength <= smallUpload:
+		return &h.smallWrites
+	default:
+		return &h.largeWrites
+	}
+}
+
+// launch starts an attempt on the best server not yet tried, if it can.
+func (k *call) launch() bool {
+	if len(k.attempts) == maxAttempts {
+		return false
+	}
+	a := &attempt{server: k.first, started: k.client.servers.instant()}
+	if a.server == nil || len(k.attempts) > 0 {
+		a.server = k.client.servers.choose(k.owners, func(s *server) bool {
+			return s == k.shunned || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
+		})
+	}
+	if a.server == nil {
+		return false
+	}
+	if hasBody(k.request) {
+		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable}
+		if k.repeatable && len(k.attempts) > 0 {
+			var err error
+			if a.upload.source, err = k.request.GetBody(); err != nil {
+				return false
+			}
+		}
+	}
+	ctx, cancel := context.WithCancel(k.request.Context())
+	a.cancel = cancel
+	k.attempts = append(k.attempts, a)
+	k.pending++
+	go a.send(k.request.WithContext(ctx), k.results)
+	return true
+}
+
+// credit marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:
+// one slow answer among many good ones says little about a server.
+func (k *call) credit(winner *attempt) {
+	winner.server.served()
+	for _, a := range k.attempts[:slices.Index(k.attempts, winner)] {
+		if a.server.heard.Load() < a.started {
+			a.server.penalize()
+		}
+	}
+}
+
+func (k *call) dismissLosers() {
+	discard := func(a *attempt) {
+		if a.err == nil {
+			_ = a.response.Body.Close()
+		}
+	}
+	for _, a := range k.attempts {
+		if a != k.winner {
+			if a.end(); a.collected {
+				discard(a)
+			}
+		}
+	}
+	for range k.pending {
+		go func() { discard(<-k.results) }()
+	}
+}
+
+func (k *call) finish() {
+	k.winner.end()
+	if !k.repeatable {
+		closeBody(k.request)
+	}
+}
+
+// responseBody keeps the winning attempt alive until the caller has read its response.
+type responseBody struct {
+	io.ReadCloser
+	call   *call
+	closed sync.Once
+}
+
+func (b *responseBody) Close() error {
+	defer b.closed.Do(b.call.finish)
+	return b.ReadCloser.Close()
+}

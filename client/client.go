@@ -1,0 +1,173 @@
+// Package client sends S3 requests straight to the Baton servers that own their keys.
+//
+// It keeps each bucket's routes and windows, picks the window by the request's time, and steers around servers
+// that are down or slow. Routing only saves a hop: any server gives the right answer to any request.
+//
+//	c, err := client.New(client.Options{Endpoints: endpoints, AccessKey: access, SecretKey: secret})
+//	...
+//	defer c.Close()
+//	files := s3.New(s3.Options{}, c.Configure)
+//
+// A Client is also an http.RoundTripper for path-style S3 requests.
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/sigv4"
+)
+
+// Options configure a Client.
+type Options struct {
+	// Endpoints are the URLs of some servers, such as "http://10.0.0.1:9000". The rest are learned from routes.
+	Endpoints            []string
+	AccessKey, SecretKey string
+
+	// Transport carries single attempts. The default connects directly and keeps connections open.
+	// Another must neither decompress responses nor resend writes.
+	Transport http.RoundTripper
+	// Now is the clock that picks windows and dates signatures. The default is time.Now.
+	Now func() time.Time
+}
+
+// Stats count what a Client has done since it was made.
+type Stats struct {
+	Requests  uint64 // calls of RoundTrip
+	Routed    uint64 // those whose key's owners were known
+	Hedges    uint64 // further attempts because an answer was late
+	Failovers uint64 // further attempts because a server failed
+	Resumes   uint64 // downloads continued from another server
+	Fetches   uint64 // buckets' routes fetched
+}
+
+// Client is safe for concurrent use. A process needs only one for each cluster.
+type Client struct {
+	options Options
+	keyring *sigv4.Keyring
+	servers *pool
+	routes  routeCache
+	hedging hedging
+
+	// background ends at Close, and with it all fetches and probes.
+	background context.Context
+	stop       func()
+
+	requests, routed, hedges, failovers, resumes, fetches atomic.Uint64
+}
+
+// New returns a client. It contacts no server.
+func New(o Options) (*Client, error) {
+	if o.AccessKey == "" || o.SecretKey == "" {
+		return nil, errors.New("baton: an access key and a secret key are required")
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	background, cancel := context.WithCancel(context.Background())
+	stop := cancel
+	if o.Transport == nil {
+		transport := &http.Transport{
+			DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
+			MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second,
+			DisableCompression: true,
+		}
+		o.Transport, stop = transport, func() { cancel(); transport.CloseIdleConnections() }
+	}
+	servers, err := newPool(background, o.Transport, o.Endpoints)
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	return &Client{
+		options: o, keyring: sigv4.NewKeyring(sigv4.Credentials{AccessKey: o.AccessKey, SecretKey: o.SecretKey}),
+		servers: servers, background: background, stop: stop,
+		routes: routeCache{tables: map[string]*table{}, fetching: map[string]bool{}},
+	}, nil
+}
+
+// Close ends background work and closes idle connections. Requests in flight go on.
+func (c *Client) Close() { c.stop() }
+
+// Stats returns the counts so far.
+func (c *Client) Stats() Stats {
+	return Stats{c.requests.Load(), c.routed.Load(), c.hedges.Load(), c.failovers.Load(), c.resumes.Load(), c.fetches.Load()}
+}
+
+// RoundTrip sends a path-style S3 request to the cluster, whatever host its URL names, and signs it if it is unsigned.
+//
+// A read may be sent to several servers. So may an unconditional PUT or DELETE of a file whose body, if any,
+// has a GetBody: its attempts take effect once between them. Any other request is received by one server at most.
+func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
+	c.requests.Add(1)
+	k, err := c.newCall(r)
+	if err != nil {
+		closeBody(r)
+		return nil, err
+	}
+	if k.owners != nil {
+		c.routed.Add(1)
+	}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		return k.write()
+	}
+	k.repeatable = replayable(r)
+	response, err := k.run()
+	if err == nil && r.Method == http.MethodGet && k.key != "" {
+		k.makeResumable(response)
+	}
+	return response, err
+}
+
+// newCall copies r, which a RoundTripper must not change. The copy keeps r's Host whichever server it goes to,
+// so one signature serves every attempt.
+func (c *Client) newCall(r *http.Request) (*call, error) {
+	query, err := sigv4.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, err
+	}
+	k := &call{client: c, request: r.Clone(r.Context()), query: query}
+	if r.Host == "" {
+		k.request.Host = r.URL.Host
+	}
+	if r.Header == nil {
+		k.request.Header = http.Header{}
+	}
+	if r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
+		if k.request.Host == "" {
+			k.request.Host = c.servers.seed.Host
+		}
+		if err := c.keyring.Sign(k.request, c.options.Now()); err != nil {
+			return nil, err
+		}
+	}
+	k.bucket, k.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	k.owners = c.routes.lookup(k.bucket).owners(k.key, c.options.Now())
+	return k, nil
+}
+
+// ownCall prepares a request of the client's own making. It has no body, and is safe to repeat.
+func (c *Client) ownCall(ctx context.Context, method, path, query string, header http.Header) (*call, error) {
+	r := &http.Request{Method: method, URL: &url.URL{Path: path, RawQuery: query}, Header: header}
+	k, err := c.newCall(r.WithContext(ctx))
+	if err == nil {
+		k.repeatable = true
+	}
+	return k, err
+}
+
+func hasBody(r *http.Request) bool { return r.Body != nil && r.Body != http.NoBody }
+
+func replayable(r *http.Request) bool { return !hasBody(r) || r.GetBody != nil }
+
+func closeBody(r *http.Request) {
+	if hasBody(r) {
+		_ = r.Body.Close()
+	}
+}

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"baton.example/baton/internal/sigv4"
+)
+
+// Configure points an aws-sdk-go-v2 S3 client at the cluster. Pass it to s3.New or s3.NewFromConfig.
+// The SDK's own retries of a write then share its reservation, and a write without one is not retried
+// once a server may have acted on it.
+func (c *Client) Configure(o *s3.Options) {
+	o.BaseEndpoint = aws.String(c.servers.seed.String())
+	o.Region, o.UsePathStyle = sigv4.Region, true
+	o.Credentials = credentials.NewStaticCredentialsProvider(c.options.AccessKey, c.options.SecretKey, "")
+	o.HTTPClient = smithyhttp.ClientDoFunc(c.RoundTrip)
+	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
+		return errors.Join(
+			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("BatonCall", aroundCall), middleware.Before),
+			stack.Finalize.Add(middleware.FinalizeMiddlewareFunc("BatonTry", aroundTry), middleware.After))
+	})
+}
+
+// aroundCall runs once, outside the SDK's retry loop.
+func aroundCall(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (
+	middleware.InitializeOutput, middleware.Metadata, error,
+) {
+	state := new(writeState)
+	out, metadata, err := next.HandleInitialize(context.WithValue(ctx, writeStateKey{}, state), in)
+	return out, metadata, state.qualify(err)
+}
+
+// aroundTry runs inside the retry loop, on the signed request.
+func aroundTry(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (
+	middleware.FinalizeOutput, middleware.Metadata, error,
+) {
+	if r, ok := in.Request.(*smithyhttp.Request); ok {
+		r.GetBody = replayOf(r.GetStream(), r.ContentLength)
+	}
+	out, metadata, err := next.HandleFinalize(ctx, in)
+	return out, metadata, ctx.Value(writeStateKey{}).(*writeState).qualify(err)
+}
+
+// replayOf returns a GetBody for a stream that several attempts can read at once, or nil.
+func replayOf(stream io.Reader, length int64) func() (io.ReadCloser, error) {
+	random, ok := stream.(interface {
+		io.ReaderAt
+		io.Seeker
+	})
+	if !ok || length <= 0 {
+		return nil
+	}
+	start, err := random.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil // an *os.File that is a pipe
+	}
+	return func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(random, start, length)), nil }
+}

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/s3/extension"
+)
+
+const (
+	maxServers = 4096
+	// quietSpan is how long a server that owes an answer may say nothing to anyone before it is probed.
+	quietSpan    = 250 * time.Millisecond
+	probeTimeout = time.Second
+	// A server that fails is avoided for firstPenalty, doubled for each further failure up to maxDoublings times.
+	firstPenalty = 100 * time.Millisecond
+	maxDoublings = 5
+)
+
+// pool is every server that the client has heard of.
+type pool struct {
+	background context.Context
+	transport  http.RoundTripper
+	seed       *url.URL // the first endpoint
+	epoch      time.Time
+
+	mu     sync.RWMutex
+	byHost map[string]*server
+	all    []*server // only appended to
+}
+
+func newPool(background context.Context, transport http.RoundTripper, endpoints []string) (*pool, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("baton: at least one endpoint is required")
+	}
+	p := &pool{background: background, transport: transport, epoch: time.Now(), byHost: map[string]*server{}}
+	for _, endpoint := range endpoints {
+		if _, err := p.add(endpoint); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+// add returns the server at an endpoint. All share the seed's scheme, so routes cannot talk a client out of TLS.
+func (p *pool) add(endpoint string) (*server, error) {
+	u, err := url.Parse(strings.TrimSuffix(endpoint, "/"))
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || *u != (url.URL{Scheme: u.Scheme, Host: u.Host}) {
+		return nil, fmt.Errorf("baton: endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.seed == nil {
+		p.seed = u
+	}
+	switch s := p.byHost[u.Host]; {
+	case u.Scheme != p.seed.Scheme:
+		return nil, fmt.Errorf("baton: endpoint %q does not use %s like the first", endpoint, p.seed.Scheme)
+	case s != nil:
+		return s, nil
+	case len(p.all) == maxServers:
+		return nil, fmt.Errorf("baton: more than %d endpoints", maxServers)
+	}
+	s := &server{pool: p, url: u}
+	p.byHost[u.Host], p.all = s, append(p.all, s)
+	return s, nil
+}
+
+// choose returns the best server that is not ruled out: a healthy owner, else any healthy server,
+// else an avoided owner, else any. It returns nil if there is none.
+func (p *pool) choose(owners []*server, ruledOut func(*server) bool) *server {
+	p.mu.RLock()
+	all := p.all
+	p.mu.RUnlock()
+	for _, desperate := range [...]bool{false, true} {
+		for _, group := range [...][]*server{owners, all} {
+			if s := leastBusy(group, func(s *server) bool { return !ruledOut(s) && (desperate || s.healthy()) }); s != nil {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pool) knowsOtherThan(s *server) bool {
+	return p.choose(nil, func(other *server) bool { return other == s }) != nil
+}
+
+// leastBusy compares three eligible servers from a random place on. Requests pile up on a slow server, so it gets fewer.
+func leastBusy(group []*server, eligible func(*server) bool) (best *server) {
+	start, compared := int(rand.Int32()>>1), 0
+	for i := 0; i < len(group) && compared < 3; i++ {
+		if s := group[(start+i)%len(group)]; eligible(s) {
+			if compared++; best == nil || s.inFlight.Load() < best.inFlight.Load() {
+				best = s
+			}
+		}
+	}
+	return best
+}
+
+// instant is a monotonic time that fits in an atomic.
+func (p *pool) instant() int64 { return int64(time.Since(p.epoch)) }
+
+// server is one endpoint and what is known of its health. That is only ever a hint, so its fields need not agree.
+type server struct {
+	pool *pool
+	url  *url.URL
+
+	inFlight atomic.Int32
+	heard    atomic.Int64 // the instant of its last good answer
+	strikes  atomic.Int32 // failures since it last served a request
+	// avoidUntil is 0 for a healthy server. Once it has passed, a probe decides, so no real request pays to find out.
+	avoidUntil atomic.Int64
+	silent     atomic.Bool // its last probe failed
+	probing    atomic.Bool
+}
+
+func (s *server) healthy() bool {
+	until := s.avoidUntil.Load()
+	if until != 0 && until < s.pool.instant() {
+		s.probe()
+	}
+	return until == 0
+}
+
+func (s *server) served() {
+	s.heard.Store(s.pool.instant())
+	s.strikes.Store(0)
+	s.silent.Store(false)
+}
+
+// penalize counts the failures of requests that were in flight together as one.
+func (s *server) penalize() {
+	if now := s.pool.instant(); s.avoidUntil.Load() < now {
+		s.avoidUntil.Store(now + int64(firstPenalty<<min(s.strikes.Add(1)-1, maxDoublings)))
+	}
+}
+
+// gone tells a dead, paused or cut-off server from a busy one, without blocking. Whoever waits on the server asks repeatedly.
+func (s *server) gone() bool {
+	if s.pool.instant()-s.heard.Load() > int64(quietSpan) {
+		s.probe()
+	}
+	return s.silent.Load()
+}
+
+func (s *server) probe() {
+	if !s.probing.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer s.probing.Store(false)
+		ready := s.ready()
+		if s.pool.background.Err() != nil {
+			return // closing the client says nothing about the server
+		}
+		if s.silent.Store(!ready); !ready {
+			s.penalize()
+			return
+		}
+		now := s.pool.instant()
+		s.heard.Store(now)
+		if until := s.avoidUntil.Load(); until < now {
+			s.avoidUntil.CompareAndSwap(until, 0)
+		}
+	}()
+}
+
+func (s *server) ready() bool {
+	ctx, cancel := context.WithTimeout(s.pool.background, probeTimeout)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url.String()+extension.ReadyPath, nil)
+	if err != nil {
+		return false
+	}
+	response, err := s.pool.transport.RoundTrip(r)
+	if err != nil {
+		return false
+	}
+	_ = response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}

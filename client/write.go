@@ -1,0 +1,96 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/sigv4"
+)
+
+// ErrIndeterminate marks the failure of a write that may have taken effect, or may yet. Test for it with errors.Is.
+var ErrIndeterminate = errors.New("baton: the write may or may not have taken effect")
+
+// writeState is what all attempts of one write share, also across the SDK's retries, which run one after another.
+type writeState struct {
+	token     string // its reservation, once it has one
+	uncertain bool   // an attempt may have taken effect
+}
+
+// writeStateKey finds the *writeState of an SDK call in its context.
+type writeStateKey struct{}
+
+// indeterminateError also tells the SDK's retryer whether sending the write again is safe.
+type indeterminateError struct {
+	cause    error
+	reserved bool
+}
+
+func (e *indeterminateError) Error() string        { return ErrIndeterminate.Error() + ": " + e.cause.Error() }
+func (e *indeterminateError) Unwrap() []error      { return []error{ErrIndeterminate, e.cause} }
+func (e *indeterminateError) RetryableError() bool { return e.reserved }
+
+// qualify marks err as indeterminate if the write is.
+func (s *writeState) qualify(err error) error {
+	if err == nil || !s.uncertain || errors.Is(err, ErrIndeterminate) {
+		return err
+	}
+	return &indeterminateError{err, s.token != ""}
+}
+
+// reservable reports whether the call is a plain PUT or DELETE of a file. A conditional write has to choose its
+// version in the round that tests its condition, so it cannot have one ahead.
+func (k *call) reservable() bool {
+	r := k.request
+	return k.key != "" && (r.Method == http.MethodPut || r.Method == http.MethodDelete) &&
+		r.Header["If-Match"] == nil && r.Header["If-None-Match"] == nil &&
+		!slices.ContainsFunc(k.query, func(p sigv4.Param) bool {
+			return p.Name != "versionId" && !strings.HasPrefix(strings.ToLower(p.Name), "x-")
+		})
+}
+
+func (k *call) write() (*http.Response, error) {
+	state, retried := k.request.Context().Value(writeStateKey{}).(*writeState)
+	if !retried {
+		state = new(writeState)
+	}
+	if k.reservable() && (retried || replayable(k.request)) {
+		if state.token == "" {
+			if refusal, err := k.reserve(state); state.token == "" {
+				closeBody(k.request)
+				return refusal, err
+			}
+		}
+		k.request.Header.Set(extension.ReservationHeader, state.token)
+		k.repeatable = replayable(k.request)
+	}
+	response, err := k.run()
+	state.uncertain = state.uncertain || slices.ContainsFunc(k.attempts, (*attempt).uncertain)
+	if err == nil && response.StatusCode >= 300 && state.uncertain && !k.winner.uncertain() {
+		// This response says that nothing changed, which holds for its own attempt only.
+		_ = response.Body.Close()
+		response, err = nil, fmt.Errorf("the last attempt got %s", response.Status)
+	}
+	return response, state.qualify(err)
+}
+
+// reserve sets the write's token. Otherwise it returns the refusal or the error, which stands for the write's own.
+func (k *call) reserve(state *writeState) (*http.Response, error) {
+	reserving, err := k.client.ownCall(k.request.Context(), http.MethodPost, k.request.URL.Path, extension.ReserveParam, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := reserving.run()
+	if err != nil || response.StatusCode != http.StatusOK {
+		return response, err
+	}
+	_ = response.Body.Close()
+	if state.token = response.Header.Get(extension.ReservationHeader); state.token == "" {
+		return nil, errors.New("baton: the server gave no reservation; is it a Baton server?")
+	}
+	k.first = reserving.winner.server // it has just shown that it is alive
+	return nil, nil
+}
