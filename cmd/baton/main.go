@@ -29,5 +29,6 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(upCommand(), controlCommand())
 	return root
 }

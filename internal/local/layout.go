@@ -38,6 +38,8 @@ type Options struct {
 	Skew    time.Duration
 	// Settings are NAME=VALUE. Those of earlier runs in Dir stay unless they are named again.
 	Settings []string
+	// Adjust, if set, may change each process before it first starts.
+	Adjust func(*Process)
 	// Died, if set, is told of each child that ends by itself once the cluster has started.
 	Died func(error)
 }

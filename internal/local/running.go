@@ -23,7 +23,7 @@ const (
 )
 
 // Running is a cluster whose processes are children of this one. Its methods are safe for concurrent use,
-// but Restart changes a PID in Cluster.
+// but Restart changes a PID in Cluster: read that with the method.
 type Running struct {
 	*Cluster
 	// File is the path of cluster.json.
@@ -74,6 +74,9 @@ func (r *Running) launch(ctx context.Context, o Options, l *layout) (err error) 
 	defer fail(nil)
 	r.died = fail
 	for _, p := range r.processes() {
+		if o.Adjust != nil {
+			o.Adjust(p)
+		}
 		r.mu.Lock()
 		err := r.start(p)
 		r.mu.Unlock()
@@ -155,6 +158,15 @@ func ready(ctx context.Context, endpoint string) bool {
 	}
 	_ = res.Body.Close()
 	return res.StatusCode == http.StatusOK
+}
+
+// PID returns the id of a process's latest run, or 0 for an unknown name.
+func (r *Running) PID(name string) int {
+	c, err := r.child(name)
+	if err != nil {
+		return 0
+	}
+	return c.cmd.Process.Pid
 }
 
 // Kill ends a process with SIGKILL, and returns once it is gone.

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/local"
+)
+
+func upCommand() *cobra.Command {
+	var o local.Options
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a cluster on this machine",
+		Long: "Starts three control members and some servers on loopback, and stays in the foreground until it is interrupted.\n" +
+			"Run again on the same directory, it reopens the same cluster.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			// To local, zero means that the flag was left out.
+			for name, value := range map[string]*int{"servers": &o.Servers, "port": &o.Port} {
+				if !cmd.Flags().Changed(name) {
+					*value = 0
+				} else if *value == 0 {
+					return fmt.Errorf("--%s cannot be 0", name)
+				}
+			}
+			return runUp(cmd, o)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.Servers, "servers", local.DefaultServers, "how many servers to run")
+	flags.StringVar(&o.Dir, "dir", "baton-data", "the directory for all data, logs and cluster.json")
+	flags.IntVar(&o.Port, "port", local.DefaultPort, "the first port; a cluster of N servers uses 2N+6")
+	flags.DurationVar(&o.Skew, "skew", 0, "spread the servers' clocks over this span")
+	flags.StringArrayVar(&o.Settings, "set", nil, settingsUsage)
+	return cmd
+}
+
+const settingsUsage = "set look-back, renew-every, grace or replace-after, as `NAME=DURATION`"
+
+func runUp(cmd *cobra.Command, o local.Options) (err error) {
+	if _, err := config.ParseOverrides(o.Settings); err != nil {
+		return err
+	}
+	if o.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	ctx, began := cmd.Context(), time.Now()
+	o.Died = func(err error) {
+		// An interrupt from the terminal reaches the children too.
+		if ctx.Err() == nil {
+			cmd.PrintErrln(err)
+		}
+	}
+	cluster, err := local.Start(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	cmd.PrintErrf("%d servers are serving, after %.1f s. Ctrl-C stops them.\n  S3 endpoint:  %s (any server's will do)\n  credentials:  in %s\n  to operate:   export BATON_CLUSTER=%[4]s\n",
+		len(cluster.Servers), time.Since(began).Seconds(), cluster.Servers[0].Endpoint, cluster.File)
+	<-ctx.Done()
+	return nil
+}

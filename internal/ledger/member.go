@@ -1,0 +1,305 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control"
+	"baton.example/baton/internal/durable"
+	"baton.example/baton/internal/rpc"
+	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	pollEvery = 100 * time.Millisecond
+	// leaderlessLimit is how long an epoch may lack a leader, with a majority of members up, before a member gives it up.
+	leaderlessLimit = 3 * time.Second
+)
+
+// Options describe one control member.
+type Options struct {
+	Dir    string
+	Listen string // HOST:PORT; etcd takes the next port
+	// Members are the addresses of all members, and Self is this one's.
+	Members []string
+	Self    string
+	// Witnesses are the peer addresses of some servers. They are how members with empty disks find the config.
+	Witnesses []string
+	Secret    secret.Secret
+	Log       *slog.Logger
+	// Serve starts what runs on the ledger, each time that the member enters an epoch. stop is called as it leaves.
+	Serve func(control.Ledger) (handler wire.Handler, stop func())
+}
+
+func (o *Options) check() error {
+	o.Members = slices.Sorted(slices.Values(o.Members))
+	switch n := len(o.Members); {
+	case n != 3 && n != 5 || len(slices.Compact(slices.Clone(o.Members))) != n:
+		return errors.New("--controls needs 3 or 5 different addresses")
+	case !slices.Contains(o.Members, o.Self):
+		return fmt.Errorf("this member's address %s is not in --controls: set --advertise to its host there", o.Self)
+	case len(o.Witnesses) == 0:
+		return errors.New("--witnesses needs the peer address of at least one server")
+	}
+	for _, member := range o.Members {
+		raft, err := raftAddress(member)
+		if err != nil {
+			return fmt.Errorf("--controls: %w", err)
+		}
+		if slices.Contains(o.Members, raft) {
+			return fmt.Errorf("--controls: %s also uses the next port, so no member can be at %s", member, raft)
+		}
+	}
+	for _, witness := range o.Witnesses {
+		if _, _, err := net.SplitHostPort(witness); err != nil {
+			return fmt.Errorf("--witnesses: %w", err)
+		}
+		if slices.Contains(o.Members, witness) {
+			return fmt.Errorf("--witnesses: %s is a control member, not a server", witness)
+		}
+	}
+	return nil
+}
+
+func majority(members []string) int { return len(members)/2 + 1 }
+
+// member is either waiting, or in a stint.
+type member struct {
+	Options
+	ctx     context.Context
+	net     wire.Network
+	archive *archive
+	routes  map[string]wire.Handler
+
+	entering sync.Mutex // held from the end of a wait until stint is set or the next wait has begun
+
+	mu      sync.Mutex
+	waiting nonce
+	stint   *stint
+	handler wire.Handler // nil until the stint has a released version
+	heard   config.Version
+	lost    []string
+	problem string
+}
+
+// Run runs a control member until ctx ends or its disk fails.
+func Run(ctx context.Context, o Options) error {
+	if err := o.check(); err != nil {
+		return err
+	}
+	listener, err := listen(o.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	o.Listen = listener.Addr().String()
+	claim, err := durable.Claim(o.Dir)
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterID(o.Secret.Key("cluster id")), o.Log, fail)
+	if err != nil {
+		return err
+	}
+	defer a.close()
+	client := rpc.NewClient(o.Secret.TLS())
+	context.AfterFunc(running, client.Close)
+
+	m := &member{Options: o, ctx: running, net: client, archive: a, routes: map[string]wire.Handler{}}
+	statusCommand().route(m.routes, m.status)
+	fetchCommand().route(m.routes, m.fetch)
+	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
+	admitCommand().route(m.routes, m.admit)
+	m.wait()
+	defer rpc.Serve(listener, o.Secret.TLS(), m.handle).Close()
+	for s := m.seek(); s != nil; s = m.seek() {
+		m.serve(s)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+// listen also checks that etcd will be able to.
+func listen(address string) (net.Listener, error) {
+	raft, err := raftAddress(address)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	l, err := net.Listen("tcp", raft)
+	if err != nil {
+		return nil, fmt.Errorf("a control member also needs the port after its own: %w", err)
+	}
+	_ = l.Close()
+	return net.Listen("tcp", address)
+}
+
+func (m *member) handle(req *wire.Request) *wire.Reply {
+	if req.Admin != nil && m.routes[req.Admin.Command] != nil {
+		return m.routes[req.Admin.Command](req)
+	}
+	m.mu.Lock()
+	handler, problem := m.handler, m.problem
+	if m.waiting != 0 {
+		if m.heard = max(m.heard, req.From.Config); req.Watch != nil {
+			m.heard = max(m.heard, req.Watch.Have)
+		}
+	}
+	m.mu.Unlock()
+	if handler == nil {
+		return &wire.Reply{Status: wire.NotLeader, Problem: problem}
+	}
+	return handler(req)
+}
+
+func (m *member) status(lost []string) (status, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(lost) > 0 && m.waiting != 0 && !slices.Equal(lost, m.lost) {
+		m.Log.Warn("an operator has declared these lost for good", "lost", lost)
+		m.lost, m.heard = lost, 0
+	}
+	c := m.archive.contents()
+	return status{
+		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.stint.Leads(), Rank: c.rank(), Promised: c.promised,
+		Heard: m.heard, Lost: m.lost, Problem: m.problem,
+	}, nil
+}
+
+var errMovedOn = errors.New("the member has moved on")
+
+func (m *member) fetch(waiting nonce) (history, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if waiting != m.waiting {
+		return history{}, errMovedOn
+	}
+	return m.archive.contents().history, nil
+}
+
+func (m *member) admit(joiner string) (ticket, error) {
+	m.mu.Lock()
+	s := m.stint
+	m.mu.Unlock()
+	if s == nil {
+		return ticket{}, errMovedOn
+	}
+	return s.admit(joiner)
+}
+
+// wait begins a spell of waiting.
+func (m *member) wait() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waiting, m.stint = nonce(rand.Uint64()|1), nil
+}
+
+// enter ends a spell of waiting. Each ends once, so what a founder saw of the member is still true.
+func (m *member) enter(waiting nonce, t ticket) error {
+	m.entering.Lock()
+	defer m.entering.Unlock()
+	m.mu.Lock()
+	ok := waiting != 0 && waiting == m.waiting && t.History.Epoch >= m.archive.contents().promised && m.ctx.Err() == nil
+	if ok {
+		m.waiting = 0
+	}
+	m.mu.Unlock()
+	if !ok {
+		return errMovedOn
+	}
+	s, err := startStint(m.ctx, &m.Options, m.archive, t)
+	if err != nil {
+		m.wait()
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stint, m.heard, m.lost, m.problem = s, 0, nil, ""
+	return nil
+}
+
+// serve runs the service for as long as the stint lasts.
+func (m *member) serve(s *stint) {
+	s.tasks.Go(func() { s.end(m.watchEpoch(s)) })
+	if p, err := s.awaitRelease(s.ctx, s.origin); err == nil {
+		m.Log.Info("in the control plane", "epoch", s.epoch, "config", p.released)
+		handler, stop := m.Serve(s)
+		m.setHandler(handler)
+		<-s.ctx.Done()
+		m.setHandler(nil)
+		stop()
+	}
+	if m.ctx.Err() == nil {
+		m.Log.Warn("leaving the control plane, to join again", "epoch", s.epoch, "reason", context.Cause(s.ctx))
+	}
+	s.close()
+	m.wait()
+}
+
+func (m *member) setHandler(h wire.Handler) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.handler = h
+}
+
+// watchEpoch returns why the member should leave. Leaving is always safe; staying in a dead epoch blocks the next.
+func (m *member) watchEpoch(s *stint) error {
+	for hopeful := time.Now(); sleep(s.ctx, pollEvery); {
+		s.promote()
+		present, _ := m.poll()
+		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Promised > s.epoch }) {
+			return errors.New("a later epoch has begun")
+		}
+		if s.etcd.Server.Lead() != 0 || len(present) < majority(m.Members) {
+			hopeful = time.Now()
+		} else if time.Since(hopeful) > leaderlessLimit {
+			return errors.New("its quorum is lost")
+		}
+	}
+	return nil
+}
+
+// poll asks every member, this one too, for its status. A member with another list of members counts as absent.
+func (m *member) poll() (present, absent []answer[status]) {
+	for _, a := range askAll(m.Members, func(address string) (status, error) {
+		if address == m.Self {
+			return m.status(nil)
+		}
+		return statusCommand().call(m.net, address, nil)
+	}) {
+		if a.err == nil && !slices.Equal(a.value.Members, m.Members) {
+			a.err = fmt.Errorf("it has other --controls: %v", a.value.Members)
+		}
+		if a.err == nil {
+			present = append(present, a)
+		} else {
+			absent = append(absent, a)
+		}
+	}
+	return present, absent
+}
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	witnessTimeout = time.Second
+	// beyondAll makes a Watch return nothing but the receiver's version.
+	beyondAll config.Version = math.MaxInt64
+)
+
+// inquiry asks the servers whether a history may begin the next epoch.
+//
+// If a majority of members still have archives and no server contradicts the best one, half of the servers suffice.
+// Otherwise disks have been lost or rolled back, the servers' best copy is taken, and only hearing from everyone
+// proves that none has a better one.
+type inquiry struct {
+	net             wire.Network
+	log             *slog.Logger
+	witnesses       []string
+	present, absent []answer[status]
+}
+
+// confirm returns h, or what must take its place, or what the members must wait for.
+func (q *inquiry) confirm(h history) (history, error) {
+	archives, heard := 0, config.Version(0)
+	for _, p := range q.present {
+		if heard = max(heard, p.value.Heard); p.value.Rank.Epoch > 0 {
+			archives++
+		}
+	}
+	rebuilding := archives <= (len(q.present)+len(q.absent))/2
+
+	// A copy taken from a server can name more servers, which may have better copies still.
+	for from := h.version(); ; rebuilding = true {
+		c, hashes, err := h.replay()
+		if err != nil {
+			return h, err
+		}
+		answered, silent := q.askServers(c)
+		if len(answered) == 0 {
+			return h, fmt.Errorf("no server answers: %s", describe(silent))
+		}
+		top := slices.MaxFunc(answered, func(a, b answer[config.Version]) int { return cmp.Compare(a.value, b.value) })
+		covered, err := q.covers(h, hashes, top)
+		if err != nil {
+			return h, err
+		}
+		if !covered {
+			if h, err = q.download(top); err != nil {
+				return h, err
+			}
+			continue
+		}
+		if err := q.enough(h, rebuilding, len(answered), silent); err != nil {
+			return h, err
+		}
+		if heard > h.version() {
+			return h, fmt.Errorf("a server has config version %d, and the witnesses have only %d: add it to --witnesses", heard, h.version())
+		}
+		if rebuilding && h.version() > 0 {
+			q.log.Warn("the members had lost config, and every server has been asked for it", "had", from, "config", h.version())
+		}
+		return h, nil
+	}
+}
+
+func (q *inquiry) enough(h history, rebuilding bool, answered int, silent []answer[config.Version]) error {
+	if !rebuilding {
+		if len(silent) > answered {
+			return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
+		}
+		return nil
+	}
+	if h.version() == 0 {
+		if len(q.absent) > 0 {
+			return fmt.Errorf("a new cluster needs every control member; missing: %s", describe(q.absent))
+		}
+		if len(silent) > 0 {
+			return fmt.Errorf("a new cluster needs every witness; missing: %s", describe(silent))
+		}
+		return nil
+	}
+	// A member that refuses connections is not running. Any other may still be giving servers versions that nobody here has.
+	unknown := slices.DeleteFunc(slices.Clone(q.absent), func(a answer[status]) bool {
+		return errors.Is(a.err, syscall.ECONNREFUSED) || q.lost(a.address)
+	})
+	const problem = "the members have lost config, so %s must answer or be declared lost with `baton control recover`; missing: %s"
+	if len(unknown) > 0 {
+		return fmt.Errorf(problem, "every control member", describe(unknown))
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf(problem, "every server", describe(silent))
+	}
+	return nil
+}
+
+func (q *inquiry) lost(name string) bool {
+	return slices.ContainsFunc(q.present, func(p answer[status]) bool { return slices.Contains(p.value.Lost, name) })
+}
+
+// askServers asks the witnesses and the servers of c for their versions. It leaves out those that are silent and
+// declared lost, unless there is no config yet: a declaration never starts a new history.
+func (q *inquiry) askServers(c *config.Config) (answered, silent []answer[config.Version]) {
+	names := map[string]string{}
+	for _, address := range q.witnesses {
+		names[address] = ""
+	}
+	for s := range c.Servers() {
+		names[s.Address] = s.Name
+	}
+	for _, a := range askAll(slices.Sorted(maps.Keys(names)), func(address string) (config.Version, error) {
+		reply, err := q.watch(address, wire.Watch{Have: beyondAll}, witnessTimeout)
+		if err != nil {
+			return 0, err
+		}
+		return reply.Version, nil
+	}) {
+		switch name := names[a.address]; {
+		case a.err == nil:
+			answered = append(answered, a)
+		case c.Version > 0 && (q.lost(a.address) || name != "" && q.lost(name)):
+		default:
+			if name != "" {
+				a.address = name + " at " + a.address
+			}
+			silent = append(silent, a)
+		}
+	}
+	return answered, silent
+}
+
+var errForked = errors.New("its config has another history")
+
+func (q *inquiry) watch(address string, w wire.Watch, timeout time.Duration) (*wire.Reply, error) {
+	reply, err := call(q.net, address, &wire.Request{Watch: &w}, timeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Status == wire.Conflict:
+		return nil, errForked
+	case reply.Status != wire.OK || reply.Watch == nil:
+		return nil, fmt.Errorf("it gives no config: status %d %s", reply.Status, reply.Problem)
+	}
+	return reply, nil
+}
+
+// covers reports whether h extends the server's config, as far as h has the hashes to tell.
+func (q *inquiry) covers(h history, hashes []config.Hash, server answer[config.Version]) (bool, error) {
+	if server.value > h.version() || server.value < h.Base {
+		return server.value < h.Base, nil
+	}
+	_, err := q.watch(server.address, wire.Watch{Have: server.value, Hash: hashes[server.value-h.Base]}, witnessTimeout)
+	if errors.Is(err, errForked) {
+		return false, nil
+	}
+	return true, err
+}
+
+// download returns a server's config, at the version that it has claimed or a later one.
+func (q *inquiry) download(server answer[config.Version]) (history, error) {
+	c := &config.Config{}
+	for c.Version < server.value {
+		reply, err := q.watch(server.address, wire.Watch{Have: c.Version, Hash: c.Hash}, transferTimeout)
+		had := c.Version
+		if err == nil && len(reply.Watch.Snapshot) > 0 {
+			c, err = config.Decode(reply.Watch.Snapshot)
+		}
+		for i := 0; err == nil && i < len(reply.Watch.Deltas); i++ {
+			c, _, err = c.Apply(reply.Watch.Deltas[i])
+		}
+		if err == nil && c.Version <= had {
+			err = errors.New("it has less than it claimed")
+		}
+		if err != nil {
+			return history{}, fmt.Errorf("copying the config from %s: %w", server.address, err)
+		}
+	}
+	return history{Base: c.Version, Snapshot: c.Encode()}, nil
+}
