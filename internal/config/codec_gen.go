@@ -1439,9 +1439,9 @@ func (z *Owners) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Token"
 	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
@@ -1452,6 +1452,9 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "End"
 	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
 	o = msgp.AppendInt64(o, int64(z.End))
+	// string "Routes"
+	o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt(o, z.Routes)
 	// string "Handovers"
 	o = append(o, 0xa9, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Handovers)))
@@ -1537,6 +1540,12 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.End = Time(zb0004)
 			}
+		case "Routes":
+			z.Routes, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routes")
+				return
+			}
 		case "Handovers":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1597,7 +1606,7 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Plan) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 4 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 4 + msgp.Int64Size + 7 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Handovers {
 		s += z.Handovers[za0001].Msgsize()
 	}

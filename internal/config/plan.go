@@ -32,7 +32,8 @@ type Plan struct {
 	Token     uint64 // drawn by whoever gave the order
 	Start     Time
 	End       Time // when a loan is handed back, or 0
-	Handovers []Handover
+	Routes    int
+	Handovers []Handover // dropped when it is cancelled
 	Skipped   int
 	Cancelled *Cancellation
 }

@@ -1,0 +1,87 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/wire"
+)
+
+// maxChainToClose keeps failed deletions, of two windows each, from growing a chain that cannot complete.
+const maxChainToClose = 64
+
+func (d *draft) changeBucket(req *wire.BucketChange) *wire.Reply {
+	if req.Action == wire.CreateBucket {
+		return d.createBucket(req.Name)
+	}
+	b := d.config.Bucket(req.ID)
+	if b == nil {
+		return &wire.Reply{Status: wire.Absent}
+	}
+	routes := routesOf(d.config, b)
+	if slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.claimed[r.ID]; return claimed }) {
+		return nil
+	}
+	switch at := closedAt(routes); req.Action {
+	case wire.CloseBucket:
+		if at != 0 {
+			return &wire.Reply{Version: at}
+		}
+		if slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }) {
+			return notReady("the bucket cannot be deleted until its handovers complete")
+		}
+	case wire.ReopenBucket, wire.DeleteBucket:
+		if at == 0 || at != req.ClosedAt {
+			return &wire.Reply{Status: wire.Conflict}
+		}
+	default:
+		return wire.Fail(fmt.Errorf("unknown bucket action %d", req.Action))
+	}
+	if req.Action == wire.DeleteBucket {
+		d.delta.DeleteBuckets = append(d.delta.DeleteBuckets, b.ID)
+	}
+	for _, r := range routes {
+		d.claimed[r.ID] = struct{}{}
+		if req.Action != wire.DeleteBucket {
+			d.renewNow(r, req.Action == wire.CloseBucket)
+		}
+	}
+	return &wire.Reply{}
+}
+
+func (d *draft) createBucket(name string) *wire.Reply {
+	switch {
+	case name == "":
+		return wire.Fail(errors.New("a bucket needs a name"))
+	case d.config.BucketNamed(name) != nil:
+		return &wire.Reply{Status: wire.Exists}
+	case d.created[name] || !d.informed():
+		return nil
+	}
+	owners, ok := d.placement().forBucket()
+	if !ok {
+		return notReady("a new bucket needs three servers, of which two are up")
+	}
+	d.created[name] = true
+	d.delta.CreateBuckets = append(d.delta.CreateBuckets, config.NewBucket{Name: name, Created: d.now, Owners: owners})
+	return &wire.Reply{}
+}
+
+func routesOf(c *config.Config, b *config.Bucket) []*config.Route {
+	routes := make([]*config.Route, len(b.Routes))
+	for i, ref := range b.Routes {
+		routes[i] = c.Route(ref.ID)
+	}
+	return routes
+}
+
+// closedAt returns the version that closed all of a bucket's routes, or 0 unless they are still closed.
+func closedAt(routes []*config.Route) config.Version {
+	at := routes[0].Last().FixedAt
+	if slices.ContainsFunc(routes, func(r *config.Route) bool { return !r.Last().Closed || r.Last().FixedAt != at }) {
+		return 0
+	}
+	return at
+}

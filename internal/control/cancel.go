@@ -1,0 +1,79 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+)
+
+// cancel undoes a plan, route by route. The outcome is kept with the plan, so that a repeat changes nothing.
+func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
+	id, err := config.ParsePlanID(c.Plan)
+	if err != nil {
+		return nil, err
+	}
+	plan := d.config.Plan(id)
+	switch {
+	case plan == nil && id != 0 && id <= d.config.LastPlan:
+		return nil, fmt.Errorf("plan %v is too old to be undone: move its routes instead", id)
+	case plan == nil:
+		return nil, fmt.Errorf("there is no plan %v", id)
+	case plan.Cancelled != nil:
+		return describeCancelled(plan), nil
+	}
+	outcome := config.Cancellation{Start: d.now + config.Time(fixAhead)}
+	for _, h := range plan.Handovers {
+		if r := d.config.Route(h.Route); r != nil {
+			d.undo(r, plan, h, &outcome)
+		}
+	}
+	if outcome.Unplanned+outcome.HandedBack == 0 {
+		return nil, fmt.Errorf("nothing is left of plan %v: its routes have since been handed back, moved on or deleted", id)
+	}
+	cancelled := *plan
+	cancelled.Handovers, cancelled.Cancelled = nil, &outcome
+	d.delta.PutPlans = append(d.delta.PutPlans, cancelled)
+	return describeCancelled(&cancelled), nil
+}
+
+func (d *draft) undo(r *config.Route, plan *config.Plan, h config.Handover, outcome *config.Cancellation) {
+	steps := stepsOf(r)
+	ours := func(s step) bool { return s.Plan == plan.ID }
+	switch i := slices.IndexFunc(steps, ours); {
+	case i >= 0 && !steps[i].Back:
+		steps = slices.DeleteFunc(steps, ours)
+		outcome.Unplanned++
+	case i >= 0: // a loan that is out
+		steps[i].Start = min(steps[i].Start, outcome.Start)
+		outcome.HandedBack++
+	default:
+		owners := ownersAt(r, outcome.Start)
+		back := handBack(owners, h)
+		if plan.End != 0 || back == owners {
+			return
+		}
+		steps = append(steps, step{config.Planned{Plan: plan.ID, Start: outcome.Start, Owners: back, Back: true}, owners})
+		outcome.HandedBack++
+	}
+	d.reschedule(r, steps)
+}
+
+// handBack reverses what is left of a handover. What later plans have changed stays as it is.
+func handBack(owners config.Owners, h config.Handover) config.Owners {
+	for i, id := range h.To {
+		if place := slices.Index(owners[:], id); place >= 0 && !owners.Has(h.From[i]) {
+			owners[place] = h.From[i]
+		}
+	}
+	return owners
+}
+
+func describeCancelled(p *config.Plan) *admin.Cancelled {
+	c := &admin.Cancelled{Plan: p.ID.String(), Outcome: admin.Unplanned, Unplanned: p.Cancelled.Unplanned, HandedBack: p.Cancelled.HandedBack}
+	if c.HandedBack > 0 {
+		c.Outcome, c.Start = admin.HandedBack, p.Cancelled.Start.Std()
+	}
+	return c
+}

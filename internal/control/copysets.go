@@ -1,0 +1,98 @@
+package control
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"baton.example/baton/internal/config"
+)
+
+// copysetsPerServer gives each server about twice as many peers: enough to share out its repair, and few enough that
+// servers which fail together seldom have a route in common.
+const copysetsPerServer = 10
+
+// copysets are the triples of servers that placement prefers. They depend only on the servers and their zones,
+// so every controller derives the same ones. The slices are indexed by server id.
+type copysets struct {
+	all   []config.ServerID
+	zone  []int
+	sets  [][]config.Owners
+	peers [][]config.ServerID
+}
+
+func newCopysets(c *config.Config) *copysets {
+	s := &copysets{zone: []int{-1}}
+	var names []string
+	var zones [][]config.ServerID
+	for server := range c.Servers() {
+		z := slices.Index(names, server.Zone)
+		if z < 0 {
+			z, names, zones = len(names), append(names, server.Zone), append(zones, nil)
+		}
+		zones[z] = append(zones[z], server.ID)
+		s.all, s.zone = append(s.all, server.ID), append(s.zone, z)
+	}
+	s.sets, s.peers = make([][]config.Owners, len(s.zone)), make([][]config.ServerID, len(s.zone))
+	if len(s.all) < len(config.Owners{}) {
+		return s
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range copysetsPerServer {
+		for _, zone := range zones {
+			random.Shuffle(len(zone), func(i, j int) { zone[i], zone[j] = zone[j], zone[i] })
+		}
+		s.deal(zones)
+	}
+	return s
+}
+
+// deal makes triples until every server is in one. Each spans as many zones as it can, so a zone that runs out
+// before the others starts over.
+func (s *copysets) deal(zones [][]config.ServerID) {
+	dealt := make([]int, len(zones))
+	for left := len(s.all); left > 0; {
+		var set config.Owners
+		used := make([]int, len(zones))
+		for place := range set {
+			best := -1
+			for z := range zones {
+				if used[z] < len(zones[z]) && (best < 0 || cmp.Or(
+					cmp.Compare(used[z], used[best]), cmp.Compare(len(zones[best])-dealt[best], len(zones[z])-dealt[z])) < 0) {
+					best = z
+				}
+			}
+			if dealt[best] < len(zones[best]) {
+				left--
+			}
+			set[place] = zones[best][dealt[best]%len(zones[best])]
+			dealt[best]++
+			used[best]++
+		}
+		s.add(set)
+	}
+}
+
+func (s *copysets) add(set config.Owners) {
+	for i, id := range set {
+		// Each member comes first in its own copy, so that no zone is always the first owner.
+		s.sets[id] = append(s.sets[id], config.Owners{id, set[(i+1)%len(set)], set[(i+2)%len(set)]})
+		for _, peer := range set {
+			if peer != id && !slices.Contains(s.peers[id], peer) {
+				s.peers[id] = append(s.peers[id], peer)
+			}
+		}
+	}
+}
+
+// clashes counts the pairs of owners that share a zone. An owner of 0 is a place yet to be filled.
+func (s *copysets) clashes(owners config.Owners) (n int) {
+	for i, a := range owners {
+		for _, b := range owners[:i] {
+			if a != 0 && s.zone[a] == s.zone[b] {
+				n++
+			}
+		}
+	}
+	return n
+}

@@ -1,0 +1,117 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+)
+
+// draft is a delta in the making. Every decision in it is taken on the config before it, so each route, bucket name
+// and server is the subject of one decision at most. A second one waits for the next round.
+type draft struct {
+	term    *term
+	config  *config.Config
+	health  healths
+	now     config.Time
+	elapsed time.Duration
+
+	delta   config.Delta
+	claimed routeSet
+	created map[string]bool // bucket names
+	placer  *placer         // nil until needed
+}
+
+func (t *term) newDraft() *draft {
+	return &draft{
+		term: t, config: t.config, health: *t.health.Load(),
+		now: config.TimeOf(t.member.rt.Now()), elapsed: t.member.rt.Elapsed(),
+		claimed: routeSet{}, created: map[string]bool{},
+	}
+}
+
+// informed reports whether every server is known to be up or down. Placement waits for that.
+func (d *draft) informed() bool {
+	return d.elapsed-d.term.began >= silence || !slices.Contains(d.health[1:], unknown)
+}
+
+// decide puts the requests to the draft, and returns those that it has a reply for and those that must wait.
+func (d *draft) decide(requests []*request) (decided, deferred []*request) {
+	for _, r := range requests {
+		if r.reply = r.decide(d); r.reply != nil {
+			decided = append(decided, r)
+		} else {
+			deferred = append(deferred, r)
+		}
+	}
+	return decided, deferred
+}
+
+// reviewDirty reviews the dirty routes, and returns them.
+func (d *draft) reviewDirty() []config.RouteID {
+	t := d.term
+	t.progress.collect(t.dirty)
+	t.byClock.collect(d.now, t.dirty)
+	t.byElapsed.collect(d.elapsed, t.dirty)
+	// A server would not count for a window fixed in the delta that boots it.
+	if len(t.dirty) == 0 || len(d.delta.Boots) > 0 {
+		return nil
+	}
+	ids := t.dirty.sorted()
+	t.dirty = routeSet{}
+	for _, id := range ids {
+		r := d.config.Route(id)
+		tallies := t.progress.of(id, r)
+		// A claimed route changes in this delta, which makes it dirty again.
+		if _, claimed := d.claimed[id]; r != nil && !claimed {
+			d.review(r, tallies)
+		}
+	}
+	return ids
+}
+
+// commit writes the delta. On success the draft's config was the latest at some moment after its requests arrived,
+// so no answer is stale. A write proves that by its compare-and-swap, and answers without a write need a read.
+func (d *draft) commit(answering bool) error {
+	m := d.term.member
+	if encoded := d.delta.Encode(); !bytes.Equal(encoded, new(config.Delta).Encode()) {
+		return m.write(encoded)
+	}
+	if !answering {
+		return nil
+	}
+	latest, err := m.opts.Ledger.Latest()
+	if err == nil && latest != d.config.Version {
+		return ErrConflict
+	}
+	return err
+}
+
+// reached reports whether a time of day has come. If not, the route is reviewed when it does.
+func (d *draft) reached(r *config.Route, at config.Time) bool {
+	return d.term.byClock.reached(r.ID, at, d.now)
+}
+
+// passed is like reached, for the monotonic clock.
+func (d *draft) passed(r *config.Route, at time.Duration) bool {
+	return d.term.byElapsed.reached(r.ID, at, d.elapsed)
+}
+
+// lastedFor reports whether the route's last window was fixed at least that long ago, as far as this term has seen.
+func (d *draft) lastedFor(r *config.Route, span time.Duration) bool {
+	return d.passed(r, d.term.routes[r.ID].seen+span)
+}
+
+// renewNow appends a window with the same owners, and opens it at once, and with it any that was waiting for its start.
+// It must be the draft's first Fix of the route.
+func (d *draft) renewNow(r *config.Route, closed bool) {
+	last := r.Last()
+	d.delta.Fix = append(d.delta.Fix, config.Fix{Route: r.ID, Start: d.now, Owners: last.Owners, Loan: last.Loan, Closed: closed})
+	d.open(r, last.Num+1)
+}
+
+func (d *draft) open(r *config.Route, n record.WindowNum) {
+	d.delta.Open = append(d.delta.Open, config.Progress{Route: r.ID, Window: n})
+}

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/wire"
+)
+
+// configWait is how long a request waits for this member to read a config that is known to exist.
+const configWait = 500 * time.Millisecond
+
+func notLeader() *wire.Reply { return &wire.Reply{Status: wire.NotLeader} }
+
+func notReady(problem string) *wire.Reply {
+	return &wire.Reply{Status: wire.NotReady, Problem: problem}
+}
+
+// Handle is the member's wire.Handler.
+func (m *Member) Handle(req *wire.Request) *wire.Reply {
+	switch t := m.term.Load(); {
+	case req.Watch != nil:
+		return m.feed.Answer(req.Watch)
+	case t == nil:
+		return notLeader()
+	case req.Report != nil:
+		return m.report(t, req.From, req.Report)
+	case req.Witness != nil:
+		return m.read(func(c *config.Config) *wire.Reply {
+			return &wire.Reply{Version: c.Version, Witness: m.roster.witness(c.Server(req.Witness.Server))}
+		})
+	case req.Latest != nil:
+		return m.read(func(c *config.Config) *wire.Reply { return &wire.Reply{Version: c.Version} })
+	case req.Register != nil:
+		return t.requests.submit(func(d *draft) *wire.Reply { return d.register(req.Register) })
+	case req.Bucket != nil:
+		return t.requests.submit(func(d *draft) *wire.Reply { return d.changeBucket(req.Bucket) })
+	case req.Admin != nil:
+		return m.command(t, req.Admin.Command, req.Payload)
+	}
+	return wire.Fail(errors.New("a control member does not answer this request"))
+}
+
+// read answers from a config that is no older than the request.
+func (m *Member) read(answer func(*config.Config) *wire.Reply) *wire.Reply {
+	latest, err := m.opts.Ledger.Latest()
+	if err != nil {
+		return notLeader()
+	}
+	c, ok := m.feed.Await(latest, configWait)
+	if !ok {
+		return notLeader()
+	}
+	return answer(c)
+}
+
+// report never waits for the controller's task, so a slow ledger does not make servers look dead.
+func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Reply {
+	c, ok := m.feed.Await(max(from.Config, from.Boot), configWait)
+	if !ok {
+		return notLeader()
+	}
+	if c.Server(from.Server) == nil {
+		return wire.Fail(fmt.Errorf("server %d has not registered", from.Server))
+	}
+	m.roster.hear(from, report)
+	t.progress.credit(c, from.Server, report.Progress)
+	return &wire.Reply{Version: c.Version, Report: &wire.ReportReply{Term: t.id}}
+}
+
+func (m *Member) command(t *term, command string, payload []byte) *wire.Reply {
+	switch command {
+	case admin.CommandMove:
+		return order(t, payload, (*draft).move)
+	case admin.CommandCancel:
+		return order(t, payload, (*draft).cancel)
+	case admin.CommandStatus:
+		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
+	case admin.CommandRoutes:
+		var query admin.RoutesQuery
+		if err := json.Unmarshal(payload, &query); err != nil {
+			return wire.Fail(err)
+		}
+		return m.read(func(c *config.Config) *wire.Reply { return result(listRoutes(c, config.TimeOf(m.rt.Now()), query)) })
+	}
+	return wire.Fail(fmt.Errorf("the controller has no command %q", command))
+}
+
+// order runs a command that changes plans. It may touch any route, so it gets a draft in which none is claimed.
+func order[Args, Result any](t *term, payload []byte, run func(*draft, *Args) (*Result, error)) *wire.Reply {
+	var args Args
+	if err := json.Unmarshal(payload, &args); err != nil {
+		return wire.Fail(err)
+	}
+	return t.requests.submit(func(d *draft) *wire.Reply {
+		if len(d.claimed) > 0 || len(d.delta.PutPlans) > 0 || !d.informed() {
+			return nil
+		}
+		return result(run(d, &args))
+	})
+}
+
+func result[T any](value *T, err error) *wire.Reply {
+	if err != nil {
+		return wire.Fail(err)
+	}
+	payload, err := json.Marshal(value)
+	if err != nil {
+		return wire.Fail(err)
+	}
+	return &wire.Reply{Payload: payload}
+}

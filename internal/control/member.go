@@ -1,0 +1,210 @@
+// Package control is the control plane's logic. Every member follows the ledger and serves the config. The one that
+// leads is the controller, and the only author of changes.
+//
+// Safety rests on the ledger's compare-and-swap alone. What a controller keeps in memory is either derived from the
+// config, or a fact that stays true (a server has pulled for a window), or a guess that only decides when to act.
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/feed"
+)
+
+const (
+	followWait = 100 * time.Millisecond // also how soon a member notices that it leads
+
+	compactDeltas = 4096
+	compactBytes  = 16 << 20
+	// compactDelay lets the other members read the deltas first, which spares them and their watchers a snapshot.
+	compactDelay = 5 * time.Second
+)
+
+// Options configure a Member.
+type Options struct {
+	Runtime env.Runtime
+	Ledger  Ledger
+	// Settings are those of a new cluster. Zero means the defaults.
+	Settings config.Settings
+	// Overrides are applied to the cluster's settings whenever this member becomes the controller.
+	Overrides config.Overrides
+	// CompactEvery is the number of changes between snapshots. Zero means the default.
+	CompactEvery int
+	Log          *slog.Logger
+}
+
+// Member is one member of the control plane.
+type Member struct {
+	opts   Options
+	rt     env.Runtime
+	tasks  *env.Group
+	feed   *feed.Feed
+	roster *roster
+	wake   env.Signal
+	term   atomic.Pointer[term] // nil unless it is the controller
+
+	compacting atomic.Bool
+	// Only the task that follows the ledger touches these, and only it calls Apply.
+	uncompacted struct{ deltas, bytes int }
+	lastProblem string
+}
+
+// Start begins to follow the ledger.
+func Start(opts Options) *Member {
+	opts.Settings = cmp.Or(opts.Settings, config.DefaultSettings())
+	opts.CompactEvery = cmp.Or(opts.CompactEvery, compactDeltas)
+	m := &Member{
+		opts: opts, rt: opts.Runtime, tasks: env.NewGroup(opts.Runtime),
+		feed: feed.New(opts.Runtime, &config.Config{}), roster: newRoster(opts.Runtime),
+	}
+	m.wake = m.tasks.NewSignal()
+	m.tasks.Go(m.run)
+	return m
+}
+
+// Stop ends the member's tasks.
+func (m *Member) Stop() { m.tasks.Stop() }
+
+// Config returns the newest config that this member has read.
+func (m *Member) Config() *config.Config { return m.feed.Current() }
+
+func (m *Member) run() {
+	for !m.tasks.Stopped() {
+		var err error
+		if m.opts.Ledger.Leads() {
+			err = m.lead()
+		} else {
+			_, err = m.follow(followWait)
+			m.compact()
+		}
+		if m.note(err); err != nil {
+			m.tasks.Sleep(followWait)
+		}
+	}
+}
+
+// note logs a problem once, however long it lasts.
+func (m *Member) note(err error) {
+	if err == nil {
+		m.lastProblem = ""
+	} else if err.Error() != m.lastProblem {
+		m.lastProblem = err.Error()
+		m.opts.Log.Warn("the ledger failed", "error", err)
+	}
+}
+
+// follow reads what comes next in the ledger, and reports whether there was anything.
+func (m *Member) follow(wait time.Duration) (bool, error) {
+	deltas, snapshot, err := m.opts.Ledger.Read(m.Config().Version, wait)
+	if err != nil {
+		return false, fmt.Errorf("reading: %w", err)
+	}
+	if snapshot != nil {
+		next, err := config.Decode(snapshot)
+		if err != nil {
+			return false, err
+		}
+		m.uncompacted.deltas, m.uncompacted.bytes = 0, 0
+		m.feed.Publish(next, nil)
+		return true, nil
+	}
+	for _, delta := range deltas {
+		next, changed, err := m.Config().Apply(delta)
+		if err != nil {
+			return false, err
+		}
+		m.publish(next, delta, changed)
+	}
+	return len(deltas) > 0, nil
+}
+
+func (m *Member) publish(next *config.Config, delta []byte, changed []config.RouteID) {
+	if t := m.term.Load(); t != nil {
+		t.observe(next, changed)
+	}
+	m.uncompacted.deltas++
+	m.uncompacted.bytes += len(delta)
+	m.feed.Publish(next, delta)
+}
+
+// write appends a delta to the current config. Nothing that Apply refuses reaches the ledger.
+func (m *Member) write(delta []byte) error {
+	next, changed, err := m.Config().Apply(delta)
+	if err != nil {
+		m.opts.Log.Error("the controller drafted an invalid change", "error", err)
+		return err
+	}
+	if err := m.opts.Ledger.Append(next.Version, delta); err != nil {
+		return fmt.Errorf("appending: %w", err)
+	}
+	m.publish(next, delta, changed)
+	return nil
+}
+
+// catchUp reads all that was committed before it was called.
+func (m *Member) catchUp() error {
+	latest, err := m.opts.Ledger.Latest()
+	for err == nil && m.Config().Version < latest {
+		var more bool
+		if more, err = m.follow(time.Second); err == nil && !more {
+			err = fmt.Errorf("version %d has not arrived", m.Config().Version+1)
+		}
+	}
+	return err
+}
+
+// lead acts as the controller for one term.
+func (m *Member) lead() error {
+	if err := m.catchUp(); err != nil {
+		return err
+	}
+	if err := m.writeSettings(); err != nil {
+		return err
+	}
+	t := newTerm(m)
+	m.term.Store(t)
+	m.opts.Log.Info("became the controller", "version", t.config.Version)
+	for !m.tasks.Stopped() && m.opts.Ledger.Leads() && t.current() {
+		t.round()
+		m.compact()
+		m.wake.Wait(tick)
+	}
+	m.term.Store(nil)
+	t.requests.close()
+	m.opts.Log.Info("no longer the controller", "version", t.config.Version)
+	return nil
+}
+
+func (m *Member) writeSettings() error {
+	stored := m.Config().Settings
+	wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings))
+	if wanted == stored {
+		return nil
+	}
+	return m.write((&config.Delta{Settings: &wanted}).Encode())
+}
+
+// compact has this member snapshot the config when enough has been written. It takes a task of its own, as it costs in
+// proportion to the whole config.
+func (m *Member) compact() {
+	if m.uncompacted.deltas < m.opts.CompactEvery && m.uncompacted.bytes < compactBytes || m.compacting.Swap(true) {
+		return
+	}
+	m.uncompacted.deltas, m.uncompacted.bytes = 0, 0
+	c := m.Config()
+	m.tasks.Go(func() {
+		defer m.compacting.Store(false)
+		if !m.tasks.Sleep(compactDelay) {
+			return
+		}
+		if err := m.opts.Ledger.Compact(c.Version, c.Encode()); err != nil {
+			m.opts.Log.Warn("compacting the ledger failed", "version", c.Version, "error", err)
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package control
+
+import (
+	"math/bits"
+	"slices"
+
+	"baton.example/baton/internal/config"
+)
+
+// placer chooses owners. It counts its own choices as load, so a batch is spread as evenly as single requests are.
+type placer struct {
+	*copysets
+	health healths
+	load   []int
+}
+
+func (d *draft) placement() *placer {
+	if d.placer == nil {
+		t := d.term
+		if t.copysets == nil {
+			t.copysets = newCopysets(d.config)
+		}
+		d.placer = &placer{copysets: t.copysets, health: d.health, load: make([]int, len(t.servers))}
+		for id := range t.servers {
+			d.placer.load[id] = t.servers[id].load
+		}
+	}
+	return d.placer
+}
+
+// cost ranks owners, some of which may be 0 for a place yet to be filled. Lower is better, field by field.
+type cost struct {
+	tooManyDown int // those that are down, past the number tolerated
+	clashes     int
+	down        int
+	load        int
+}
+
+func (c cost) below(o cost) bool {
+	switch {
+	case c.tooManyDown != o.tooManyDown:
+		return c.tooManyDown < o.tooManyDown
+	case c.clashes != o.clashes:
+		return c.clashes < o.clashes
+	case c.down != o.down:
+		return c.down < o.down
+	}
+	return c.load < o.load
+}
+
+// search finds the cheapest owners among those offered to it.
+type search struct {
+	*placer
+	tolerated int // how many owners may be down for the sake of distinct zones
+	best      config.Owners
+	cost      cost
+	found     bool
+}
+
+func (s *search) costOf(owners config.Owners) cost {
+	c := cost{clashes: s.clashes(owners)}
+	for _, id := range owners {
+		if c.load += s.load[id]; id != 0 && s.health[id] != up {
+			c.down++
+		}
+	}
+	c.tooManyDown = max(0, c.down-s.tolerated)
+	return c
+}
+
+func (s *search) offer(owners config.Owners) {
+	if c := s.costOf(owners); !s.found || c.below(s.cost) {
+		s.best, s.cost, s.found = owners, c, true
+	}
+}
+
+// spoils reports whether the best so far is missing, or adds a clash or a server that is down to the given owners.
+func (s *search) spoils(owners config.Owners) bool {
+	before := s.costOf(owners)
+	return !s.found || s.cost.clashes > before.clashes || s.cost.down > before.down
+}
+
+// fill chooses servers that are not in avoid for the places that are 0. There must be enough of them.
+// It keeps to a copyset, or to the peers of the other owners, unless that costs a zone or a healthy owner.
+func (p *placer) fill(owners, avoid config.Owners, tolerated int) config.Owners {
+	fresh := owners == config.Owners{}
+	for place := range owners {
+		if owners[place] != 0 {
+			continue
+		}
+		s := search{placer: p, tolerated: tolerated}
+		try := func(candidates []config.ServerID) {
+			for _, id := range candidates {
+				if with := owners; !owners.Has(id) && !avoid.Has(id) {
+					with[place] = id
+					s.offer(with)
+				}
+			}
+		}
+		if fresh && place == 1 {
+			for _, set := range p.sets[owners[0]] {
+				if !slices.ContainsFunc(set[:], avoid.Has) {
+					s.offer(set)
+				}
+			}
+			if !s.spoils(owners) {
+				return s.best
+			}
+			s.found = false
+		}
+		for _, id := range owners {
+			try(p.peers[id])
+		}
+		if s.spoils(owners) {
+			try(p.all)
+		}
+		owners = s.best
+	}
+	return owners
+}
+
+// forBucket chooses the owners of a new bucket. One of them may be down, if its zone has no server that is up.
+func (p *placer) forBucket() (config.Owners, bool) {
+	var none config.Owners
+	if len(p.all) < len(none) {
+		return none, false
+	}
+	owners := p.fill(none, none, len(none)-config.Quorum)
+	if p.health.up(owners) < config.Quorum {
+		return none, false
+	}
+	p.shift(owners, +1)
+	return owners, true
+}
+
+// forMove replaces n of the owners, from among them and to among the new ones, unless they are 0. There must be n
+// other servers. Health comes before zones here, since a window with an owner down cannot complete.
+func (p *placer) forMove(old config.Owners, n int, from, to config.ServerID) config.Owners {
+	s := search{placer: p}
+	for replaced := range uint(1 << len(old)) {
+		kept := old
+		for place := range kept {
+			if replaced>>place&1 == 1 {
+				kept[place] = 0
+			}
+		}
+		if bits.OnesCount(replaced) != n || from != 0 && kept.Has(from) {
+			continue
+		}
+		kept[slices.Index(kept[:], 0)] = to
+		s.offer(p.fill(kept, old, 0))
+	}
+	p.shift(old, -1)
+	p.shift(s.best, +1)
+	return p.align(old, s.best)
+}
+
+// align puts each new owner in the place of the old one from its zone, so that undoing one plan among several
+// leaves the zones distinct.
+func (p *placer) align(old, next config.Owners) config.Owners {
+	for i := range next {
+		for j := range next {
+			if next[i] != old[i] && next[j] != old[j] && p.zone[next[j]] == p.zone[old[i]] && p.zone[next[j]] != p.zone[old[j]] {
+				next[i], next[j] = next[j], next[i]
+			}
+		}
+	}
+	return next
+}
+
+func (p *placer) shift(owners config.Owners, by int) {
+	for _, id := range owners {
+		p.load[id] += by
+	}
+}

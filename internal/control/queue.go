@@ -1,0 +1,77 @@
+package control
+
+import (
+	"sync"
+
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/wire"
+)
+
+// maxRequests bounds the requests that wait for the controller's task.
+const maxRequests = 8192
+
+// request is a call that may change the config.
+type request struct {
+	// decide adds to the draft, and returns the reply to give once the draft is written.
+	// Or it leaves the draft alone and returns nil, to be asked again in the next round.
+	decide func(*draft) *wire.Reply
+	reply  *wire.Reply
+	done   env.Signal
+}
+
+func (r *request) answer(reply *wire.Reply) {
+	r.reply = reply
+	r.done.Notify()
+}
+
+// queue passes requests to the controller's task. Every request that it accepts gets an answer.
+type queue struct {
+	rt   env.Runtime
+	wake env.Signal
+
+	mu      sync.Mutex
+	waiting []*request
+	closed  bool
+}
+
+// submit blocks until the request has been answered.
+func (q *queue) submit(decide func(*draft) *wire.Reply) *wire.Reply {
+	r := &request{decide: decide, done: q.rt.NewSignal()}
+	q.mu.Lock()
+	switch {
+	case q.closed:
+		r.answer(notLeader())
+	case len(q.waiting) >= maxRequests:
+		r.answer(notReady("the controller is busy"))
+	default:
+		q.waiting = append(q.waiting, r)
+		q.wake.Notify()
+	}
+	q.mu.Unlock()
+	r.done.Wait(env.Forever)
+	return r.reply
+}
+
+func (q *queue) take() []*request {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	taken := q.waiting
+	q.waiting = nil
+	return taken
+}
+
+// putBack returns requests to the front, so that later ones cannot starve them.
+func (q *queue) putBack(requests []*request) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(requests, q.waiting...)
+}
+
+func (q *queue) close() {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	for _, r := range q.take() {
+		r.answer(notLeader())
+	}
+}

@@ -1,0 +1,113 @@
+package control
+
+import (
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+)
+
+const (
+	// fixAhead is how long before its start a window is fixed: the clocks' skew, plus time for everyone to hear of it.
+	fixAhead = 3 * time.Second
+	// openAfter is when the controller opens a window that has not settled, in case a wrong clock holds it shut.
+	openAfter = 2 * fixAhead
+	// closedFor is how long a bucket may stay closed, in case the server that was deleting it has gone.
+	closedFor = 3 * time.Second
+	// maxUnsettled stops plans from lengthening the run of windows that every request must consult.
+	maxUnsettled = 8
+
+	// A plan that starts within planNear makes a periodic renewal needless, whose new floor would void the pre-copy.
+	planNear = 5 * time.Minute
+	// Periodic renewals go out in batches of at most renewalBatch, no more often than renewalGap.
+	renewalBatch = 500
+	renewalGap   = time.Second
+)
+
+// review decides everything that is due on one route.
+func (d *draft) review(r *config.Route, tallies []tally) {
+	settled := d.advance(r, tallies)
+	d.vouch(r, settled)
+	if r.Last().Closed {
+		if d.lastedFor(r, closedFor) {
+			d.renewNow(r, false)
+		}
+		return
+	}
+	renewed := d.renewAfterRestart(r)
+	if d.fixPlanned(r, settled) || renewed {
+		return
+	}
+	switch last := r.Last().Num; {
+	case r.Floor() == last:
+		d.renewPeriodically(r)
+	case max(settled, r.Opened) < last && d.lastedFor(r, openAfter):
+		d.open(r, last)
+	}
+}
+
+// fixPlanned fixes the first planned window that is due and could serve. Any before it, which wait for servers that
+// are down, are dropped: its owners already include what they would have changed.
+func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
+	if d.health.up(r.Last().Owners) < config.Quorum || r.Last().Num-settled >= maxUnsettled {
+		return false
+	}
+	for i, p := range r.Planned {
+		if !d.reached(r, p.Start-config.Time(fixAhead)) {
+			return false
+		}
+		if d.health.up(p.Owners) >= config.Quorum {
+			d.unplan(r, r.Planned[:i+1])
+			start := p.Start
+			if start < d.now-config.Time(fixAhead) {
+				start = d.now
+			}
+			d.delta.Fix = append(d.delta.Fix, config.Fix{Route: r.ID, Start: start, Owners: p.Owners, Loan: p.Loan})
+			return true
+		}
+	}
+	return false
+}
+
+// renewalDue returns when a window that starts at start is to be followed by a periodic renewal.
+func renewalDue(c *config.Config, start config.Time) config.Time {
+	return start + config.Time(c.Settings.RenewEvery)
+}
+
+// planIsNear reports whether a plan takes the place of a renewal that would start at the given time.
+func planIsNear(c *config.Config, r *config.Route, start config.Time) bool {
+	return len(r.Planned) > 0 && r.Planned[0].Start < start+config.Time(fixAhead+min(c.Settings.RenewEvery, planNear))
+}
+
+// renewPeriodically renews a route whose last window is complete. With an owner down the renewal could not complete.
+func (d *draft) renewPeriodically(r *config.Route) {
+	every, last := d.config.Settings.RenewEvery, r.Last()
+	due, ahead := renewalDue(d.config, last.Start), config.Time(min(fixAhead, every/2))
+	start := max(due, d.now+ahead)
+	if !d.reached(r, due-ahead) || d.health.up(last.Owners) < len(last.Owners) || planIsNear(d.config, r, start) {
+		return
+	}
+	state := d.term.routes[r.ID]
+	// A turn that was missed is void, or all that waited for one server would be renewed together when it returns.
+	if state.turn == 0 || state.turn < d.elapsed-renewalGap {
+		state.turn = d.term.renewals.next(d.elapsed, min(renewalGap, every/4))
+		d.term.routes[r.ID] = state
+	}
+	if d.passed(r, state.turn) {
+		d.delta.Fix = append(d.delta.Fix, config.Fix{Route: r.ID, Start: start, Owners: last.Owners, Periodic: true})
+	}
+}
+
+// pacer hands out turns, renewalBatch to each multiple of a gap.
+type pacer struct {
+	turn  time.Duration
+	taken int
+}
+
+func (p *pacer) next(now, gap time.Duration) time.Duration {
+	if p.turn <= now || p.taken == renewalBatch {
+		p.turn, p.taken = max(p.turn, now).Truncate(gap)+gap, 0
+	}
+	p.taken++
+	return p.turn
+}

@@ -1,0 +1,82 @@
+package control
+
+import (
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+)
+
+// routesPage is about how many routes one answer holds.
+const routesPage = 2000
+
+func listRoutes(c *config.Config, now config.Time, query admin.RoutesQuery) (*admin.RoutesPage, error) {
+	page := &admin.RoutesPage{}
+	var routes []*config.Route
+	if query.Bucket != "" {
+		var err error
+		if routes, err = routesNamed(c, query.Bucket); err != nil {
+			return nil, err
+		}
+	} else {
+		for b := range c.BucketsFrom(query.From) {
+			if len(routes) >= routesPage {
+				page.Next = b.Name
+				break
+			}
+			routes = append(routes, routesOf(c, b)...)
+		}
+	}
+	for _, r := range routes {
+		page.Routes = append(page.Routes, admin.Route{
+			ID: r.ID, Bucket: c.Bucket(r.Span.Bucket).Name, BucketID: r.Span.Bucket, From: r.Span.From, To: r.Span.To,
+			Windows: listWindows(c, r, now),
+		})
+	}
+	return page, nil
+}
+
+// listWindows returns the fixed windows, the planned ones and the next periodic renewal, in order.
+func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []admin.Window) {
+	latest := r.Windows[0].Start
+	add := func(start config.Time, owners config.Owners, w admin.Window) {
+		latest = max(latest, start)
+		w.Number, w.Start, w.End = r.Floor()+record.WindowNum(len(windows)), latest.Std(), renewalDue(c, latest).Std()
+		for _, id := range owners {
+			w.Owners = append(w.Owners, c.Server(id).Name)
+		}
+		if len(windows) > 0 {
+			windows[len(windows)-1].End = w.Start
+		}
+		windows = append(windows, w)
+	}
+	renewalStart := func() config.Time { return max(renewalDue(c, latest), now+config.Time(renewalGap)) }
+	renewal := admin.Window{State: admin.Planned, Renewal: true}
+
+	for _, w := range r.Windows {
+		add(w.Start, w.Owners, admin.Window{State: stateOf(r, w.Num, now), Renewal: w.Periodic, Loan: w.Loan, Closed: w.Closed})
+	}
+	renewsFirst := !r.Last().Loan && !planIsNear(c, r, renewalStart())
+	if renewsFirst {
+		add(renewalStart(), r.Last().Owners, renewal)
+	}
+	for _, p := range r.Planned {
+		add(p.Start, p.Owners, admin.Window{State: admin.Planned, Plan: p.Plan.String(), Loan: p.Loan})
+	}
+	if !renewsFirst {
+		add(renewalStart(), ownersAt(r, endOfTime), renewal)
+	}
+	return windows
+}
+
+// stateOf returns the state of a fixed window. One that a later window has overtaken counts as settled.
+func stateOf(r *config.Route, n record.WindowNum, now config.Time) admin.State {
+	switch {
+	case n == r.Floor():
+		return admin.Complete
+	case n <= r.Settled:
+		return admin.Settled
+	case n <= r.Current(now, 0).Num:
+		return admin.Open
+	}
+	return admin.Fixed
+}

@@ -1,0 +1,88 @@
+package control
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"baton.example/baton/internal/config"
+)
+
+const endOfTime config.Time = math.MaxInt64
+
+// ownersAt returns the owners that a route will have at a time to come, if its plans hold.
+func ownersAt(r *config.Route, at config.Time) config.Owners {
+	owners := r.Last().Owners
+	for _, p := range r.Planned {
+		if p.Start <= at {
+			owners = p.Owners
+		}
+	}
+	return owners
+}
+
+// step is a planned window seen as a change: it replaces those of from that differ from its Owners.
+// A route's plans are edited as steps, so that adding or removing one leaves the others doing what they were meant to.
+type step struct {
+	config.Planned
+	from config.Owners
+}
+
+func stepsOf(r *config.Route) []step {
+	steps, from := make([]step, len(r.Planned)), r.Last().Owners
+	for i, p := range r.Planned {
+		steps[i], from = step{p, from}, p.Owners
+	}
+	return steps
+}
+
+// on makes the step's change to other owners. If that would name a server twice or lose a zone, it returns the
+// owners that the step was planned with.
+func (s step) on(owners config.Owners, sets *copysets) config.Owners {
+	for place, id := range s.Owners {
+		if id != s.from[place] {
+			owners[place] = id
+		}
+	}
+	if owners[0] == owners[1] || owners[0] == owners[2] || owners[1] == owners[2] || sets.clashes(owners) > sets.clashes(s.Owners) {
+		return s.Owners
+	}
+	return owners
+}
+
+// onLoan reports whether the steps to come hand back something that has been moved already.
+func onLoan(toCome []step) bool {
+	for i, s := range toCome {
+		if s.Back && !slices.ContainsFunc(toCome[:i], func(lend step) bool { return lend.Plan == s.Plan }) {
+			return true
+		}
+	}
+	return false
+}
+
+// reschedule replaces a route's planned windows by those that the steps make.
+func (d *draft) reschedule(r *config.Route, steps []step) {
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.Start, b.Start) })
+	planned, owners := make([]config.Planned, len(steps)), r.Last().Owners
+	for i, s := range steps {
+		owners = s.on(owners, d.placement().copysets)
+		planned[i] = config.Planned{Plan: s.Plan, Start: s.Start, Owners: owners, Back: s.Back, Loan: onLoan(steps[i+1:])}
+	}
+	same := 0
+	for same < min(len(planned), len(r.Planned)) && planned[same] == r.Planned[same] {
+		same++
+	}
+	d.unplan(r, r.Planned[same:])
+	for _, p := range planned[same:] {
+		d.delta.Plan = append(d.delta.Plan, config.Planning{Route: r.ID, Planned: p})
+	}
+	if !slices.Equal(planned, r.Planned) {
+		d.claimed[r.ID] = struct{}{}
+	}
+}
+
+func (d *draft) unplan(r *config.Route, planned []config.Planned) {
+	for _, p := range planned {
+		d.delta.Unplan = append(d.delta.Unplan, config.Unplanning{Route: r.ID, Plan: p.Plan, Start: p.Start})
+	}
+}

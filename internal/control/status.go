@@ -1,0 +1,81 @@
+package control
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+)
+
+// status walks every route, on the task of the request that asked.
+func (m *Member) status(t *term, c *config.Config) *admin.Status {
+	now := config.TimeOf(m.rt.Now())
+	s := &admin.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []admin.Server{}, Plans: []admin.Plan{}}
+	judged := *t.health.Load()
+	for server := range c.Servers() {
+		b, _ := m.roster.last(server)
+		s.Servers = append(s.Servers, admin.Server{
+			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint,
+			Health: judged.describe(server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
+		})
+	}
+	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
+	for r := range c.Routes() {
+		countRoute(s, c, r, now)
+		for _, p := range r.Planned {
+			pending[p.Plan]++
+			if p.Start < now {
+				overdue[p.Plan]++
+			}
+		}
+	}
+	for p := range c.Plans() {
+		s.Plans = append(s.Plans, admin.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
+	}
+	return s
+}
+
+func (h healths) describe(id config.ServerID) admin.Health {
+	switch {
+	case int(id) >= len(h) || h[id] == unknown:
+		return admin.Unknown
+	case h[id] == up:
+		return admin.Up
+	}
+	return admin.Down
+}
+
+func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.Time) {
+	last := r.Last()
+	s.Routes.Total++
+	if r.Span.From == 0 {
+		s.Buckets++
+	}
+	for _, id := range last.Owners {
+		s.Servers[id-1].Routes++
+	}
+	if len(r.Planned) > 0 {
+		s.Routes.Planned++
+	}
+	switch stateOf(r, last.Num, now) {
+	case admin.Complete:
+		s.Routes.Complete++
+	case admin.Settled:
+		s.Routes.Settled++
+	case admin.Open:
+		s.Routes.Open++
+	default:
+		s.Routes.Fixed++
+	}
+
+	// The renewal that a restarted owner is about to get is awaited as a plan is.
+	more := len(r.Planned) > 0 || slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
+		return bootedSince(c, id, last) && s.Servers[id-1].Health != admin.Down
+	})
+	if more || !last.Periodic && r.Settled < last.Num {
+		s.Awaited.Settled++
+	}
+	if more || !last.Periodic && r.Floor() < last.Num {
+		s.Awaited.Complete++
+	}
+}

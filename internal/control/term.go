@@ -1,0 +1,216 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+)
+
+const (
+	// tick is the longest wait between rounds. Progress does not cut it short, so a storm's reports share few deltas.
+	tick = 50 * time.Millisecond
+	// rivalPoll is how often a controller that writes nothing looks whether another one has.
+	rivalPoll = 250 * time.Millisecond
+)
+
+type routeSet map[config.RouteID]struct{}
+
+// term is one member's spell as the controller. Handlers use id, requests, progress and health.
+// All else belongs to the member's task.
+type term struct {
+	member   *Member
+	id       uint64
+	requests *queue
+	progress *progress
+	health   atomic.Pointer[healths] // as of the last round
+
+	began, polled time.Duration
+	config        *config.Config
+	settings      config.Settings // that the agendas were drawn up under
+	servers       []serverState   // indexed by id
+	routes        map[config.RouteID]routeState
+	pending       map[config.PlanID]int // planned windows
+	copysets      *copysets             // nil until needed, and again when the servers change
+	renewals      pacer
+
+	// A route is reviewed when it is dirty: it has changed, or a server of its has, or there is news, or a time has come.
+	dirty     routeSet
+	byClock   *agenda[config.Time]
+	byElapsed *agenda[time.Duration]
+}
+
+type serverState struct {
+	boot   config.Version
+	zone   string
+	seen   time.Duration // when this term first saw that boot
+	heard  bool          // it registered in this term, which is as good as a report
+	health health
+	routes routeSet // those whose review depends on this server
+	load   int      // how many routes it will own once every plan has run
+}
+
+type routeState struct {
+	last record.WindowNum
+	seen time.Duration // when this term first saw that window
+	turn time.Duration // when it may be renewed, once that is due; 0 until then
+}
+
+func newTerm(m *Member) *term {
+	c := m.Config()
+	t := &term{
+		member: m, id: m.rt.Uint64() | 1, began: m.rt.Elapsed(), config: &config.Config{}, settings: c.Settings,
+		requests: &queue{rt: m.rt, wake: m.wake},
+		progress: &progress{tallies: map[config.RouteID][]tally{}, news: routeSet{}},
+		servers:  make([]serverState, 1), routes: map[config.RouteID]routeState{}, pending: map[config.PlanID]int{},
+		dirty: routeSet{}, byClock: newAgenda[config.Time](), byElapsed: newAgenda[time.Duration](),
+	}
+	var all []config.RouteID
+	for r := range c.Routes() {
+		all = append(all, r.ID)
+	}
+	t.observe(c, all)
+	t.checkHealth()
+	return t
+}
+
+// current reports whether what the term has derived still holds. After a snapshot, or a rival's change of the
+// settings, a new term derives it afresh.
+func (t *term) current() bool {
+	return t.config == t.member.Config() && t.config.Settings == t.settings
+}
+
+// observe brings the term up to the config that follows its own.
+func (t *term) observe(next *config.Config, changed []config.RouteID) {
+	if next.Version != t.config.Version+1 && t.config.Version != 0 {
+		return
+	}
+	now := t.member.rt.Elapsed()
+	for s := range next.Servers() {
+		if int(s.ID) == len(t.servers) {
+			t.servers, t.copysets = append(t.servers, serverState{routes: routeSet{}}), nil
+		}
+		if state := &t.servers[s.ID]; state.boot != s.Boot {
+			if state.zone != s.Zone {
+				t.copysets = nil
+			}
+			state.boot, state.zone, state.seen, state.heard = s.Boot, s.Zone, now, t.config.Version != 0
+			maps.Copy(t.dirty, state.routes)
+		}
+	}
+	for _, id := range changed {
+		t.dirty[id] = struct{}{}
+		if old := t.config.Route(id); old != nil {
+			t.index(old, -1)
+		}
+		r := next.Route(id)
+		if r == nil {
+			delete(t.routes, id)
+			t.byClock.remove(id)
+			t.byElapsed.remove(id)
+			continue
+		}
+		t.index(r, +1)
+		if t.routes[id].last != r.Last().Num {
+			t.routes[id] = routeState{last: r.Last().Num, seen: now}
+		}
+	}
+	t.config = next
+}
+
+// index adds a route to the counts and sets, or with a sign of -1 takes it out.
+func (t *term) index(r *config.Route, sign int) {
+	involve := func(owners config.Owners) {
+		for _, id := range owners {
+			if sign > 0 {
+				t.servers[id].routes[r.ID] = struct{}{}
+			} else {
+				delete(t.servers[id].routes, r.ID)
+			}
+		}
+	}
+	for _, w := range r.Consulted(r.Last().Num) {
+		involve(w.Owners)
+	}
+	for _, p := range r.Planned {
+		involve(p.Owners)
+		if t.pending[p.Plan] += sign; t.pending[p.Plan] == 0 {
+			delete(t.pending, p.Plan)
+		}
+	}
+	for _, id := range ownersAt(r, endOfTime) {
+		t.servers[id].load += sign
+	}
+}
+
+// checkHealth judges every server, and marks the routes of those whose health has changed.
+func (t *term) checkHealth() {
+	now := t.member.rt.Elapsed()
+	all := make(healths, len(t.servers))
+	for s := range t.config.Servers() {
+		state := &t.servers[s.ID]
+		switch b, reported := t.member.roster.last(s); {
+		case reported && now-b.at < silence, state.heard && now-state.seen < silence:
+			all[s.ID] = up
+		case now-t.began >= silence:
+			all[s.ID] = down
+		}
+		if all[s.ID] == state.health {
+			continue
+		}
+		if all[s.ID] == down {
+			t.member.opts.Log.Warn("a server is down", "server", s.Name)
+		} else if state.health == down {
+			t.member.opts.Log.Info("a server is up again", "server", s.Name)
+		}
+		state.health = all[s.ID]
+		maps.Copy(t.dirty, state.routes)
+	}
+	t.health.Store(&all)
+}
+
+// round drafts one delta from the waiting requests and the dirty routes, writes it, and answers.
+func (t *term) round() {
+	m := t.member
+	if now := m.rt.Elapsed(); now-t.polled >= rivalPoll {
+		t.polled = now
+		if _, err := m.follow(0); err != nil {
+			m.note(err)
+		}
+		if !t.current() {
+			return
+		}
+	}
+	t.checkHealth()
+	d := t.newDraft()
+	decided, deferred := d.decide(t.requests.take())
+	t.requests.putBack(deferred)
+	reviewed := d.reviewDirty()
+
+	err := d.commit(len(decided) > 0)
+	if err != nil {
+		m.note(err)
+		for _, id := range reviewed {
+			t.dirty[id] = struct{}{}
+		}
+		t.polled = m.rt.Elapsed() - rivalPoll
+	}
+	for _, r := range decided {
+		if err != nil {
+			// The sender asks again. Every request is harmless to repeat, so it does not matter what was written.
+			r.reply = notLeader()
+		} else if r.reply.Version == 0 {
+			r.reply.Version = t.config.Version
+		}
+		r.answer(r.reply)
+	}
+	if len(deferred) > 0 && t.config != d.config {
+		m.wake.Notify()
+	}
+}
+
+// sorted returns the set's routes in order.
+func (s routeSet) sorted() []config.RouteID { return slices.Sorted(maps.Keys(s)) }
