@@ -30,5 +30,6 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(upCommand(), controlCommand())
+	root.AddCommand(benchCommand(), demoCommand())
 	return root
 }

@@ -8,8 +8,8 @@ import (
 
 var testKey = Key{"team", "logo.svg"}
 
-func op(kind Kind, value Value, start, end time.Duration) Op {
-	return Op{Key: testKey, Kind: kind, Value: value, Start: start * time.Second, End: end * time.Second}
+func op(kind Kind, value Value, start, end int) Op {
+	return Op{Key: testKey, Kind: kind, Value: value, Start: time.Duration(start) * time.Second, End: time.Duration(end) * time.Second}
 }
 
 func (o Op) with(outcome Outcome) Op { o.Outcome = outcome; return o }

@@ -116,6 +116,9 @@ func (t *timeline) schedule(tasks []task) *Violation {
 		case k.role == removal && len(available) > 0 && available[0] == i:
 			available, holder, lastWrite = available[1:], nil, k.by
 		case k.role == miss && holder != nil && k.from > lastEmpty:
+			if len(available) == 0 && k.event.writes() {
+				return t.violation(WrongCondition, "a write was let through as if there were no file", holder.reign.put, holder.event, k.event)
+			}
 			if len(available) == 0 {
 				return t.violation(LostWrite, "a file is gone, and no delete accounts for it",
 					holder.reign.put, holder.event, holder.reign.last, k.event)

@@ -90,6 +90,11 @@ func (t *timeline) overthrown(r *reign, by *event, next *reign) *Violation {
 	evidence := []*event{r.put, r.first, by, r.last}
 	if next != nil {
 		evidence = append(evidence, next.put)
+	}
+	if r.last.writes() {
+		return t.violation(WrongCondition, "a write was let through on a value that had been replaced", evidence...)
+	}
+	if next != nil {
 		switch {
 		case next.put.start <= r.from():
 			return t.violation(TwoWinners, "the key went from one value to another and back", evidence...)

@@ -1,0 +1,35 @@
+package storm
+
+import (
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/rpc"
+	"baton.example/baton/internal/secret"
+)
+
+// Target describes a running cluster to the load generator.
+func Target(cluster *local.Running, client bench.Client) bench.Target {
+	return bench.Target{
+		Endpoints: cluster.Endpoints(), AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, Client: client,
+		PIDs: func() (pids []int) {
+			for _, group := range [][]local.Process{cluster.Servers, cluster.Controls} {
+				for i := range group {
+					pids = append(pids, cluster.PID(group[i].Name))
+				}
+			}
+			return pids
+		},
+	}
+}
+
+// Operator connects to a cluster's control plane.
+func Operator(cluster *local.Cluster) (_ *admin.Client, hangUp func(), _ error) {
+	s, err := secret.Load(cluster.SecretFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	network := rpc.NewClient(s.TLS())
+	return admin.NewClient(env.Real(0), network, cluster.ControlAddresses()), func() { network.Close() }, nil
+}

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
+
+	"baton.example/baton/client"
+	"baton.example/baton/internal/sigv4"
+)
+
+// Client is the way in which calls reach the store.
+type Client string
+
+// The clients.
+const (
+	Plain   Client = "plain"   // any endpoint, and a few retries on others
+	Routing Client = "routing" // Baton's own client, straight to an owner
+	Both    Client = "both"    // one or the other for each call, on the same keys
+)
+
+// Validate refuses an unknown client.
+func (c Client) Validate() error {
+	if c != Plain && c != Routing && c != Both {
+		return fmt.Errorf("the client must be %s, %s or %s", Plain, Routing, Both)
+	}
+	return nil
+}
+
+// Target is the store under load.
+type Target struct {
+	Endpoints            []string
+	AccessKey, SecretKey string
+	Client               Client
+	// Timeout limits one attempt. A call of the routing client gets as long as all a plain call's attempts.
+	// Zero means DefaultTimeout.
+	Timeout time.Duration
+	// PIDs, which may be nil, returns the store's processes on this machine.
+	PIDs func() []int
+}
+
+// DefaultTimeout is long enough to measure a stall instead of hiding it.
+const DefaultTimeout = 30 * time.Second
+
+// LoadTarget reads a cluster.json, or the description of any other store:
+// {"endpoints": [...], "access_key": "...", "secret_key": "...", "pids": [...]}.
+func LoadTarget(path string) (Target, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Target{}, err
+	}
+	var file struct {
+		AccessKey         string `json:"access_key"`
+		SecretKey         string `json:"secret_key"`
+		Endpoints         []string
+		PIDs              []int
+		Servers, Controls []struct {
+			Endpoint string
+			PID      int
+		}
+	}
+	if err := json.Unmarshal(text, &file); err != nil {
+		return Target{}, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, p := range file.Servers {
+		file.Endpoints, file.PIDs = append(file.Endpoints, p.Endpoint), append(file.PIDs, p.PID)
+	}
+	for _, p := range file.Controls {
+		file.PIDs = append(file.PIDs, p.PID)
+	}
+	return Target{Endpoints: file.Endpoints, AccessKey: file.AccessKey, SecretKey: file.SecretKey,
+		PIDs: func() []int { return file.PIDs }}, nil
+}
+
+// connection is a Target, ready for use.
+type connection struct {
+	endpoints []*url.URL
+	client    Client
+	timeout   time.Duration
+	pids      func() []int
+	keyring   *sigv4.Keyring
+	plain     *http.Transport
+	routing   *client.Client
+}
+
+func connect(t Target) (*connection, error) {
+	if len(t.Endpoints) == 0 || t.AccessKey == "" || t.SecretKey == "" || t.Timeout < 0 {
+		return nil, errors.New("a store needs an endpoint, an access key, a secret key and a timeout that is not negative")
+	}
+	if err := t.Client.Validate(); err != nil {
+		return nil, err
+	}
+	c := &connection{client: t.Client, timeout: t.Timeout, pids: t.PIDs}
+	if c.timeout == 0 {
+		c.timeout = DefaultTimeout
+	}
+	if c.pids == nil {
+		c.pids = func() []int { return nil }
+	}
+	for _, endpoint := range t.Endpoints {
+		u, err := url.Parse(endpoint)
+		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || len(u.Path) > 1 {
+			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint)
+		}
+		c.endpoints = append(c.endpoints, u)
+	}
+	transport := &http.Transport{
+		MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
+		ReadBufferSize: 16 << 10, WriteBufferSize: 16 << 10,
+	}
+	c.plain, c.keyring = transport, sigv4.NewKeyring(sigv4.Credentials{AccessKey: t.AccessKey, SecretKey: t.SecretKey})
+	if t.Client != Plain {
+		var err error
+		if c.routing, err = client.New(client.Options{Endpoints: t.Endpoints, AccessKey: t.AccessKey, SecretKey: t.SecretKey}); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func (c *connection) do(r *http.Request, routed bool) (*http.Response, error) {
+	if routed {
+		return c.routing.RoundTrip(r)
+	}
+	if err := c.keyring.Sign(r, time.Now()); err != nil {
+		return nil, err
+	}
+	return c.plain.RoundTrip(r)
+}
+
+func (c *connection) close() {
+	c.plain.CloseIdleConnections()
+	if c.routing != nil {
+		c.routing.Close()
+	}
+}

@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// class is a kind of call, as the report tells them apart.
+type class uint8
+
+const (
+	classGet class = iota
+	classPut
+	classDelete
+	classHead
+	classList
+	classTrickled // its wait runs from when its last byte was due
+	classSwap     // a GET and a conditional write
+	classes
+)
+
+func (c class) String() string {
+	return [classes]string{"get", "put", "delete", "head", "list", "trickled", "swap"}[c]
+}
+
+// sample is one call. Its wait runs from when it was due until its last attempt ended.
+type sample struct {
+	due, wait time.Duration
+	class     class
+	failed    bool
+}
+
+// Waits sums up a set of calls. Failed ones count too, with the time that they took to fail.
+type Waits struct {
+	Count   int     `json:"count"`
+	Failed  int     `json:"failed"`
+	P50     float64 `json:"p50_ms"`
+	P99     float64 `json:"p99_ms"`
+	P999    float64 `json:"p999_ms"`
+	Max     float64 `json:"max_ms"`
+	OverOne int     `json:"over_1s"`
+}
+
+func summarize(samples []sample, include func(*sample) bool) Waits {
+	var w Waits
+	var waits []time.Duration
+	for i := range samples {
+		if s := &samples[i]; include(s) {
+			waits = append(waits, s.wait)
+			if s.failed {
+				w.Failed++
+			}
+			if s.wait > time.Second {
+				w.OverOne++
+			}
+		}
+	}
+	if w.Count = len(waits); w.Count == 0 {
+		return w
+	}
+	slices.Sort(waits)
+	at := func(share float64) float64 { return milliseconds(waits[int(math.Ceil(share*float64(w.Count)))-1]) }
+	w.P50, w.P99, w.P999, w.Max = at(0.5), at(0.99), at(0.999), at(1)
+	return w
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func getOrPut(s *sample) bool { return s.class == classGet || s.class == classPut }
+
+// The span around a boundary over which a handover is judged.
+const (
+	SpanBefore = 5 * time.Second
+	SpanAfter  = 25 * time.Second
+)
+
+// Result is what one Load measured.
+type Result struct {
+	Began   time.Time `json:"began"`
+	Seconds float64   `json:"seconds"`
+	// Rate counts the calls a second that succeeded, apart from those of tricklers and swappers.
+	Rate    float64 `json:"ops_per_second"`
+	Failed  int     `json:"failed"`
+	Retries int64   `json:"retries"` // those of the routing client are not seen
+	Misses  int64   `json:"misses"`  // GETs and HEADs that found no file
+	// Errors counts failed attempts by cause.
+	Errors map[string]int `json:"errors,omitempty"`
+
+	Waits    Waits            `json:"waits"` // of GETs and PUTs
+	ByKind   map[string]Waits `json:"by_kind"`
+	BySecond []Waits          `json:"by_second"` // of GETs and PUTs, by when they were due
+	// MaxLag is the longest that the generator itself was late with a request. The waits include it.
+	MaxLag float64 `json:"max_lag_ms"`
+
+	// CPU time for each successful call. The servers' is 0 if their processes are not known.
+	ServerCPU float64 `json:"server_cpu_us_per_op"`
+	ClientCPU float64 `json:"client_cpu_us_per_op"`
+
+	samples []sample // by due time, which counts from Began
+}
+
+func (r *Result) summarize() {
+	r.Waits, r.ByKind = summarize(r.samples, getOrPut), map[string]Waits{}
+	for c := range classes {
+		if w := summarize(r.samples, func(s *sample) bool { return s.class == c }); w.Count > 0 {
+			r.ByKind[c.String()] = w
+			r.Failed += w.Failed
+		}
+	}
+	for at := time.Duration(0); at.Seconds() < math.Round(r.Seconds); at += time.Second {
+		r.BySecond = append(r.BySecond, r.Between(r.Began.Add(at), r.Began.Add(at+time.Second)))
+	}
+}
+
+// Err says whether any call failed.
+func (r *Result) Err() error {
+	if r.Failed > 0 {
+		return fmt.Errorf("%d calls failed; attempts by cause: %v", r.Failed, r.Errors)
+	}
+	return nil
+}
+
+// Between sums up the GETs and PUTs that were due in a span of time.
+func (r *Result) Between(from, to time.Time) Waits {
+	index := func(t time.Time) int {
+		i, _ := slices.BinarySearchFunc(r.samples, t.Sub(r.Began), func(s sample, d time.Duration) int { return int(s.due - d) })
+		return i
+	}
+	return summarize(r.samples[index(from):index(to)], getOrPut)
+}
+
+// Around sums up the GETs and PUTs from SpanBefore a boundary to SpanAfter it.
+func (r *Result) Around(boundary time.Time) Waits {
+	return r.Between(boundary.Add(-SpanBefore), boundary.Add(SpanAfter))
+}

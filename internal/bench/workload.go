@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Workload says which requests to send. Pace says how fast.
+type Workload struct {
+	Buckets int
+	Keys    int     // in each bucket
+	Preload int     // how many of each bucket's keys are written beforehand, hottest first
+	Zipf    float64 // the exponent of the popularity of buckets and of keys; 0 is uniform
+
+	Size int64   // the mean size of a file
+	Tail float64 // sizes are log-normal with this sigma, up to maxSizeFactor times Size; 0 is a fixed size
+
+	// The shares of all requests. The rest are GETs.
+	Puts, Deletes, Heads, Lists float64
+	// NewKeys is the share of puts that go to a key of their own. Nothing overwrites those, so no loss can hide.
+	NewKeys float64
+
+	// Tricklers clients each send one upload of TrickleSize bytes after another, taking TrickleFor over each.
+	Tricklers   int
+	TrickleSize int64
+	TrickleFor  time.Duration
+	// Swappers clients race each other with conditional writes.
+	Swappers int
+
+	Seed uint64
+}
+
+const (
+	maxSizeFactor = 64
+	maxSize       = 1 << 30
+	maxChoices    = 10_000_000
+)
+
+// DefaultWorkload returns a design app's mix, with 22% writes, on small files.
+func DefaultWorkload() Workload {
+	return Workload{
+		Buckets: 100, Keys: 100, Preload: 100, Zipf: 0.9, Size: 4 << 10,
+		Puts: 0.2, Deletes: 0.02, Heads: 0.02, Lists: 0.002, NewKeys: 0.25,
+		TrickleSize: 2500_000, TrickleFor: 10 * time.Second, Seed: 1,
+	}
+}
+
+// Validate names the first setting that is out of range.
+func (w Workload) Validate() error {
+	within := func(x, most float64) bool { return x >= 0 && x <= most }
+	switch {
+	case w.Buckets < 1 || w.Keys < 1 || w.Buckets > maxChoices || w.Keys > maxChoices:
+		return errors.New("buckets and keys must each be from 1 to 10,000,000")
+	case w.Preload < 0 || w.Preload > w.Keys:
+		return errors.New("preload must be from 0 to the number of keys")
+	case !within(w.Zipf, 5) || !within(w.Tail, 3):
+		return errors.New("zipf must be from 0 to 5, and tail from 0 to 3")
+	case min(w.Size, w.TrickleSize) < headerSize || max(w.Size, w.TrickleSize) > maxSize:
+		return errors.New("a size must be from 8 bytes to 1 GiB")
+	case min(w.Puts, w.Deletes, w.Heads, w.Lists) < 0 || !within(w.Puts+w.Deletes+w.Heads+w.Lists, 1+1e-9):
+		return errors.New("the shares of puts, deletes, heads and lists must not be negative or add up to more than 1")
+	case !within(w.NewKeys, 1):
+		return errors.New("the share of new keys must be from 0 to 1")
+	case min(w.Tricklers, w.Swappers) < 0 || max(w.Tricklers, w.Swappers) > maxInFlight || w.TrickleFor <= 0:
+		return errors.New("tricklers and swappers must each be from 0 to 4096, and a trickle must take some time")
+	}
+	return nil
+}
+
+// zipf holds cumulative weights. Unlike rand.Zipf it allows exponents up to 1, where real traffic lies.
+type zipf []float64
+
+func newZipf(n int, exponent float64) zipf {
+	z, sum := make(zipf, n), 0.0
+	for i := range z {
+		sum += math.Pow(float64(i+1), -exponent)
+		z[i] = sum
+	}
+	return z
+}
+
+func (z zipf) pick(rng *rand.Rand) int {
+	i, _ := slices.BinarySearch(z, rng.Float64()*z[len(z)-1])
+	return i
+}
+
+// family is the letter that starts a key's name.
+type family byte
+
+const (
+	sharedKeys family = 'k' // the Workload's Keys
+	newKeys    family = 'n'
+	swapKeys   family = 's'
+)
+
+// keyID names a key without a pointer.
+type keyID struct {
+	bucket int32
+	family family
+	index  uint64
+}
+
+func (k keyID) name(prefix string) string {
+	return prefix + string(k.family) + strconv.FormatUint(k.index, 10)
+}
