@@ -31,5 +31,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(upCommand(), controlCommand())
 	root.AddCommand(benchCommand(), demoCommand())
+	root.AddCommand(operatorCommands()...)
 	return root
 }

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/admin"
+)
+
+func moveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "move (--routes N | --bucket B | --from SERVER)",
+		Short: "Schedule a boundary at which routes change hands",
+		Example: `  baton move --routes 5000 --replace 3 --in 30s
+  baton move --from s1 --for 10m`,
+		Args: cobra.NoArgs,
+	}
+	var move admin.Move
+	flags := cmd.Flags()
+	flags.IntVar(&move.Routes, "routes", 0, "move any `N` routes")
+	flags.StringVar(&move.Bucket, "bucket", "", "move the routes of this `BUCKET`")
+	flags.StringVar(&move.From, "from", "", "move the routes of this `SERVER` off it")
+	flags.StringVar(&move.To, "to", "", "make this `SERVER` one of the new owners")
+	flags.IntVar(&move.Replace, "replace", 1, "how many of each route's three owners to replace")
+	flags.DurationVar(&move.In, "in", 10*time.Second, "start this long from now")
+	flags.TimeVar(&move.At, "at", time.Time{}, []string{time.RFC3339}, "start at this `TIME`, such as 2030-01-31T04:00:00Z")
+	flags.DurationVar(&move.For, "for", 0, "make it a loan, handed back this long after the start")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		// An order reads zero as "not given", so a zero that was typed must not get that far.
+		switch {
+		case flags.Changed("routes") && move.Routes == 0:
+			return errors.New("--routes must be at least 1")
+		case move.Replace == 0:
+			return errors.New("--replace must be 1, 2 or 3, not 0")
+		case flags.Changed("for") && move.For == 0:
+			return errors.New("--for must be more than 0s")
+		case flags.Changed("at") && (flags.Changed("in") || move.At.IsZero()):
+			return errors.New("--at needs a time to come, and cannot be combined with --in")
+		case flags.Changed("at"):
+			move.In = 0
+		}
+		for _, name := range []string{"bucket", "from", "to"} {
+			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s needs a name", name)
+			}
+		}
+		return move.Check()
+	}
+	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Moved, error) { return client.Move(move) }, showMoved)
+}
+
+func showMoved(w io.Writer, m *admin.Moved) {
+	if m.End.IsZero() {
+		fmt.Fprintf(w, "Plan %s moves %s at %s.\n", m.Plan, routeCount(m.Routes), timeText(m.Start))
+	} else {
+		fmt.Fprintf(w, "Plan %s lends %s from %s until %s.\n", m.Plan, routeCount(m.Routes), timeText(m.Start), timeText(m.End))
+	}
+	if m.Skipped > 0 {
+		fmt.Fprintf(w, "It leaves out %s that the --to server owns already.\n", routeCount(m.Skipped))
+	}
+}
+
+func cancelCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cancel PLAN",
+		Short: "Cancel a plan, or hand its routes back if it is already fixed",
+		Args:  cobra.ExactArgs(1),
+	}
+	return operate(cmd, func(client *admin.Client, args []string) (*admin.Cancelled, error) { return client.Cancel(args[0]) }, showCancelled)
+}
+
+func showCancelled(w io.Writer, c *admin.Cancelled) {
+	if c.Unplanned > 0 {
+		fmt.Fprintf(w, "Plan %s is cancelled: %s will not move.\n", c.Plan, routeCount(c.Unplanned))
+	}
+	if c.HandedBack > 0 {
+		fmt.Fprintf(w, "Plan %s was already fixed: %s will be handed back at %s.\n", c.Plan, routeCount(c.HandedBack), timeText(c.Start))
+	}
+}
+
+func waitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "wait --until settled|complete",
+		Short: "Wait until no plan is pending and every route has settled, or completed",
+		Args:  cobra.NoArgs,
+	}
+	until := (*admin.State)(cmd.Flags().String("until", "", "the `STATE` to wait for: settled or complete"))
+	timeout := cmd.Flags().Duration("timeout", 5*time.Minute, "fail after this long")
+	ask := func(client *admin.Client, _ []string) (*admin.Status, error) {
+		shown, shownAt := 0, time.Now()
+		return client.Wait(cmd.Context(), *until, *timeout, func(s *admin.Status) {
+			if left := s.Awaited.For(*until); left > 0 && left != shown && time.Since(shownAt) >= time.Second {
+				shown, shownAt = left, time.Now()
+				fmt.Fprintf(cmd.ErrOrStderr(), "waiting for %d of %s (%d with a plan pending)\n", left, routeCount(s.Routes.Total), s.Routes.Planned)
+			}
+		})
+	}
+	return operate(cmd, ask, func(w io.Writer, s *admin.Status) {
+		fmt.Fprintf(w, "Every route is %s (%s).\n", *until, routeCount(s.Routes.Total))
+	})
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/rpc"
+	"baton.example/baton/internal/secret"
+)
+
+func operatorCommands() []*cobra.Command {
+	return []*cobra.Command{moveCommand(), cancelCommand(), waitCommand(), statusCommand(), routesCommand(), locateCommand()}
+}
+
+// operate completes an operator's command: it adds the common flags, connects, asks, and prints the result, either as
+// JSON or with show, whose tabs make columns.
+func operate[Result any](
+	cmd *cobra.Command, ask func(client *admin.Client, args []string) (Result, error), show func(io.Writer, Result),
+) *cobra.Command {
+	clusterFile := cmd.Flags().String("cluster", "", "the cluster.json `FILE` (default $BATON_CLUSTER)")
+	asJSON := cmd.Flags().Bool("json", false, "print one JSON value")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		path := cmp.Or(*clusterFile, os.Getenv("BATON_CLUSTER"))
+		if path == "" {
+			return errors.New("name the cluster with --cluster FILE or BATON_CLUSTER")
+		}
+		cluster, err := local.Load(path)
+		if err != nil {
+			return err
+		}
+		key, err := secret.Load(cluster.SecretFile)
+		if err != nil {
+			return err
+		}
+		network := rpc.NewClient(key.TLS())
+		defer network.Close()
+		client := admin.NewClient(env.Real(0), network, cluster.ControlAddresses())
+
+		var result Result
+		answered := make(chan error, 1)
+		go func() {
+			var err error
+			result, err = ask(client, args)
+			answered <- err
+		}()
+		select {
+		case <-cmd.Context().Done():
+			return errors.New("interrupted")
+		case err := <-answered:
+			if err != nil {
+				return err
+			}
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+		}
+		columns := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		show(columns, result)
+		return columns.Flush()
+	}
+	return cmd
+}
+
+// timeText is a time to the second, as --at takes it.
+func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+
+func routeCount(n int) string {
+	if n == 1 {
+		return "1 route"
+	}
+	return fmt.Sprintf("%d routes", n)
+}

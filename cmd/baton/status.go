@@ -1,0 +1,122 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/admin"
+)
+
+// endedPlansShown is how many of the latest plans status shows even though they are no longer pending.
+const endedPlansShown = 5
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show the servers, the plans, and how many routes are in each state", Args: cobra.NoArgs}
+	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Status, error) { return client.Status() }, showStatus)
+}
+
+func showStatus(w io.Writer, s *admin.Status) {
+	r := s.Routes
+	fmt.Fprintf(w, "Config:\tversion %d, at %s\n", s.Version, timeText(s.Time))
+	fmt.Fprint(w, "Settings:\t")
+	for _, name := range slices.Sorted(maps.Keys(s.Settings)) {
+		fmt.Fprintf(w, "%s=%s ", name, s.Settings[name])
+	}
+	fmt.Fprintf(w, "\nBuckets:\t%d\n", s.Buckets)
+	fmt.Fprintf(w, "Routes:\t%d: %d complete, %d settled, %d open, %d fixed; %d with a plan pending\n",
+		r.Total, r.Complete, r.Settled, r.Open, r.Fixed, r.Planned)
+
+	fmt.Fprintln(w, "\nSERVER\tZONE\tHEALTH\tROUTES\tUSED\tFREE\tCLOCK\tENDPOINT")
+	for _, v := range s.Servers {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%+.1fs\t%s\n", v.Name, v.Zone, v.Health, v.Routes,
+			humanize.IBytes(uint64(v.Used)), humanize.IBytes(uint64(v.Free)), v.ClockOffset.Round(100*time.Millisecond).Seconds(), v.Endpoint)
+	}
+	if len(s.Plans) > 0 {
+		fmt.Fprintln(w, "\nPLAN\tROUTES\tSTART\tHAND-BACK\tSTATE")
+	}
+	for i, p := range s.Plans {
+		if p.Pending == 0 && i < len(s.Plans)-endedPlansShown {
+			continue
+		}
+		end := "-"
+		if !p.End.IsZero() {
+			end = timeText(p.End)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", p.Plan, p.Routes, timeText(p.Start), end, planState(p, s.Time))
+	}
+}
+
+func planState(p admin.Plan, now time.Time) string {
+	switch {
+	case p.Overdue > 0:
+		return fmt.Sprintf("overdue on %s", routeCount(p.Overdue))
+	case p.Cancelled:
+		return "cancelled"
+	case p.Pending == 0:
+		return "fixed"
+	case !p.End.IsZero() && now.After(p.Start):
+		return "on loan"
+	}
+	return "planned"
+}
+
+func routesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "routes", Short: "List the routes and their windows", Args: cobra.NoArgs}
+	bucket := cmd.Flags().String("bucket", "", "list only the routes of this `BUCKET`")
+	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Route, error) { return client.Routes(*bucket) }, showRoutes)
+}
+
+func showRoutes(w io.Writer, routes []admin.Route) {
+	fmt.Fprintln(w, "BUCKET\tHASHES\tWINDOW\tSTATE\tSTART\tEND\tOWNERS\tNOTE")
+	for _, r := range routes {
+		hashes := fmt.Sprintf("%016x-%016x", r.From, r.To)
+		if r.From == 0 && r.To == 1<<64-1 {
+			hashes = "all"
+		}
+		head := r.Bucket + "\t" + hashes
+		for _, v := range r.Windows {
+			note := v.Plan
+			switch {
+			case v.Closed:
+				note += " closed"
+			case v.Loan:
+				note += " loan"
+			case v.Renewal:
+				note += " renewal"
+			}
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n",
+				head, v.Number, v.State, timeText(v.Start), timeText(v.End), strings.Join(v.Owners, " "), strings.TrimSpace(note))
+			head = "\t"
+		}
+	}
+}
+
+func locateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "locate BUCKET KEY",
+		Short: "Show a key's winning version, and the servers that hold its record and its bytes",
+		Args:  cobra.ExactArgs(2),
+	}
+	return operate(cmd, func(client *admin.Client, args []string) (*admin.Location, error) {
+		return client.Locate(args[0], args[1])
+	}, showLocation)
+}
+
+func showLocation(w io.Writer, l *admin.Location) {
+	fmt.Fprintf(w, "Key:\t%q in %s\nVersion:\t%s\n", l.Key, l.Bucket, l.Version)
+	if l.Deleted {
+		fmt.Fprintf(w, "Deleted:\ttombstone on %s\n", strings.Join(l.Record, " "))
+	} else {
+		fmt.Fprintf(w, "Size:\t%d bytes\nRecord on:\t%s\nBytes on:\t%s\n", l.Size, strings.Join(l.Record, " "), strings.Join(l.Bytes, " "))
+	}
+	if len(l.Unreachable) > 0 {
+		fmt.Fprintf(w, "No answer from:\t%s\n", strings.Join(l.Unreachable, " "))
+	}
+}
