@@ -127,6 +127,20 @@ func (m *Mem) Clone(r *rand.Rand) *Mem {
 	return c
 }
 
+// Synced is Clone with only what is certainly on the device: the worst that a power loss could leave.
+func (m *Mem) Synced(r *rand.Rand) *Mem {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := NewMem(r)
+	c.capacity, c.syncTime = m.capacity, m.syncTime
+	c.index = memIndexState{m.index.flushed, m.index.flushed, m.index.flushed}
+	for name, n := range m.syncedNames {
+		c.names[name] = &inode{cached: slices.Clone(n.synced), synced: slices.Clone(n.synced)}
+	}
+	c.syncedNames = maps.Clone(c.names)
+	return c
+}
+
 func (m *Mem) locked(f func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -9,22 +9,25 @@ import (
 type memRow struct{ key, value []byte }
 
 // memRows is one version of a Mem's index. It never changes once it is committed.
-type memRows struct{ tree *btree.BTreeG[*memRow] }
+type memRows struct {
+	tree    *btree.BTreeG[*memRow]
+	version int
+}
 
 type memIndexState struct {
 	current memRows
 	// survivor is what a crash would leave, drawn evenly from the versions since the last flush.
 	survivor memRows
-	versions int
+	flushed  memRows
 }
 
 func newMemIndexState() memIndexState {
 	less := func(a, b *memRow) bool { return bytes.Compare(a.key, b.key) < 0 }
-	empty := memRows{btree.NewBTreeGOptions(less, btree.Options{Degree: 8, NoLocks: true})}
-	return memIndexState{empty, empty, 1}
+	empty := memRows{tree: btree.NewBTreeGOptions(less, btree.Options{Degree: 8, NoLocks: true})}
+	return memIndexState{empty, empty, empty}
 }
 
-func (s *memIndexState) crash() { s.current, s.versions = s.survivor, 1 }
+func (s *memIndexState) crash() { s.current, s.flushed = s.survivor, s.survivor }
 
 func (r memRows) Get(key []byte, use func([]byte)) error {
 	if row, ok := r.tree.Get(&memRow{key: key}); ok {
@@ -69,15 +72,24 @@ func (x memIndex) Scan(from, to []byte, yield func(key, value []byte) bool) erro
 
 func (x memIndex) Begin() (t Txn, err error) {
 	err = x.mount.do(func(m *Mem) error {
-		t = memTxn{memRows{m.index.current.tree.Copy()}, x.mount}
+		t = memTxn{memRows{m.index.current.tree.Copy(), m.index.current.version + 1}, x.mount}
 		return nil
 	})
 	return t, err
 }
 
 func (x memIndex) Flush() error {
+	rows, err := x.rows()
+	if err != nil {
+		return err
+	}
 	return x.mount.sync(func(m *Mem) error {
-		m.index.survivor, m.index.versions = m.index.current, 1
+		if rows.version > m.index.flushed.version {
+			m.index.flushed = rows
+		}
+		if rows.version > m.index.survivor.version {
+			m.index.survivor = rows
+		}
 		return nil
 	})
 }
@@ -92,7 +104,7 @@ type memTxn struct {
 
 // Scan reads a copy, since yield may change the transaction.
 func (t memTxn) Scan(from, to []byte, yield func(key, value []byte) bool) error {
-	return memRows{t.tree.Copy()}.Scan(from, to, yield)
+	return memRows{tree: t.tree.Copy()}.Scan(from, to, yield)
 }
 
 func (t memTxn) Set(key, value []byte) {
@@ -112,7 +124,7 @@ func (t memTxn) DeleteRange(from, to []byte) {
 func (t memTxn) Commit() error {
 	return t.mount.do(func(m *Mem) error {
 		m.index.current = t.memRows
-		if m.index.versions++; m.rand.IntN(m.index.versions) == 0 {
+		if m.rand.IntN(t.version-m.index.flushed.version+1) == 0 {
 			m.index.survivor = t.memRows
 		}
 		return nil

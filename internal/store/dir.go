@@ -1,0 +1,81 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/env"
+)
+
+// The store's own directories, within the one that it is given.
+const (
+	storeDir   = "store"
+	indexDir   = "index" // within storeDir
+	damagedDir = "store.damaged"
+)
+
+// OpenDir opens the store in dir on the real disk, and locks it against other processes.
+// If the disk fails later, the store logs why and ends the process.
+func OpenDir(rt env.Runtime, dir string, log *slog.Logger) (*Store, error) {
+	return openDir(rt, dir, log, Tuning{})
+}
+
+func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Store, error) {
+	files, err := disk.OpenDir(filepath.Join(dir, storeDir))
+	if err != nil {
+		return nil, err
+	}
+	fatal := func(err error) {
+		condemn(files, err, log)
+		log.Error("stopping, since the disk cannot be trusted", "error", err)
+		os.Exit(1)
+	}
+	index, err := disk.OpenPebble(vfs.Default, filepath.Join(dir, storeDir, indexDir), log, fatal)
+	if err != nil {
+		return nil, errors.Join(err, files.Close())
+	}
+	return Open(Options{Runtime: rt, Disk: files, Index: index, Log: log, Fatal: fatal, Tuning: tuning})
+}
+
+// SetAside moves a store that failed with ErrCorrupt out of the way, so that OpenDir starts an empty one.
+// It replaces any store that was set aside before. If the device could not hold the same bytes twice more, it
+// deletes the damaged store instead, since the new one must fetch them all again.
+func SetAside(dir string) (err error) {
+	from, to := filepath.Join(dir, storeDir), filepath.Join(dir, damagedDir)
+	files, err := disk.OpenDir(from)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, files.Close()) }()
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	free, _, err := files.Space()
+	if err != nil {
+		return err
+	}
+	size, err := treeSize(to)
+	if err != nil || free > 2*size {
+		return err
+	}
+	return os.RemoveAll(to)
+}
+
+func treeSize(dir string) (size int64, err error) {
+	err = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			size += info.Size()
+		}
+		return err
+	})
+	return size, err
+}

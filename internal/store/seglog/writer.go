@@ -1,0 +1,150 @@
+package seglog
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/disk"
+)
+
+// ErrNoRoom means that Reserve found the device full. Nothing has been lost, and it may be called again.
+var ErrNoRoom = errors.New("no room for the log to grow")
+
+// Options name a log.
+type Options struct {
+	Files disk.FS
+	Name  string
+	// Step is how many bytes to allocate ahead of the writes.
+	Step   int64
+	Random func() uint64
+}
+
+// Writer appends to a log, for one task. After any error but ErrNoRoom it must not be used again.
+type Writer struct {
+	o         Options
+	file      disk.File
+	salt      salt
+	pos       Pos
+	allocated int64
+
+	heads   []byte
+	buffers [][]byte
+}
+
+// Create durably makes an empty log. Recover opens it, at Start.
+func Create(o Options) error {
+	if err := RemoveUnused(o.Files, o.Name, Start.Segment()); err != nil {
+		return err
+	}
+	w, err := create(o, Start.Segment(), 0)
+	if err != nil {
+		return err
+	}
+	return w.Close()
+}
+
+func create(o Options, segment uint32, room int64) (*Writer, error) {
+	name := FileName(o.Name, segment)
+	file, err := o.Files.Create(name)
+	if err != nil {
+		return nil, noRoom(err)
+	}
+	w := &Writer{o: o, file: file, salt: salt(o.Random()), pos: At(segment, HeaderSize)}
+	if err = w.allocate(room); err == nil {
+		err = file.WriteAt(0, segmentHeader(name, w.salt))
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = o.Files.SyncDir()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return w, nil
+}
+
+func noRoom(err error) error {
+	if errors.Is(err, disk.ErrNoSpace) {
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	return err
+}
+
+// Pos returns the end of the log.
+func (w *Writer) Pos() Pos { return w.pos }
+
+// Reserve makes room for a group of n bytes, in a new segment if this one has reached limit.
+func (w *Writer) Reserve(n, limit int64) error {
+	if at := w.pos.Offset(); at > HeaderSize && at >= limit {
+		return w.roll(n)
+	}
+	return w.allocate(n)
+}
+
+// allocate makes room for n bytes and an end frame.
+func (w *Writer) allocate(n int64) error {
+	need := w.pos.Offset() + n + FrameOverhead
+	if need <= w.allocated {
+		return nil
+	}
+	size := need + w.o.Step
+	err := w.file.Allocate(size)
+	if errors.Is(err, disk.ErrNoSpace) {
+		size = need
+		err = w.file.Allocate(size)
+	}
+	if err == nil {
+		w.allocated = size
+	}
+	return noRoom(err)
+}
+
+// roll syncs the next segment's name before the end frame that promises it, and that before any frame in it.
+// So a missing segment is always noticed, even if it is the last.
+func (w *Writer) roll(room int64) error {
+	if err := w.allocate(0); err != nil {
+		return err
+	}
+	next, err := create(w.o, w.pos.Segment()+1, room)
+	if err != nil {
+		return err
+	}
+	at := w.pos.Offset()
+	err = w.file.WriteAt(at, w.salt.appendHeader(nil, at, frameHeader{group: uint32(at), dataLen: endMark}))
+	if err == nil {
+		err = w.file.Truncate(at + FrameOverhead)
+	}
+	if err == nil {
+		err = w.file.Sync()
+	}
+	err = errors.Join(err, w.Close())
+	*w = *next
+	return err
+}
+
+// Append writes a group of frames, for which Reserve has made room, and syncs it.
+func (w *Writer) Append(group []*Frame) error {
+	start := w.pos.Offset()
+	heads, buffers, listed := w.heads[:0], w.buffers[:0], 0
+	for _, f := range group {
+		f.Pos, w.pos = w.pos, w.pos+Pos(f.Size())
+		heads = w.salt.appendHeader(heads, f.Pos.Offset(), frameHeader{
+			uint32(start), uint32(len(f.Meta)), uint32(f.DataLen), Sum(0, f.Meta), f.DataSum,
+		})
+		if heads = append(heads, f.Meta...); f.DataLen > 0 {
+			buffers, listed = append(append(buffers, heads[listed:]), f.Data...), len(heads)
+		}
+	}
+	buffers = append(buffers, heads[listed:])
+	err := w.file.WriteAt(start, buffers...)
+	clear(buffers)
+	if w.heads, w.buffers = heads, buffers; err != nil {
+		return err
+	}
+	return w.file.Sync()
+}
+
+// Close closes the open segment.
+func (w *Writer) Close() error { return w.file.Close() }
