@@ -32,5 +32,6 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(upCommand(), controlCommand())
 	root.AddCommand(benchCommand(), demoCommand())
 	root.AddCommand(operatorCommands()...)
+	root.AddCommand(serverCommand())
 	return root
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
 )
 
@@ -19,7 +20,9 @@ var (
 	ErrFull           = errors.New("the servers that own this key are out of disk space")
 	ErrUnavailable    = errors.New("too few servers answered")
 	ErrAbandoned      = errors.New("the client has gone")
-	ErrIndeterminate  = errors.New("the write may or may not have taken effect")
+	// ErrReservationExpired means that the floor has passed the reservation. Other attempts may have taken effect.
+	ErrReservationExpired = errors.New("the reservation has expired")
+	ErrIndeterminate      = errors.New("the write may or may not have taken effect")
 )
 
 // Write is a request to store or delete a file.
@@ -44,6 +47,7 @@ type Reservation struct {
 	Bucket  record.BucketID
 	Version record.Version
 	Floor   record.WindowNum
+	Config  config.Version // one that has fixed the version's window
 }
 
 // File is the winning record of a key. Users see its Origin as the file's version.
@@ -73,15 +77,3 @@ type Page struct {
 	Next  string
 	Last  bool
 }
-
-// The methods of *Coordinator, all blocking and safe for concurrent use:
-//
-//	Write(Write) (record.Version, error)
-//	Reserve(bucket, key string) (Reservation, error)
-//	Read(Read) (*File, error)                                    // the first chunk is in hand when it returns
-//	List(bucket, prefix, from string, limit int) (Page, error)   // names >= from; at most limit files
-//	CreateBucket(name string) error
-//	DeleteBucket(name string) error
-//	HeadBucket(name string) error
-//	Latest() (*config.Config, error)                             // for ListBuckets
-//	Config() *config.Config                                      // this server's copy, free to call

@@ -116,6 +116,7 @@ type Reply struct {
 	Fence   record.WindowNum `msg:",omitempty"`  // with Redirect
 	Since   config.Version   `msg:"v,omitempty"` // the sender counts for the route's windows fixed after this
 	Entries []record.Entry   `msg:"e,omitempty"`
+	NoRoom  bool             `msg:",omitempty"` // the sender's disk takes no new files
 	More    bool             `msg:",omitempty"`
 	Tag     record.WindowNum `msg:"t,omitempty"`
 	Missing uint32           `msg:",omitempty"`

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/rpc"
+	"baton.example/baton/internal/s3"
+	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/store"
+)
+
+// drainTimeout is how long requests in flight get after SIGTERM.
+const drainTimeout = 5 * time.Second
+
+type serverFlags struct {
+	name, zone, dir               string
+	listen, peerListen, advertise string
+	controls                      []string
+	secretFile                    string
+	clockOffset                   time.Duration
+}
+
+func serverCommand() *cobra.Command {
+	var f serverFlags
+	cmd := &cobra.Command{
+		Use:   "server",
+		Short: "Run one storage server",
+		Example: "  baton server --name s1 --zone a --dir /var/lib/baton --listen 10.0.0.1:9000 --peer-listen 10.0.0.1:9001 \\\n" +
+			"    --controls 10.0.1.1:9100,10.0.1.2:9100,10.0.1.3:9100 --secret-file /etc/baton/secret",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.run(cmd.Context(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.name, "name", "", "the server's name, which it keeps across restarts and new disks")
+	flags.StringVar(&f.zone, "zone", "", "its failure domain; a route's owners are in different zones")
+	flags.StringVar(&f.dir, "dir", "", "the directory for all its state")
+	flags.StringVar(&f.listen, "listen", "", "HOST:PORT for S3 clients")
+	flags.StringVar(&f.peerListen, "peer-listen", "", "HOST:PORT for other servers")
+	flags.StringSliceVar(&f.controls, "controls", nil, "the control members' addresses")
+	flags.StringVar(&f.secretFile, "secret-file", "", "the file with the cluster secret")
+	for _, name := range []string{"name", "zone", "dir", "listen", "peer-listen", "controls", "secret-file"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
+	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
+	return cmd
+}
+
+// advertised returns the address at which others reach a port that this server listens on.
+func (f *serverFlags) advertised(listen string) (string, error) {
+	host, port, err := net.SplitHostPort(listen)
+	if err != nil {
+		return "", err
+	}
+	if f.advertise != "" {
+		host = f.advertise
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return "", fmt.Errorf("others cannot connect to %q: name this machine with --advertise", listen)
+	}
+	return net.JoinHostPort(host, port), nil
+}
+
+// openStore treats a damaged log or index as a lost disk: the server starts empty, and fails the disk check.
+func openStore(rt env.Runtime, dir string, log *slog.Logger) (*store.Store, error) {
+	st, err := store.OpenDir(rt, dir, log)
+	if !errors.Is(err, store.ErrCorrupt) {
+		return st, err
+	}
+	log.Error("the stored data is damaged; setting it aside and starting empty", "error", err)
+	if err := store.SetAside(dir); err != nil {
+		return nil, err
+	}
+	return store.OpenDir(rt, dir, log)
+}
+
+func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
+	if f.name == "" || f.zone == "" || f.dir == "" || len(f.controls) == 0 {
+		return errors.New("--name, --zone, --dir and --controls must not be empty")
+	}
+	address, err := f.advertised(f.peerListen)
+	if err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	endpoint, err := f.advertised(f.listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	key, err := secret.Load(f.secretFile)
+	if err != nil {
+		return err
+	}
+	rt := env.Real(f.clockOffset)
+	st, err := openStore(rt, f.dir, log)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, st.Close()) }()
+
+	network := rpc.NewClient(key.TLS())
+	defer network.Close()
+	node := server.New(server.Options{
+		Runtime: rt, Network: network, Store: st, Log: log,
+		Name: f.name, Zone: f.zone, Address: address, Endpoint: "http://" + endpoint, Controls: f.controls,
+	})
+	// This port opens before the boot: a control plane that has lost its disks needs the stored config to start.
+	peerListener, err := net.Listen("tcp", f.peerListen)
+	if err != nil {
+		return err
+	}
+	defer rpc.Serve(peerListener, key.TLS(), node.Handle).Close()
+	defer node.Stop()
+
+	booting := context.AfterFunc(ctx, node.Stop)
+	if err := node.Boot(); !booting() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return f.serveS3(ctx, node, key, log)
+}
+
+func (f *serverFlags) serveS3(ctx context.Context, node *server.Server, key secret.Secret, log *slog.Logger) error {
+	listener, err := net.Listen("tcp", f.listen)
+	if err != nil {
+		return err
+	}
+	access, secretKey := key.S3Credentials()
+	front := s3.NewServer(s3.Options{
+		Backend: node.Coordinator(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
+		ReservationKey: key.Key("reservations"), Now: node.Runtime.Now, Log: log,
+	})
+	failed := make(chan error, 1)
+	go func() { failed <- front.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if front.Shutdown(draining) != nil {
+		return front.Close()
+	}
+	return nil
+}

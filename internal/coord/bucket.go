@@ -1,0 +1,137 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	controlAttempt  = 2 * time.Second
+	controlPatience = 5 * time.Second
+)
+
+// ask returns the controller's answer, and a config that shows what it did.
+func (c *Coordinator) ask(req *wire.Request) (*wire.Reply, *config.Config, error) {
+	reply, err := c.Control.Call(req, controlAttempt, controlPatience)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if reply.Status == wire.Failed || reply.Status == wire.NotReady {
+		return nil, nil, fmt.Errorf("%w: the controller: %v %s", ErrUnavailable, reply.Status, reply.Problem)
+	}
+	cfg, ok := c.CatchUp(reply.Version, controlPatience)
+	if !ok {
+		return nil, nil, fmt.Errorf("%w: config %d has not arrived", ErrUnavailable, reply.Version)
+	}
+	return reply, cfg, nil
+}
+
+// Latest returns a config that has every change made before the call.
+func (c *Coordinator) Latest() (*config.Config, error) {
+	_, cfg, err := c.ask(&wire.Request{Latest: &wire.Latest{}})
+	return cfg, err
+}
+
+// findBucket refreshes the config before it says that there is no such bucket.
+func (c *Coordinator) findBucket(name string) (*config.Config, *config.Bucket, error) {
+	cfg := c.Feed.Current()
+	if b := cfg.BucketNamed(name); b != nil {
+		return cfg, b, nil
+	}
+	cfg, err := c.Latest()
+	if err != nil {
+		return nil, nil, err
+	}
+	if b := cfg.BucketNamed(name); b != nil {
+		return cfg, b, nil
+	}
+	return nil, nil, ErrNoSuchBucket
+}
+
+// HeadBucket returns nil if the bucket exists. It asks the owners, who would be fenced if it had been deleted,
+// so it needs no control plane.
+func (c *Coordinator) HeadBucket(name string) error {
+	o := c.newOp(name, record.Key{})
+	return o.run(func() error {
+		_, err := o.query(question{})
+		return err
+	})
+}
+
+// change asks the controller to act on a bucket. If no answer comes, it may have acted all the same.
+func (c *Coordinator) change(b wire.BucketChange) (*wire.Reply, *config.Config, error) {
+	reply, cfg, err := c.ask(&wire.Request{Bucket: &b})
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrIndeterminate, err)
+	}
+	return reply, cfg, err
+}
+
+// CreateBucket returns once this server can serve the bucket. Any other server finds it when it is first asked.
+func (c *Coordinator) CreateBucket(name string) error {
+	reply, _, err := c.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
+	if err == nil && reply.Status == wire.Exists {
+		return ErrBucketExists
+	}
+	return err
+}
+
+// DeleteBucket deletes an empty bucket. It closes the bucket, and lists it under the closed window. That fences
+// the earlier windows, so a write is either seen by the listing or can never be acknowledged.
+func (c *Coordinator) DeleteBucket(name string) error {
+	o := c.newOp(name, record.Key{})
+	for !o.expired() {
+		// A bucket that is plainly in use is not closed at all.
+		if err := o.checkEmpty(); err != nil {
+			return err
+		}
+		if err := c.deleteIfEmpty(o.key.Bucket); !errors.Is(err, errAgain) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the bucket keeps being reopened", ErrUnavailable)
+}
+
+func (c *Coordinator) deleteIfEmpty(id record.BucketID) error {
+	closed, cfg, err := c.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
+	if err != nil {
+		return err
+	}
+	o := c.newOp("", record.Key{Bucket: id})
+	chain := cfg.RouteOf(o.key)
+	if closed.Status != wire.OK || chain == nil {
+		return errAgain
+	}
+	o.closing, o.opened = true, chain.Last().Num
+	if err := o.checkEmpty(); err != nil {
+		// If this is lost, the controller reopens the bucket by itself.
+		_, _, _ = c.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
+		return err
+	}
+	reply, _, err := c.change(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
+	if err == nil && reply.Status == wire.Conflict {
+		return errAgain
+	}
+	return err
+}
+
+func (o *op) checkEmpty() error {
+	for from := ""; ; {
+		page, err := o.list("", from, 100)
+		switch {
+		case err != nil:
+			return err
+		case len(page.Files) > 0:
+			return ErrBucketNotEmpty
+		case page.Last:
+			return nil
+		}
+		from = page.Next
+		o.progressed()
+	}
+}

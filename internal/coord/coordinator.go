@@ -1,0 +1,173 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/peers"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	// patience is how long a request goes on without progress before it fails.
+	patience = 20 * time.Second
+	// configWait is how long to wait for a config that some other process is known to have.
+	configWait = time.Second
+)
+
+// Options are the parts of a booted server that a Coordinator needs.
+type Options struct {
+	Runtime env.Runtime
+	Feed    *feed.Feed
+	Peers   *peers.Peers
+	Control *wire.ControlPlane
+	// CatchUp waits for a config version that the controller has named.
+	CatchUp func(config.Version, time.Duration) (*config.Config, bool)
+}
+
+// Coordinator runs requests. Its methods block, and are safe for concurrent use.
+type Coordinator struct {
+	Options
+	writes atomic.Uint32
+}
+
+// New returns a Coordinator.
+func New(o Options) *Coordinator {
+	c := &Coordinator{Options: o}
+	c.writes.Store(uint32(o.Runtime.Uint64()))
+	return c
+}
+
+// newWriteID returns an id made of the clock's seconds, this server and a serial number. Ids only break ties between
+// writes that saw the same counter. The clock leads so that a write which hung in a paused server loses such a tie.
+func (c *Coordinator) newWriteID() record.WriteID {
+	return record.WriteID(uint64(c.Runtime.Now().Unix())<<44 | uint64(c.Peers.Self%(1<<12))<<32 | uint64(c.writes.Add(1)))
+}
+
+// Config returns this server's copy of the config.
+func (c *Coordinator) Config() *config.Config { return c.Feed.Current() }
+
+// These end a phase of a request. None reaches the caller.
+var (
+	errAgain        = errors.New("query again")
+	errBelowMark    = errors.New("the floor has risen")
+	errBelowPromise = errors.New("a higher ballot is under way")
+)
+
+// op is one request's place in the config. Each pass of the request starts with route, and keeps what that chose:
+// answers are only ever weighed against the windows that were known when they were asked for.
+type op struct {
+	*Coordinator
+	bucket   string // empty if the request names its bucket by id
+	key      record.Key
+	deadline time.Duration
+
+	config *config.Config
+	chain  *config.Route
+	window *config.Window
+	opened record.WindowNum // the latest window known to have opened
+	floor  record.WindowNum
+	// pinned is set once a record may have been sent. The floor then stays the one under which its version was chosen.
+	pinned bool
+	// closing lets the request run under a closed window.
+	closing bool
+
+	counter  uint64 // the highest seen
+	setbacks int
+}
+
+func (c *Coordinator) newOp(bucket string, key record.Key) *op {
+	o := &op{Coordinator: c, bucket: bucket, key: key}
+	o.progressed()
+	return o
+}
+
+func (o *op) progressed() { o.deadline = o.Runtime.Elapsed() + patience }
+
+func (o *op) expired() bool { return o.Runtime.Elapsed() >= o.deadline }
+
+func (o *op) under() wire.Under {
+	return wire.Under{Route: o.chain.ID, Window: o.window.Num, FixedAt: o.window.FixedAt, Floor: o.floor}
+}
+
+// holders returns the servers that may have a key's bytes: the owners of every window back to the floor.
+func (o *op) holders() []config.ServerID { return config.OwnersOf(o.chain.Windows) }
+
+// route picks the window to run under, by this server's clock or by what it has been told.
+func (o *op) route() error {
+	for {
+		if err := o.findChain(); err != nil {
+			return err
+		}
+		o.window = o.chain.Current(config.TimeOf(o.Runtime.Now()), o.opened)
+		for o.window.Closed && o.window != o.chain.Last() {
+			o.window = o.chain.Window(o.window.Num + 1)
+		}
+		o.opened = max(o.opened, o.window.Num)
+		if !o.pinned {
+			o.floor = o.chain.Floor()
+		}
+		if !o.window.Closed || o.closing {
+			return nil
+		}
+		if o.expired() {
+			return fmt.Errorf("%w: the bucket is being deleted", ErrUnavailable)
+		}
+		o.Feed.Await(o.config.Version+1, configWait)
+	}
+}
+
+func (o *op) findChain() (err error) {
+	o.config = o.Feed.Current()
+	if o.bucket != "" {
+		var b *config.Bucket
+		if o.config, b, err = o.findBucket(o.bucket); err != nil {
+			return err
+		}
+		if b.ID != o.key.Bucket {
+			if o.pinned {
+				return fmt.Errorf("%w: the bucket was deleted and created again", ErrUnavailable)
+			}
+			o.key.Bucket, o.opened = b.ID, 0
+		}
+	}
+	if o.chain = o.config.RouteOf(o.key); o.chain == nil {
+		return ErrNoSuchBucket
+	}
+	return nil
+}
+
+// run repeats pass, each time under the newest config, until it has an outcome or the request is out of patience.
+func (o *op) run(pass func() error) error {
+	for {
+		if err := o.route(); err != nil {
+			return err
+		}
+		err := pass()
+		switch {
+		case errors.Is(err, errBelowMark):
+			if o.pinned && o.Feed.Current().Route(o.chain.ID) == o.chain {
+				return err // neither the floor nor the servers to ask will change
+			}
+		case errors.Is(err, errBelowPromise), errors.Is(err, peers.ErrNoHolder):
+			o.backOff()
+		case !errors.Is(err, errAgain):
+			return err
+		}
+		if o.expired() {
+			return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+	}
+}
+
+// backOff waits for a random and growing time, so that rival rounds do not keep displacing each other.
+func (o *op) backOff() {
+	o.setbacks = min(o.setbacks+1, 7)
+	env.Sleep(o.Runtime, env.Jitter(o.Runtime, time.Millisecond<<o.setbacks))
+}

@@ -1,0 +1,93 @@
+package coord
+
+import (
+	"time"
+
+	"baton.example/baton/internal/record"
+)
+
+// reader finds a key's confirmed winner (rule 4).
+type reader struct {
+	*op
+	inline inline
+	// contested counts the passes that saw a promise above the winner.
+	contested int
+}
+
+// waitsForRound is how many passes a reader leaves to a round under way before it runs one of its own.
+const waitsForRound = 2
+
+// pass returns the winner once it is confirmed, committing it first if it has to.
+func (r *reader) pass() (record.Record, error) {
+	q := question{inline: r.inline, confirm: true}
+	if r.contested > waitsForRound {
+		q = question{inline: fromAll, ballot: r.choose(r.newWriteID(), 0)}
+	}
+	t, err := r.query(q)
+	if err != nil {
+		return record.Record{}, err
+	}
+	winner, confirmed := t.winner, false
+	switch {
+	case !q.ballot.IsZero():
+		if t.promise.Max(winner.Version).Above(q.ballot) {
+			return winner, errBelowPromise
+		}
+		winner.Version = q.ballot
+	case t.contested():
+		r.contested++
+		return winner, errBelowPromise
+	default:
+		confirmed = t.confirmed(r.window)
+	}
+	if winner.LacksInline() && (r.inline != fromNobody || !confirmed) {
+		r.inline = fromAll
+		return winner, errAgain
+	}
+	if confirmed {
+		return winner, nil
+	}
+	return winner, r.recommit(winner)
+}
+
+func (r *reader) resolve() (winner record.Record, err error) {
+	err = r.run(func() (err error) {
+		winner, err = r.pass()
+		return err
+	})
+	return winner, err
+}
+
+// Confirmed returns a key's confirmed record, which may be a tombstone or absent, giving up after the timeout.
+func (c *Coordinator) Confirmed(k record.Key, timeout time.Duration) (record.Record, error) {
+	r := reader{op: c.newOp("", k)}
+	r.deadline = c.Runtime.Elapsed() + timeout
+	return r.resolve()
+}
+
+// Read returns a file. The first of its bytes are in hand by then.
+func (c *Coordinator) Read(req Read) (*File, error) {
+	r := reader{op: c.newOp(req.Bucket, record.Key{Name: req.Key})}
+	if req.Range != nil {
+		r.inline = fromBest
+	}
+	file := &File{}
+	err := r.run(func() (err error) {
+		if file.Record, err = r.pass(); err != nil {
+			return err
+		}
+		if !file.Live {
+			return ErrNoSuchKey
+		}
+		if req.Range != nil {
+			if offset, length := req.Range(&file.Record); length > 0 {
+				file.Body, err = r.open(&file.Record, offset, length)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}

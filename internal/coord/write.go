@@ -1,0 +1,134 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/record"
+)
+
+// writer is one attempt at a PUT or DELETE (rule 3).
+type writer struct {
+	*op
+	Write
+	id      record.WriteID
+	attempt uint32
+	bytes   *upload // nil for a tombstone or an inline body
+
+	// value is the record to write. Its Version is kept only while pinned.
+	value record.Record
+	// first is the lowest version under which any attempt may have sent the value. It is set exactly when pinned is.
+	first record.Version
+	// sent says whether this attempt has sent the value, and not since learned that it lost.
+	sent bool
+	// rounds is set once the write has to go by ballots.
+	rounds bool
+}
+
+// Write stores or deletes a file, and returns the version that readers will see.
+func (c *Coordinator) Write(req Write) (record.Version, error) {
+	w := &writer{
+		op: c.newOp(req.Bucket, record.Key{Name: req.Key}), Write: req,
+		id: c.newWriteID(), attempt: uint32(c.Runtime.Uint64()),
+	}
+	if r := req.Reserved; r != nil {
+		w.key.Bucket, w.id, w.first, w.floor, w.pinned = r.Bucket, r.Version.Write, r.Version, r.Floor, true
+		w.value.Version, w.opened = r.Version, r.Version.Window
+		w.value.Version.Attempt = w.attempt
+		w.value.Origin = w.value.Version
+		if _, ok := c.Feed.Await(r.Config, configWait); !ok {
+			return record.Version{}, fmt.Errorf("%w: this server is behind on the config", ErrUnavailable)
+		}
+	}
+	err := w.takeBody()
+	if err == nil {
+		err = w.run(w.pass)
+	}
+	switch {
+	case err == nil:
+		return w.value.Origin, nil
+	case w.sent:
+		err = fmt.Errorf("%w: %w", ErrIndeterminate, err)
+	case errors.Is(err, errBelowMark):
+		err = ErrReservationExpired
+	}
+	return record.Version{}, err
+}
+
+// Reserve chooses a version for a write that has yet to be sent, so that all its attempts can share it.
+func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
+	o := c.newOp(bucket, record.Key{Name: key})
+	err = o.run(func() error {
+		if _, err := o.query(question{}); err != nil {
+			return err
+		}
+		version := o.choose(c.newWriteID(), 0)
+		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, Config: o.config.Version}
+		return nil
+	})
+	return r, err
+}
+
+func (w *writer) takeBody() (err error) {
+	if err := w.route(); err != nil || w.Body == nil {
+		return err
+	}
+	if w.Size <= record.InlineLimit {
+		w.value.Inline, err = readBody(w.Body, w.Size)
+	} else if w.bytes, err = w.upload(w.Body, w.Size); err == nil {
+		w.value.Blobs = []record.Blob{w.bytes.blob}
+	}
+	if err != nil {
+		return err
+	}
+	w.value.Live, w.value.Size = true, w.Size
+	w.value.Meta, err = w.Describe()
+	w.progressed()
+	return err
+}
+
+func (w *writer) pass() error {
+	if w.bytes != nil {
+		w.bytes.begin()
+	}
+	if w.rounds {
+		return w.round()
+	}
+	t, err := w.query(question{room: w.value.Live && !w.sent, confirm: w.If != nil})
+	switch {
+	case err != nil:
+		return err
+	case w.If != nil:
+		return w.beforeRounds(t)
+	case !w.pinned:
+		w.value.Version = w.choose(w.id, w.attempt)
+		w.value.Origin = w.value.Version
+	case t.promise.Above(w.value.Version):
+		w.rounds = true
+		return errAgain
+	}
+	err = w.commit()
+	if errors.Is(err, errBelowPromise) {
+		w.rounds = true
+	}
+	return err
+}
+
+// commit sends the value, once its bytes are safe.
+func (w *writer) commit() error {
+	if w.bytes != nil {
+		if err := w.bytes.finish(); err != nil {
+			return err
+		}
+	}
+	// The version was chosen before this check. So however long this server is paused from here on,
+	// it has not seen what the client writes after giving up, and cannot have counted past it.
+	if w.Abandoned != nil && w.Abandoned() {
+		return ErrAbandoned
+	}
+	if !w.pinned {
+		w.pinned, w.first = true, w.value.Version
+	}
+	w.sent = true
+	return w.send(w.value)
+}

@@ -1,0 +1,139 @@
+package handover
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	// fetchEvery is the least pause between two walks over the wants. A want is left alone until it has lasted that
+	// long, since a record often reaches the third owner just before its bytes do.
+	fetchEvery = 250 * time.Millisecond
+	// fetchers bounds the chunks that repair has in memory, and its share of the disk.
+	fetchers  = 8
+	wantsPage = 256
+)
+
+// fetch makes bytes follow records: it walks the keys whose bytes are missing here, and gets them from other owners.
+func (h *Handover) fetch() {
+	aged := h.Store.Head().Seq
+	for pause := fetchEvery; h.Tasks.Sleep(pause); {
+		head := h.Store.Head().Seq
+		var walking time.Duration
+		for from, more := (record.Key{}), true; more && !h.Tasks.Stopped(); {
+			began := h.Runtime.Elapsed()
+			var keys []record.Key
+			keys, from, more = h.wants(from, aged)
+			walking += h.Runtime.Elapsed() - began
+			env.Each(h.Runtime, keys, fetchers, func(k record.Key) {
+				if err := h.fetchKey(k); err != nil {
+					h.Log.Debug("bytes not fetched", "bucket", k.Bucket, "key", k.Name, "error", err)
+				}
+			})
+		}
+		// A borrower's old wants stay for the whole loan. Walking past them takes a tenth of a core at most.
+		aged, pause = head, max(fetchEvery, 10*walking)
+	}
+}
+
+// wants looks at one page of wants, and returns those that this server should fetch.
+func (h *Handover) wants(from record.Key, aged record.Seq) (keys []record.Key, next record.Key, more bool) {
+	var page []store.Want
+	if err := h.Store.Wanted(from, func(w store.Want) bool {
+		page = append(page, w)
+		return len(page) < wantsPage
+	}); err != nil {
+		h.Log.Error("cannot read the missing blobs", "error", err)
+	}
+	cfg := h.Feed.Current()
+	for _, w := range page {
+		next = w.Key.Next()
+		if r := cfg.RouteOf(w.Key); r != nil && w.Since <= aged && h.shouldHave(r, w.Key) {
+			keys = append(keys, w.Key)
+		}
+	}
+	return keys, next, len(page) == wantsPage
+}
+
+// shouldHave reports whether a key's bytes belong here. A borrower needs only what is written during the loan.
+func (h *Handover) shouldHave(r *config.Route, k record.Key) bool {
+	open := r.Current(config.TimeOf(h.Runtime.Now()), h.Owner.Standing(r.ID).Fence)
+	ahead := r.Windows[open.Num-r.Floor():]
+	if slices.ContainsFunc(ahead, func(w config.Window) bool { return !w.Loan && w.Owners.Has(h.self) }) ||
+		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return !p.Loan && p.Owners.Has(h.self) }) {
+		return true
+	}
+	if !open.Owners.Has(h.self) {
+		return false
+	}
+	lent := open.Num
+	for r.Window(lent - 1).Loan { // the floor is never a loan
+		lent--
+	}
+	e, err := h.Store.Get(k, false)
+	return err == nil && e.Record.Stamp >= lent
+}
+
+func (h *Handover) fetchKey(k record.Key) error {
+	r := h.Feed.Current().RouteOf(k)
+	e, err := h.Store.Get(k, false)
+	if err != nil || r == nil || h.Store.Full() {
+		return err
+	}
+	holders := h.without(config.OwnersOf(r.Windows))
+	if len(e.Record.Blobs) == 0 {
+		return h.heal(r, &e, holders)
+	}
+	for _, b := range e.Record.Blobs {
+		if _, err := h.copyBlob(k, b, holders, int(b.Chunks())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyBlob fetches up to limit of the blob's missing chunks, and returns how many it fetched. They keep their tag.
+func (h *Handover) copyBlob(k record.Key, b record.Blob, holders []config.ServerID, limit int) (int, error) {
+	missing, err := h.Store.Missing(k, b)
+	if err != nil {
+		return 0, err
+	}
+	missing = missing[:min(limit, len(missing))]
+	for n, index := range missing {
+		if h.Tasks.Stopped() {
+			return n, errors.New("the server is stopping")
+		}
+		data, tag, err := h.Peers.Download(k, b, index, holders).Wait()
+		if err == nil {
+			err = h.Store.Stage(k, b.ID, index, tag, data).Wait()
+		}
+		if err != nil {
+			return n, err
+		}
+	}
+	return len(missing), nil
+}
+
+// heal replaces a rotten inline body by another server's copy of the same version.
+func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.ServerID) error {
+	open := r.Current(config.TimeOf(h.Runtime.Now()), h.Owner.Standing(r.ID).Fence)
+	req := &wire.Collect{
+		Routes: []wire.Under{{Route: r.ID, Window: open.Num, FixedAt: open.FixedAt, Floor: r.Floor()}},
+		Keys:   []record.Key{e.Key},
+	}
+	h.Peers.Rank(holders)
+	for _, id := range holders {
+		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
+		if err == nil && len(reply.Entries) == 1 && reply.Entries[0].Record.Version == e.Record.Version {
+			return h.Store.Heal(reply.Entries[0]).Wait()
+		}
+	}
+	return errors.New("no other server has that version")
+}

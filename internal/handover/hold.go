@@ -1,0 +1,41 @@
+package handover
+
+import (
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/owner"
+	"baton.example/baton/internal/peers"
+	"baton.example/baton/internal/wire"
+)
+
+// holdChunks bounds the work for one Hold, so that it is answered well within a coordinator's timeout.
+const holdChunks = 32
+
+// Hold stages blobs under a new window without the coordinator sending them (rule 3).
+func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
+	holders := h.without(slices.Clone(req.Holders))
+	reply, budget := &wire.Reply{}, holdChunks
+	for _, b := range req.Blobs {
+		fetched, err := h.copyBlob(req.Key, b, holders, budget)
+		if err != nil && !errors.Is(err, peers.ErrNoHolder) {
+			return owner.Failure(err)
+		}
+		budget -= fetched
+		// Once the tag is raised, no sweep under this window takes the blob. So the count that follows stays true.
+		retagged := h.Store.Retag(req.Key, b.ID, req.Tag)
+		if err := retagged.Wait(); err != nil {
+			return owner.Failure(err)
+		}
+		missing, err := h.Store.Missing(req.Key, b)
+		if err != nil {
+			return owner.Failure(err)
+		}
+		if retagged.Refused() {
+			reply.Missing += b.Chunks()
+		} else {
+			reply.Missing += uint32(len(missing))
+		}
+	}
+	return reply
+}

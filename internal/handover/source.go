@@ -1,0 +1,127 @@
+package handover
+
+import (
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	// repairEvery is how often a source is asked whether its log has grown.
+	repairEvery = time.Second
+	// retryAfter is the wait after a scan has failed, or a route has been refused.
+	retryAfter = 100 * time.Millisecond
+	// scanTimeout is generous for one page, yet short enough that a lost message does not hold up a restart for long.
+	scanTimeout = 2 * time.Second
+	scanRoutes  = 4096
+)
+
+// source is another server whose change log this one follows.
+type source struct {
+	id    config.ServerID
+	wake  env.Signal
+	links btree.Map[config.RouteID, *link]
+}
+
+// link is one duty's interest in one source.
+type link struct {
+	duty *duty
+	// due is when to scan next. It is Forever once the link has reached what was then the end of the source's log.
+	due     time.Duration
+	reached record.Position
+	// lookedBack is set once a pull has asked for the look-back span.
+	lookedBack bool
+}
+
+// source returns the server's source, starting its task on first use. The caller holds the lock.
+func (h *Handover) source(id config.ServerID) *source {
+	s, ok := h.sources.Get(id)
+	if !ok {
+		s = &source{id: id, wake: h.Tasks.NewSignal()}
+		h.sources.Set(id, s)
+		h.Tasks.Go(func() { h.follow(s) })
+	}
+	return s
+}
+
+// follow scans one source for every route that needs it, a page at a time.
+func (h *Handover) follow(s *source) {
+	var nextRepair time.Duration
+	for !h.Tasks.Stopped() {
+		p, nextDue, idle := h.nextPage(s)
+		now := h.Runtime.Elapsed()
+		switch {
+		case idle:
+			s.wake.Wait(env.Forever)
+		case now >= nextRepair && (p == nil || !p.request.Pull):
+			nextRepair = now + env.Jitter(h.Runtime, repairEvery)
+			h.ping(s)
+		case p == nil:
+			s.wake.Wait(min(nextDue, nextRepair) - now)
+		default:
+			if err := h.read(p); err != nil {
+				h.Log.Debug("scan failed", "source", s.id, "error", err)
+				h.Tasks.Sleep(retryAfter)
+			}
+		}
+	}
+}
+
+// ping makes the links that have caught up due again if the source's log has grown. So idle routes cost nothing.
+// It does not wait for the answer, which would keep a pull waiting behind a silent source.
+func (h *Handover) ping(s *source) {
+	h.Peers.Send(s.id, wire.Request{Ping: &wire.Ping{}}, scanTimeout, func(reply *wire.Reply, err error) {
+		if err != nil {
+			return
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		s.links.Scan(func(_ config.RouteID, l *link) bool {
+			if l.due == env.Forever && l.reached != reply.From.Log && l.duty.stage != pulling {
+				l.due = 0
+				s.wake.Notify()
+			}
+			return true
+		})
+	})
+}
+
+// nextPage gathers the links that are due, of the most urgent kind. If none is, it says when one will be.
+func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle bool) {
+	const (
+		newPull = iota
+		pull
+		other
+	)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, best := h.Runtime.Elapsed(), other
+	var due []*link
+	nextDue = env.Forever
+	s.links.Scan(func(_ config.RouteID, l *link) bool {
+		kind := other
+		if l.duty.stage == pulling {
+			if kind = newPull; l.lookedBack {
+				kind = pull
+			}
+		}
+		switch {
+		case l.due > now:
+			nextDue = min(nextDue, l.due)
+		case kind < best:
+			best, due = kind, append(due[:0], l)
+		case kind == best && len(due) < scanRoutes:
+			due = append(due, l)
+		}
+		return true
+	})
+	if len(due) > 0 {
+		p = &page{source: s.id, links: due, request: wire.Scan{Pull: best != other, LookBack: best == newPull}}
+	}
+	return p, nextDue, s.links.Len() == 0
+}

@@ -1,0 +1,92 @@
+package owner
+
+import (
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/wire"
+)
+
+// Standing is how far this server has come with a route.
+type Standing struct {
+	Fence, Pulled, Finished record.WindowNum
+}
+
+// Standing returns zero for a route that is not held.
+func (o *Owner) Standing(id config.RouteID) Standing {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	v := o.look(id)
+	if v.holding == nil {
+		return Standing{}
+	}
+	return Standing{v.Fence, v.pulled, v.Finished}
+}
+
+// Prepare readies this server to scan others under u. For a pull it raises its own fence first.
+// It returns nil if u is already out of date. Once the ticket is done, the store shows what the cursors stand for.
+func (o *Owner) Prepare(u wire.Under, pulling bool) *store.Ticket {
+	how := follow
+	if pulling {
+		how = pull
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.admit(u, how).synced
+}
+
+// Cursor returns how much of a source's log has been merged for a route.
+func (o *Owner) Cursor(id config.RouteID, source config.ServerID) wire.Cursor {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if v := o.look(id); v.holding != nil {
+		return *v.cursor(source)
+	}
+	return wire.Cursor{}
+}
+
+// current returns the route's holding, unless an answer to a scan under u must be discarded (rule 5).
+func (o *Owner) current(u wire.Under) *holding {
+	v := o.look(u.Route)
+	if o.refusal(v, u) != wire.OK {
+		return nil
+	}
+	return v.holding
+}
+
+// Merge queues entries that a scan under u has brought. It returns nil if they must be discarded.
+func (o *Owner) Merge(u wire.Under, entries []record.Entry) *store.Ticket {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.current(u) == nil {
+		return nil
+	}
+	return o.Store.Submit(store.Batch{Merge: entries})
+}
+
+// Advance moves a cursor, once all that it stands for is synced here. It reports false if the scan must be discarded.
+func (o *Owner) Advance(u wire.Under, source config.ServerID, to wire.Cursor) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	h := o.current(u)
+	if h == nil {
+		return false
+	}
+	if c := h.cursor(source); *c != to {
+		*c, h.cursorsMoved = to, true
+	}
+	return true
+}
+
+// SaveCursors writes the cursors that have moved, which shortens the scans after a restart.
+func (o *Owner) SaveCursors() {
+	for _, id := range o.Held() {
+		o.mu.Lock()
+		if h, ok := o.held.Get(id); ok && h.cursorsMoved {
+			// Nothing waits for this write, so it must not become h.saved and hold up queries.
+			o.Store.Submit(store.Batch{Values: []store.Value{h.value()}})
+			h.cursorsMoved = false
+		}
+		o.mu.Unlock()
+	}
+}

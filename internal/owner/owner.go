@@ -1,0 +1,97 @@
+// Package owner is the gate between the protocol and one server's records. Whatever reads or changes them passes it,
+// and it keeps the fence (rule 1), the mark and the floor (rule 7), and the silence after a restart (rule 8).
+//
+// One lock orders the decisions, and each decision's write is queued in the store's journal before the lock is
+// released. So the disk sees them in the order in which they were made: nothing admitted before a fence lands after it.
+package owner
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/store"
+)
+
+// Options are the parts of a booted server that an Owner needs.
+type Options struct {
+	Store *store.Store
+	Feed  *feed.Feed // at Boot or later
+	Self  config.ServerID
+	Boot  config.Version
+	// Page is how many keys one page of a scan holds. It bounds how long a pull can wait behind a pre-copy.
+	Page int
+	// Fenced is told when a route's fence rises, and Progressed when there is something to report. Neither may block.
+	Fenced     func(config.RouteID)
+	Progressed func()
+}
+
+// Owner is safe for concurrent use.
+type Owner struct {
+	Options
+
+	mu         sync.Mutex
+	held       btree.Map[config.RouteID, *holding]
+	unreported btree.Set[config.RouteID]
+}
+
+// Open loads the routes' states. A floor that has risen is applied when its route is next looked at, for any reason.
+func Open(opts Options) (*Owner, error) {
+	values, err := opts.Store.Values(statePrefix)
+	if err != nil {
+		return nil, fmt.Errorf("loading routes: %w", err)
+	}
+	o := &Owner{Options: opts}
+	loaded := opts.Store.Submit(store.Batch{})
+	for _, v := range values {
+		s, err := decodeState(v)
+		if err != nil {
+			return nil, err
+		}
+		o.held.Set(s.Route, &holding{state: s, saved: loaded})
+	}
+	return o, nil
+}
+
+// Held returns the routes whose records this server may hold.
+func (o *Owner) Held() []config.RouteID {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.held.Keys()
+}
+
+// save queues a write of h's state. The caller holds the lock.
+func (o *Owner) save(h *holding) {
+	h.saved, h.cursorsMoved = o.Store.Submit(store.Batch{Values: []store.Value{h.value()}}), false
+}
+
+// view is a route as one decision sees it.
+type view struct {
+	config *config.Config
+	route  *config.Route // nil if the config has no such route
+	*holding
+}
+
+// look returns the route under the newest config, with that config's floor applied. holding is nil if nothing is held.
+// The caller holds the lock, so decisions see configs in order.
+func (o *Owner) look(id config.RouteID) view {
+	c := o.Feed.Current()
+	v := view{config: c, route: c.Route(id)}
+	if h, ok := o.held.Get(id); ok && o.applyFloor(h, v.route) {
+		v.holding = h
+	}
+	return v
+}
+
+// hold makes sure that a route has a state on disk before any of its records.
+func (o *Owner) hold(v *view) {
+	if v.holding == nil {
+		r := v.route
+		v.holding = &holding{state: state{Route: r.ID, Span: r.Span, Floor: r.Floor(), Mark: r.Floor()}}
+		o.held.Set(r.ID, v.holding)
+		o.save(v.holding)
+	}
+}

@@ -1,0 +1,123 @@
+package owner
+
+import (
+	"errors"
+	"strings"
+
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/wire"
+)
+
+// maxListed bounds one page of a listing.
+const maxListed = 2000
+
+// Query answers with a key's synced entry, after making the promise that it carries.
+func (o *Owner) Query(q *wire.Query) *wire.Reply {
+	a, err := o.enter(q.Under, func(a admission) *store.Batch {
+		if q.Ballot.IsZero() || !a.counts {
+			return nil
+		}
+		return &store.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Ballot}}}
+	})
+	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
+		e, err := o.Store.Get(q.Key, q.Inline)
+		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
+		return err
+	})
+}
+
+// List answers with a run of the route's synced entries.
+func (o *Owner) List(l *wire.List) *wire.Reply {
+	a, err := o.enter(l.Under, nil)
+	return o.read(l.Under, a, err, func(reply *wire.Reply) error {
+		limit := min(max(l.Limit, 1), maxListed)
+		return o.Store.Entries(record.Key{Bucket: a.span.Bucket, Name: max(l.From, l.Prefix)}, func(e *record.Entry) bool {
+			if !strings.HasPrefix(e.Key.Name, l.Prefix) {
+				return false
+			}
+			if reply.More = len(reply.Entries) == limit; !reply.More && a.span.Has(e.Key) {
+				reply.Entries = append(reply.Entries, *e)
+			}
+			return !reply.More
+		})
+	})
+}
+
+// read fills in the reply to an admitted request, and withdraws it if the admission has lapsed by then.
+func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply) error) *wire.Reply {
+	reply := a.reply()
+	if err == nil && a.Status == wire.OK {
+		err = fill(reply)
+		o.recheck(u, &a.ScanVerdict)
+	}
+	switch {
+	case err != nil:
+		return Failure(err)
+	case a.Status != wire.OK:
+		return a.reply()
+	}
+	return reply
+}
+
+// Commit acknowledges once the record, or a higher one, is synced.
+func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
+	a, err := o.enter(c.Under, func(a admission) *store.Batch {
+		if !a.counts {
+			return nil // its Since tells the coordinator that this is no acknowledgement
+		}
+		return &store.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}}
+	})
+	if err != nil {
+		return Failure(err)
+	}
+	if a.Status == wire.OK && a.counts && a.synced.Refused() {
+		a.Status = wire.BelowPromise
+	}
+	return a.reply()
+}
+
+// Stage syncs a chunk. Bytes are harmless until a record names them, so no fence, mark or restart stands in the way.
+func (o *Owner) Stage(s *wire.Stage, data []byte) *wire.Reply {
+	if err := o.Store.Stage(s.Chunk.Key, s.Chunk.Blob, s.Chunk.Index, s.Tag, data).Wait(); err != nil {
+		return Failure(err)
+	}
+	return &wire.Reply{}
+}
+
+// Fetch answers with a chunk.
+func (o *Owner) Fetch(f *wire.Fetch) *wire.Reply {
+	data, tag, err := o.Store.ReadChunk(f.Chunk.Key, f.Chunk.Blob, f.Chunk.Index)
+	if err != nil {
+		return Failure(err)
+	}
+	return &wire.Reply{Payload: data, Tag: tag}
+}
+
+// Locate says what this server holds of a key, for an operator. No protocol decision may rest on it.
+func (o *Owner) Locate(l *wire.Locate) *wire.Reply {
+	e, err := o.Store.Get(l.Key, false)
+	if err != nil {
+		return Failure(err)
+	}
+	held := &wire.LocateReply{Version: e.Record.Version, HasBlobs: true}
+	for _, b := range l.Blobs {
+		missing, err := o.Store.Missing(l.Key, b)
+		if err != nil {
+			return Failure(err)
+		}
+		held.HasBlobs = held.HasBlobs && len(missing) == 0
+	}
+	return &wire.Reply{Locate: held}
+}
+
+// Failure returns the reply that reports an error of the store.
+func Failure(err error) *wire.Reply {
+	switch {
+	case errors.Is(err, store.ErrFull):
+		return &wire.Reply{Status: wire.Full}
+	case errors.Is(err, store.ErrAbsent):
+		return &wire.Reply{Status: wire.Absent}
+	}
+	return wire.Fail(err)
+}

@@ -1,0 +1,202 @@
+// Package peers is how one server calls the others, itself included. It learns from every answer who is quick,
+// how far each server's log has come, and whether a newer config exists.
+package peers
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
+)
+
+// shunFor is how long a failed call puts a server last, unless it answers another.
+const shunFor = time.Second
+
+// Options are the parts of a booted server that Peers needs.
+type Options struct {
+	Runtime env.Runtime
+	Network wire.Network
+	Feed    *feed.Feed
+	Self    config.ServerID
+	Boot    config.Version
+	Head    func() record.Position
+	Local   wire.Handler
+	// Behind is told of a server whose config is newer. It must not block.
+	Behind func(config.Version, config.ServerID)
+}
+
+// Peers is safe for concurrent use.
+type Peers struct {
+	Options
+
+	mu    sync.Mutex
+	known map[config.ServerID]*peer
+}
+
+type peer struct {
+	furthest wire.Sender
+	latency  time.Duration // a moving average over queries
+	waiting  int
+	heard    time.Duration // when it last answered, or was first asked since
+	shunned  time.Duration // until when
+}
+
+// New returns Peers that know nobody yet.
+func New(o Options) *Peers { return &Peers{Options: o, known: map[config.ServerID]*peer{}} }
+
+func (p *Peers) peer(id config.ServerID) *peer {
+	k := p.known[id]
+	if k == nil {
+		k = &peer{}
+		p.known[id] = k
+	}
+	return k
+}
+
+// Sender returns this server's stamp for a message.
+func (p *Peers) Sender() wire.Sender {
+	return wire.Sender{Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head()}
+}
+
+// Observe notes the stamp of a message that has arrived.
+func (p *Peers) Observe(from wire.Sender) {
+	if from.Server == 0 || from.Server == p.Self {
+		return
+	}
+	p.mu.Lock()
+	k := p.peer(from.Server)
+	if cmp.Or(cmp.Compare(from.Boot, k.furthest.Boot), cmp.Compare(from.Log.Seq, k.furthest.Log.Seq)) > 0 {
+		k.furthest = from
+	}
+	p.mu.Unlock()
+	if from.Config > p.Feed.Current().Version {
+		p.Behind(from.Config, from.Server)
+	}
+}
+
+// Furthest returns the latest boot and log position seen from a server, or zero.
+func (p *Peers) Furthest(id config.ServerID) wire.Sender {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if k := p.known[id]; k != nil {
+		return k.furthest
+	}
+	return wire.Sender{}
+}
+
+// Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
+func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	req.To = to
+	server := p.Feed.Current().Server(to)
+	if server == nil {
+		done(nil, fmt.Errorf("server %d is unknown", to))
+		return
+	}
+	began := p.asked(to)
+	answered := func(reply *wire.Reply, err error) {
+		p.answered(to, began, req.Query != nil, err)
+		if err == nil {
+			p.Observe(reply.From)
+		}
+		done(reply, err)
+	}
+	if to == p.Self {
+		p.Runtime.Go(func() { answered(p.Local(&req), nil) })
+		return
+	}
+	req.From = p.Sender()
+	p.Network.Send(server.Address, &req, timeout, answered)
+}
+
+// Call sends a request and waits for an answer of status OK.
+func (p *Peers) Call(to config.ServerID, req wire.Request, timeout time.Duration) (*wire.Reply, error) {
+	box := env.NewMailbox[Answer](p.Runtime)
+	p.Post(box, to, req, timeout)
+	a, ok := box.Take(timeout)
+	if !ok {
+		return nil, wire.ErrTimeout
+	}
+	return a.Reply, a.Problem()
+}
+
+// Answer is the outcome of one call. Reply is nil if Err is set.
+type Answer struct {
+	From  config.ServerID
+	Reply *wire.Reply
+	Err   error
+}
+
+// Problem returns nil if the answer's status is OK.
+func (a Answer) Problem() error {
+	switch {
+	case a.Err != nil:
+		return fmt.Errorf("server %d: %w", a.From, a.Err)
+	case a.Reply.Status != wire.OK:
+		return fmt.Errorf("server %d: %v %s", a.From, a.Reply.Status, a.Reply.Problem)
+	}
+	return nil
+}
+
+// Post sends a request whose answer goes to a mailbox.
+func (p *Peers) Post(box *env.Mailbox[Answer], to config.ServerID, req wire.Request, timeout time.Duration) {
+	p.Send(to, req, timeout, func(reply *wire.Reply, err error) { box.Put(Answer{to, reply, err}) })
+}
+
+func (p *Peers) asked(id config.ServerID) time.Duration {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.peer(id)
+	if k.waiting++; k.waiting == 1 {
+		k.heard = now
+	}
+	return now
+}
+
+func (p *Peers) answered(id config.ServerID, began time.Duration, timed bool, err error) {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.peer(id)
+	k.waiting--
+	if err != nil {
+		k.shunned = now + shunFor
+		return
+	}
+	k.heard, k.shunned = now, 0
+	if timed {
+		k.latency += (now - began - k.latency) / 8
+	} else {
+		k.latency -= k.latency / 16 // so that a server that was slow once is tried again
+	}
+}
+
+// Rank sorts servers by how soon they are likely to answer. This server is first unless it is clearly slower.
+func (p *Peers) Rank(ids []config.ServerID) {
+	const localLead = 2 * time.Millisecond
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	cost := func(id config.ServerID) time.Duration {
+		k := p.peer(id)
+		c := k.latency
+		if k.waiting > 0 {
+			c = max(c, now-k.heard)
+		}
+		if now < k.shunned {
+			c += time.Minute
+		}
+		if id == p.Self {
+			c -= localLead
+		}
+		return c
+	}
+	slices.SortStableFunc(ids, func(a, b config.ServerID) int { return cmp.Compare(cost(a), cost(b)) })
+}

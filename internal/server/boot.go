@@ -1,0 +1,116 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	controlAttempt = time.Second
+	// witnessWait is how long the disk check waits for servers that may be paused or cut off.
+	witnessWait = 300 * time.Millisecond
+	bootRetry   = 100 * time.Millisecond
+	// complainEvery is how often a server says that it is still waiting to boot.
+	complainEvery = 5 * time.Second
+)
+
+// ErrStopped means that Stop ended the boot.
+var ErrStopped = errors.New("the server was stopped")
+
+// register is rule 8's boot. It returns this server as the config that registered it has it.
+func (s *Server) register() (*config.Server, error) {
+	// The epoch in the head is new with every start, so it tells this boot's registration from any other.
+	boot := config.Boot{Name: s.Name, Zone: s.Zone, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
+	complained := s.Runtime.Elapsed()
+	for {
+		self, err := s.tryToRegister(boot)
+		if err == nil {
+			s.Log.Info("booted", "server", self.Name, "config", self.Boot, "disk_intact", self.Lost != self.Boot)
+			return self, nil
+		}
+		if now := s.Runtime.Elapsed(); now-complained >= complainEvery {
+			s.Log.Warn("waiting to boot", "reason", err)
+			complained = now
+		}
+		if !s.tasks.Sleep(bootRetry) {
+			return nil, ErrStopped
+		}
+	}
+}
+
+func (s *Server) tryToRegister(boot config.Boot) (*config.Server, error) {
+	cfg, err := s.askController(&wire.Request{Latest: &wire.Latest{}})
+	if err != nil {
+		return nil, err
+	}
+	registration := &wire.Register{Boot: boot}
+	if before := cfg.ServerNamed(s.Name); before != nil {
+		if before.Log == boot.Log {
+			return before, nil
+		}
+		registration.Previous = before.Boot
+		if registration.Boot.Intact, err = s.checkDisk(cfg, before); err != nil {
+			return nil, err
+		}
+	} else {
+		registration.Boot.Intact = true
+	}
+	if cfg, err = s.askController(&wire.Request{Register: registration}); err != nil {
+		return nil, err
+	}
+	if self := cfg.ServerNamed(s.Name); self != nil && self.Log == boot.Log {
+		return self, nil
+	}
+	return nil, errors.New("another process has registered under this server's name")
+}
+
+// askController returns a config that shows what the controller did.
+func (s *Server) askController(req *wire.Request) (*config.Config, error) {
+	reply, err := s.control.Call(req, controlAttempt, controlAttempt)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Status != wire.OK {
+		return nil, fmt.Errorf("the controller answered: %v %s", reply.Status, reply.Problem)
+	}
+	cfg, ok := s.follower.catchUp(reply.Version, controlAttempt)
+	if !ok {
+		return nil, fmt.Errorf("config %d has not arrived", reply.Version)
+	}
+	return cfg, nil
+}
+
+// checkDisk reports whether this disk continues the log of the server's last boot, as far as the config,
+// the controller or any server that answers has seen that log reach. An empty disk, another server's or an old copy fails.
+func (s *Server) checkDisk(cfg *config.Config, before *config.Server) (bool, error) {
+	req := &wire.Request{Witness: &wire.Witness{Server: before.ID}}
+	reply, err := s.control.Call(req, controlAttempt, controlAttempt)
+	if err != nil {
+		return false, err
+	}
+	intact := s.Store.Continues(before.Log)
+	weigh := func(r *wire.Reply) {
+		if r != nil && r.Witness != nil && r.Witness.Boot == before.Boot && !s.Store.Continues(r.Witness.Log) {
+			intact = false
+		}
+	}
+	weigh(reply)
+
+	answers, asked := env.NewMailbox[*wire.Reply](s.Runtime), 0
+	for other := range cfg.Servers() {
+		if other.ID != before.ID {
+			asked++
+			s.Network.Send(other.Address, req, witnessWait, func(r *wire.Reply, _ error) { answers.Put(r) })
+		}
+	}
+	for range asked {
+		r, _ := answers.Take(env.Forever)
+		weigh(r)
+	}
+	return intact, nil
+}

@@ -1,0 +1,38 @@
+package server
+
+import (
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	reportEvery   = 250 * time.Millisecond
+	reportTimeout = 400 * time.Millisecond
+	// reportGap lets the progress of a boundary gather into few reports.
+	reportGap = 20 * time.Millisecond
+)
+
+// report sends heartbeats and progress to the controller.
+func (s *Server) report(r *running, progressed env.Signal) {
+	var term uint64
+	for all := true; s.tasks.Sleep(reportGap); {
+		progress, err := r.owner.Progress(all)
+		if err != nil {
+			s.Log.Error("cannot report progress", "error", err)
+			all = true
+			continue
+		}
+		report := &wire.Report{Term: term, Progress: progress, Clock: config.TimeOf(s.Runtime.Now())}
+		report.Usage.Used, report.Usage.Free = s.Store.Usage()
+		reply, err := s.control.Call(&wire.Request{From: r.peers.Sender(), Report: report}, reportTimeout, reportTimeout)
+		if err != nil || reply.Report == nil {
+			all = true
+		} else if all, term = reply.Report.Term != term, reply.Report.Term; all {
+			continue
+		}
+		progressed.Wait(reportEvery - reportGap)
+	}
+}

@@ -1,0 +1,189 @@
+// Package server puts one storage server together: it boots, follows the config, reports to the controller,
+// and hands each message to the part that answers it. It touches the machine only through its Options.
+package server
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/handover"
+	"baton.example/baton/internal/owner"
+	"baton.example/baton/internal/peers"
+	"baton.example/baton/internal/reclaim"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	defaultScanPage = 2048
+	locateTimeout   = 5 * time.Second
+)
+
+// Options describe a server.
+type Options struct {
+	Runtime env.Runtime
+	Network wire.Network
+	Store   *store.Store
+	Log     *slog.Logger
+
+	Name, Zone string
+	Address    string   // where other servers reach it
+	Endpoint   string   // where S3 clients do
+	Controls   []string // the control members' addresses
+
+	// ScanPage is how many keys one page of a scan holds. Zero is the default.
+	ScanPage int
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	Options
+	tasks    *env.Group
+	control  *wire.ControlPlane
+	follower *follower
+	// loadErr is why the stored config could not be read. Boot reports it.
+	loadErr error
+	// running is nil until the boot is registered and applied. Until then the server answers only Watch (rule 8).
+	running atomic.Pointer[running]
+}
+
+// running holds the parts that exist once the server has an identity.
+type running struct {
+	peers    *peers.Peers
+	owner    *owner.Owner
+	handover *handover.Handover
+	coord    *coord.Coordinator
+	changed  *handover.Changes
+}
+
+// New returns a server that has not booted.
+func New(o Options) *Server {
+	o.ScanPage = cmp.Or(o.ScanPage, defaultScanPage)
+	s := &Server{Options: o, tasks: env.NewGroup(o.Runtime), control: wire.NewControlPlane(o.Runtime, o.Network, o.Controls)}
+	s.follower, s.loadErr = newFollower(o, s.tasks, s.configChanged)
+	return s
+}
+
+// Boot registers this start in the config, and returns once the server is serving.
+// It waits for the control plane for as long as that takes, or until Stop.
+func (s *Server) Boot() error {
+	if s.loadErr != nil {
+		return s.loadErr
+	}
+	s.follower.start()
+	self, err := s.register()
+	if err != nil {
+		return err
+	}
+	feed, reporter := s.follower.feed, s.tasks.NewSignal()
+	r := &running{changed: handover.NewChanges(s.tasks)}
+	r.peers = peers.New(peers.Options{
+		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
+		Head: s.Store.Head, Local: s.Handle, Behind: s.follower.behind,
+	})
+	r.owner, err = owner.Open(owner.Options{
+		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
+		Fenced: r.changed.Add, Progressed: reporter.Notify,
+	})
+	if err != nil {
+		return err
+	}
+	r.coord = coord.New(coord.Options{
+		Runtime: s.Runtime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp,
+	})
+	r.handover = handover.New(handover.Options{
+		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed, Log: s.Log,
+	})
+	// From here on every config change reaches configChanged. What came before is looked at once, whole.
+	s.running.Store(r)
+	s.configChanged(nil)
+	r.handover.Start()
+	reclaim.Start(reclaim.Options{
+		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Confirmed: r.coord.Confirmed, Log: s.Log,
+	})
+	s.tasks.Go(func() { s.report(r, reporter) })
+	return nil
+}
+
+// configChanged is told of each new config, with the routes that changed, or nil if any may have.
+func (s *Server) configChanged(routes []config.RouteID) {
+	r := s.running.Load()
+	if r == nil {
+		return
+	}
+	if routes == nil {
+		routes = r.owner.Held()
+		for route := range s.follower.feed.Current().Routes() {
+			routes = append(routes, route.ID)
+		}
+	}
+	for _, id := range routes {
+		r.changed.Add(id)
+	}
+}
+
+// Coordinator may be called once Boot has succeeded.
+func (s *Server) Coordinator() *coord.Coordinator { return s.running.Load().coord }
+
+// Stop ends the background work. The caller closes the store afterwards.
+func (s *Server) Stop() { s.tasks.Stop() }
+
+// Handle answers a message from another process, or from this server to itself.
+func (s *Server) Handle(req *wire.Request) *wire.Reply {
+	if req.Watch != nil && s.loadErr == nil {
+		return s.follower.feed.Answer(req.Watch)
+	}
+	r := s.running.Load()
+	if r == nil {
+		return &wire.Reply{Status: wire.NotReady, Problem: "the server is starting"}
+	}
+	if req.To != 0 && req.To != r.peers.Self {
+		return wire.Fail(errors.New("another server now has this address"))
+	}
+	r.peers.Observe(req.From)
+	reply := r.dispatch(req)
+	reply.From = r.peers.Sender()
+	return reply
+}
+
+func (r *running) dispatch(req *wire.Request) *wire.Reply {
+	switch {
+	case req.Query != nil:
+		return r.owner.Query(req.Query)
+	case req.Commit != nil:
+		return r.owner.Commit(req.Commit)
+	case req.Stage != nil:
+		return r.owner.Stage(req.Stage, req.Payload)
+	case req.Fetch != nil:
+		return r.owner.Fetch(req.Fetch)
+	case req.List != nil:
+		return r.owner.List(req.List)
+	case req.Hold != nil:
+		return r.handover.Hold(req.Hold)
+	case req.Scan != nil:
+		return r.owner.Scan(req.Scan)
+	case req.Collect != nil:
+		return r.owner.Collect(req.Collect)
+	case req.Ping != nil:
+		return &wire.Reply{}
+	case req.Witness != nil:
+		seen := r.peers.Furthest(req.Witness.Server)
+		return &wire.Reply{Witness: &seen}
+	case req.Locate != nil && req.Locate.Resolve:
+		winner, err := r.coord.Confirmed(req.Locate.Key, locateTimeout)
+		if err != nil {
+			return wire.Fail(err)
+		}
+		return &wire.Reply{Entries: []record.Entry{{Key: req.Locate.Key, Record: winner}}}
+	case req.Locate != nil:
+		return r.owner.Locate(req.Locate)
+	}
+	return wire.Fail(errors.New("not a request for a server"))
+}
