@@ -49,12 +49,11 @@ func (a *attempt) unsent() bool {
 }
 
 // uncertain reports whether the attempt, if it is a write, may have taken effect without saying so.
+// Its call must have run, so that an attempt without a response can send no more.
 func (a *attempt) uncertain() bool {
-	if !a.collected {
-		return true
-	}
-	if a.err != nil {
-		return !a.unsent()
+	if !a.collected || a.err != nil {
+		cutOff := a.upload != nil && a.upload.read.Load() < a.upload.size
+		return !cutOff && (!a.collected || !a.unsent())
 	}
 	switch status := a.response.StatusCode; status {
 	case http.StatusNotImplemented, http.StatusServiceUnavailable, http.StatusInsufficientStorage:
@@ -78,7 +77,10 @@ type upload struct {
 	// borrowed marks the only copy of a body. The call closes it, since another server may yet need it.
 	borrowed bool
 
+	size int64 // the request's ContentLength
+
 	touched, reading, failed atomic.Bool
+	read                     atomic.Int64 // bytes
 	waited                   atomic.Int64 // nanoseconds spent in the source
 
 	mu      sync.Mutex // held while the source is read
@@ -96,6 +98,7 @@ func (u *upload) Read(p []byte) (int, error) {
 	start := time.Now()
 	n, err := u.source.Read(p)
 	u.waited.Add(int64(time.Since(start)))
+	u.read.Add(int64(n))
 	u.reading.Store(false)
 	if err != nil && !errors.Is(err, io.EOF) {
 		u.failed.Store(true)

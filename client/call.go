@@ -123,7 +123,7 @@ func (k *call) onSilence(delay time.Duration) time.Duration {
 
 // slowByNature reports whether an attempt's duration says nothing about its server.
 func (k *call) slowByNature(a *attempt, delay time.Duration) bool {
-	return a.upload != nil && (k.request.ContentLength <= 0 || k.request.ContentLength > hugeUpload || a.upload.trickles(delay))
+	return a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))
 }
 
 func (k *call) latency() *latency {
@@ -154,7 +154,7 @@ func (k *call) launch() bool {
 		return false
 	}
 	if hasBody(k.request) {
-		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable}
+		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, size: k.request.ContentLength}
 		if k.repeatable && len(k.attempts) > 0 {
 			var err error
 			if a.upload.source, err = k.request.GetBody(); err != nil {

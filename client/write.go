@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"baton.example/baton/internal/s3/extension"
 	"baton.example/baton/internal/sigv4"
@@ -14,10 +15,18 @@ import (
 // ErrIndeterminate marks the failure of a write that may have taken effect, or may yet. Test for it with errors.Is.
 var ErrIndeterminate = errors.New("baton: the write may or may not have taken effect")
 
+var errExpired = errors.New("baton: the write's reservation expired, and nothing was stored")
+
+// longUpload is the duration above which an upload whose reservation expired does not get a second one.
+const longUpload = time.Minute
+
 // writeState is what all attempts of one write share, also across the SDK's retries, which run one after another.
 type writeState struct {
 	token     string // its reservation, once it has one
 	uncertain bool   // an attempt may have taken effect
+	expired   bool   // an earlier reservation has expired
+	// outlastsReservations means that another would probably expire too, so the write goes without, to one server.
+	outlastsReservations bool
 }
 
 // writeStateKey finds the *writeState of an SDK call in its context.
@@ -25,13 +34,13 @@ type writeStateKey struct{}
 
 // indeterminateError also tells the SDK's retryer whether sending the write again is safe.
 type indeterminateError struct {
-	cause    error
-	reserved bool
+	cause     error
+	retryable bool
 }
 
 func (e *indeterminateError) Error() string        { return ErrIndeterminate.Error() + ": " + e.cause.Error() }
 func (e *indeterminateError) Unwrap() []error      { return []error{ErrIndeterminate, e.cause} }
-func (e *indeterminateError) RetryableError() bool { return e.reserved }
+func (e *indeterminateError) RetryableError() bool { return e.retryable }
 
 // qualify marks err as indeterminate if the write is.
 func (s *writeState) qualify(err error) error {
@@ -52,12 +61,40 @@ func (k *call) reservable() bool {
 		})
 }
 
+// write sends the request, and again after each of the few times that its reservation may expire.
 func (k *call) write() (*http.Response, error) {
 	state, retried := k.request.Context().Value(writeStateKey{}).(*writeState)
 	if !retried {
 		state = new(writeState)
 	}
-	if k.reservable() && (retried || replayable(k.request)) {
+	for {
+		// A request that nobody can send a second time has no use for a reservation.
+		response, err := k.writeOnce(state, k.reservable() && !state.outlastsReservations && (retried || replayable(k.request)))
+		if err != nil || response.StatusCode != extension.StatusExpired || state.token == "" {
+			return response, err
+		}
+		// No attempt is in doubt, or writeOnce would have failed. So the write can start afresh.
+		_ = response.Body.Close()
+		state.outlastsReservations = state.expired || k.winner.age() > longUpload
+		state.token, state.expired = "", true
+		if !replayable(k.request) {
+			return nil, errExpired // for the SDK, which rewinds the body and retries
+		}
+		again := k.request.Clone(k.request.Context())
+		again.Header.Del(extension.ReservationHeader)
+		if k, err = k.client.newCall(again); err != nil {
+			return nil, err
+		}
+		if hasBody(again) {
+			if k.request.Body, err = again.GetBody(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+func (k *call) writeOnce(state *writeState, reserved bool) (*http.Response, error) {
+	if reserved {
 		if state.token == "" {
 			if refusal, err := k.reserve(state); state.token == "" {
 				closeBody(k.request)
@@ -72,7 +109,8 @@ func (k *call) write() (*http.Response, error) {
 	if err == nil && response.StatusCode >= 300 && state.uncertain && !k.winner.uncertain() {
 		// This response says that nothing changed, which holds for its own attempt only.
 		_ = response.Body.Close()
-		response, err = nil, fmt.Errorf("the last attempt got %s", response.Status)
+		mayPass := response.StatusCode == http.StatusServiceUnavailable
+		return nil, &indeterminateError{fmt.Errorf("the last attempt got %s", response.Status), reserved && mayPass}
 	}
 	return response, state.qualify(err)
 }

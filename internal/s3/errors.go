@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/s3/extension"
 	"baton.example/baton/internal/sigv4"
 )
 
@@ -55,7 +56,10 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "A condition of the request does not hold."}
 	case errors.Is(err, coord.ErrFull):
 		return &apiError{http.StatusInsufficientStorage, "InsufficientStorage", "The servers that own this key are out of disk space. Nothing was stored."}
+	case errors.Is(err, coord.ErrReservationExpired):
+		return &apiError{extension.StatusExpired, "ReservationExpired", "A handover has completed since the reservation was made. This attempt stored nothing."}
 	case errors.Is(err, coord.ErrUnavailable):
+		q.Log.Warn("request refused", "method", q.r.Method, "bucket", q.bucket, "error", err)
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "Too few servers answered. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrAbandoned):
 		return &apiError{http.StatusBadRequest, "RequestTimeout", "The client closed its side of the connection, so the request was dropped."}

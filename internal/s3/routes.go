@@ -20,8 +20,11 @@ func (q *request) setStamp() {
 }
 
 func (q *request) getRoutes() error {
-	if err := q.Backend.HeadBucket(q.bucket); err != nil {
-		return err
+	if q.Backend.Config().BucketNamed(q.bucket) == nil {
+		// This server's config may be behind. Asking for the bucket brings it up to date.
+		if err := q.Backend.HeadBucket(q.bucket); err != nil {
+			return err
+		}
 	}
 	cfg := q.Backend.Config()
 	b := cfg.BucketNamed(q.bucket)

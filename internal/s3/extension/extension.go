@@ -1,7 +1,10 @@
 // Package extension defines what Baton adds to S3. The front end and the routing client share it.
 package extension
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
 
 const (
 	// VersionHeader carries a file's version in responses.
@@ -11,6 +14,8 @@ const (
 	StampHeader = "X-Baton-Routes"
 	// ReservationHeader carries a token: in the response to ReserveParam, and then in every attempt of the write.
 	ReservationHeader = "X-Baton-Reservation"
+	// StatusExpired answers an attempt whose reservation is too old to use. That attempt stored nothing.
+	StatusExpired = http.StatusGone
 
 	// RoutesParam makes a GET of a bucket return its Routes.
 	RoutesParam = "baton-routes"
