@@ -73,7 +73,7 @@ type attempt struct {
 	ctx        context.Context
 	number     int
 	routed     bool
-	endpoint   *url.URL
+	endpoint   *endpoint
 	connection *connection
 }
 
@@ -153,13 +153,13 @@ type request struct {
 	method, bucket, name string
 	query                url.Values
 	header               http.Header
-	body                 func() io.Reader
+	body                 func() io.ReadCloser
 	size                 int64
 }
 
 // send returns a 2xx response, whose body the caller must close, or an error.
 func (a *attempt) send(r request) (*http.Response, error) {
-	target := *a.endpoint
+	target := *a.endpoint.url
 	if target.Path, target.RawQuery = "/"+r.bucket, r.query.Encode(); r.name != "" {
 		target.Path += "/" + r.name
 	}
@@ -168,10 +168,10 @@ func (a *attempt) send(r request) (*http.Response, error) {
 	}
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: r.header}).WithContext(a.ctx)
 	if r.body != nil {
-		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(r.body()), nil }
-		req.Body, req.ContentLength = io.NopCloser(r.body()), r.size
+		req.GetBody = func() (io.ReadCloser, error) { return r.body(), nil }
+		req.Body, req.ContentLength = r.body(), r.size
 	}
-	response, err := a.connection.do(req, a.routed)
+	response, err := a.do(req)
 	if err == nil && response.StatusCode/100 != 2 {
 		err = readError(response)
 	}
@@ -179,6 +179,16 @@ func (a *attempt) send(r request) (*http.Response, error) {
 		return nil, fmt.Errorf("%s %s: %w", r.method, &target, err)
 	}
 	return response, nil
+}
+
+func (a *attempt) do(r *http.Request) (*http.Response, error) {
+	if a.routed {
+		return a.connection.routing.RoundTrip(r)
+	}
+	if err := a.connection.keyring.Sign(r, time.Now()); err != nil {
+		return nil, err
+	}
+	return a.endpoint.roundTrip(r)
 }
 
 func readError(response *http.Response) error {

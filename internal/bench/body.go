@@ -85,6 +85,8 @@ func (r *body) Read(p []byte) (int, error) {
 	return n + copy(p[n:], r.next(len(p)-n)), nil
 }
 
+func (r *body) Close() error { return nil }
+
 // identify reads a whole body, and returns its value or Garbled. An error means that the transfer broke off.
 func (b *bodies) identify(r io.Reader, size int64, buffer []byte) (history.Value, error) {
 	if size < headerSize {

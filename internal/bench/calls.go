@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -13,11 +12,7 @@ import (
 	"baton.example/baton/internal/history"
 )
 
-const (
-	versionHeader = "X-Baton-Version"
-	// smallBody is the largest body that is copied into memory, so that it leaves in one packet with its headers.
-	smallBody = 12 << 10
-)
+const versionHeader = "X-Baton-Version"
 
 // file is what a read found.
 type file struct {
@@ -39,7 +34,7 @@ func (c *caller) put(id keyID, o putOptions) error {
 	return c.call(max(0, time.Until(o.trickleUntil)), func(a *attempt) error {
 		op := history.Op{Key: c.key(id), Kind: history.Put, Value: call + history.Value(a.number), Trickled: trickled}
 		r := request{method: http.MethodPut, bucket: op.Key.Bucket, name: op.Key.Name, size: c.bodies.size(op.Value)}
-		r.body = func() io.Reader { return c.content(a, op.Value, o.trickleUntil) }
+		r.body = func() io.ReadCloser { return c.content(a, op.Value, o.trickleUntil) }
 		if o.replace != nil && o.replace.value == history.Absent {
 			op.Condition, r.header = history.IfAbsent, http.Header{"If-None-Match": {"*"}}
 		} else if o.replace != nil {
@@ -50,20 +45,11 @@ func (c *caller) put(id keyID, o putOptions) error {
 	})
 }
 
-func (b *Bench) content(a *attempt, v history.Value, trickleUntil time.Time) io.Reader {
-	body := b.bodies.open(v)
-	switch {
-	case !trickleUntil.IsZero():
-		return &trickle{body: body, ctx: a.ctx, begin: time.Now(), end: trickleUntil}
-	case body.size <= smallBody:
-		whole := make([]byte, 0, body.size)
-		for body.offset < body.size {
-			whole = append(whole, body.next(smallBody)...)
-		}
-		return bytes.NewReader(whole)
-	default:
-		return body
+func (b *Bench) content(a *attempt, v history.Value, trickleUntil time.Time) io.ReadCloser {
+	if trickleUntil.IsZero() {
+		return b.bodies.open(v)
 	}
+	return &trickle{body: b.bodies.open(v), ctx: a.ctx, begin: time.Now(), end: trickleUntil}
 }
 
 func (c *caller) delete(id keyID) error {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"os"
 	"time"
@@ -78,12 +77,11 @@ func LoadTarget(path string) (Target, error) {
 
 // connection is a Target, ready for use.
 type connection struct {
-	endpoints []*url.URL
+	endpoints []*endpoint
 	client    Client
 	timeout   time.Duration
 	pids      func() []int
 	keyring   *sigv4.Keyring
-	plain     *http.Transport
 	routing   *client.Client
 }
 
@@ -101,18 +99,14 @@ func connect(t Target) (*connection, error) {
 	if c.pids == nil {
 		c.pids = func() []int { return nil }
 	}
-	for _, endpoint := range t.Endpoints {
-		u, err := url.Parse(endpoint)
+	for _, text := range t.Endpoints {
+		u, err := url.Parse(text)
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || len(u.Path) > 1 {
-			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint)
+			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", text)
 		}
-		c.endpoints = append(c.endpoints, u)
+		c.endpoints = append(c.endpoints, &endpoint{url: u})
 	}
-	transport := &http.Transport{
-		MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
-		ReadBufferSize: 16 << 10, WriteBufferSize: 16 << 10,
-	}
-	c.plain, c.keyring = transport, sigv4.NewKeyring(sigv4.Credentials{AccessKey: t.AccessKey, SecretKey: t.SecretKey})
+	c.keyring = sigv4.NewKeyring(sigv4.Credentials{AccessKey: t.AccessKey, SecretKey: t.SecretKey})
 	if t.Client != Plain {
 		var err error
 		if c.routing, err = client.New(client.Options{Endpoints: t.Endpoints, AccessKey: t.AccessKey, SecretKey: t.SecretKey}); err != nil {
@@ -122,18 +116,10 @@ func connect(t Target) (*connection, error) {
 	return c, nil
 }
 
-func (c *connection) do(r *http.Request, routed bool) (*http.Response, error) {
-	if routed {
-		return c.routing.RoundTrip(r)
-	}
-	if err := c.keyring.Sign(r, time.Now()); err != nil {
-		return nil, err
-	}
-	return c.plain.RoundTrip(r)
-}
-
 func (c *connection) close() {
-	c.plain.CloseIdleConnections()
+	for _, e := range c.endpoints {
+		e.closeIdle()
+	}
 	if c.routing != nil {
 		c.routing.Close()
 	}

@@ -1,0 +1,34 @@
+# A load generator that checks every answer and stays cheap
+
+The generator shares a machine with the servers that it measures, so its CPU comes out of their figures, and its lateness
+shows up as their tail. The goal was 100,000 checked operations a second.
+
+## Transport
+
+Measured on a 32-vCPU AMD EPYC VM shared with other work, one run each. The server was a throwaway Go map behind
+`net/http` on 6 cores. `GOMAXPROCS=8 baton bench --endpoints URL --lists 0 --buckets 10 --duration 5s`, adding
+`--size 300KB --new-keys 0` or `--rate 100000`.
+
+| Transport | 4 KiB, closed loop | 300 KB, closed loop | 4 KiB, open loop at 100,000 a second |
+|---|---|---|---|
+| `http.Transport` | 87,000 a second, 86 µs each | 227 µs each | fell 2.7 s behind |
+| One goroutine writes with `writev` and calls `http.ReadResponse` | 129,000 a second, 56 µs each | 182 µs each | kept up, at times 180 ms late |
+
+We expected `http.Transport` to be enough, and it is in the commit "Add baton bench and baton demo". What is left of the
+cost is flat: 30% system calls, 9% signing, 10% allocation. `GOGC=400` gave 154,000 a second at 48 µs. On 8 cores the
+generator still spoils a tail measured at 100,000 a second, so every report states the generator's own lag and CPU.
+
+At 2,000 a second the median wait against that server was 0.76 ms, no lower than in the saturated closed loop. We put
+that down to the granularity of Go's timers in an idle process, and did not confirm it.
+
+## Bodies and ETags (reasoned, not measured)
+
+A body is its 8-byte id and a run of one pool of random bytes, so sending copies nothing and checking is one comparison.
+A HEAD or a listing shows only an ETag, and MD5 at 0.8 GB/s would cost 375 µs for a 300 KB file, twice the rest of the
+request. So the generator notes what the store claimed, and computes every MD5 after the load has ended. A shared prefix
+with a unique ending would make MD5 cheap, but then a store that mixed up the chunks of two files would pass.
+
+## Keys that are never overwritten
+
+Under Zipf traffic most writes land on hot keys, where the next write hides a lost one within milliseconds. So a quarter
+of the PUTs go to a key of their own, which the final read-back must find.
