@@ -39,6 +39,7 @@ func newCopysets(c *config.Config) *copysets {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range copysetsPerServer {
+		random.Shuffle(len(zones), func(i, j int) { zones[i], zones[j] = zones[j], zones[i] })
 		for _, zone := range zones {
 			random.Shuffle(len(zone), func(i, j int) { zone[i], zone[j] = zone[j], zone[i] })
 		}

@@ -2,16 +2,24 @@ package control
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"baton.example/baton/internal/config"
 )
+
+const copysetChoices = 3
 
 // placer chooses owners. It counts its own choices as load, so a batch is spread as evenly as single requests are.
 type placer struct {
 	*copysets
 	health healths
 	load   []int
+	random *rand.Rand
+}
+
+func newPlacer(sets *copysets, health healths, seed config.Version) *placer {
+	return &placer{copysets: sets, health: health, load: make([]int, len(health)), random: rand.New(rand.NewPCG(uint64(seed), 0))}
 }
 
 func (d *draft) placement() *placer {
@@ -20,7 +28,7 @@ func (d *draft) placement() *placer {
 		if t.copysets == nil {
 			t.copysets = newCopysets(d.config)
 		}
-		d.placer = &placer{copysets: t.copysets, health: d.health, load: make([]int, len(t.servers))}
+		d.placer = newPlacer(t.copysets, d.health, d.config.Version)
 		for id := range t.servers {
 			d.placer.load[id] = t.servers[id].load
 		}
@@ -80,6 +88,20 @@ func (s *search) spoils(owners config.Owners) bool {
 	return !s.found || s.cost.clashes > before.clashes || s.cost.down > before.down
 }
 
+// offerCopysets offers a few of a server's copysets, at random. Always taking the lightest of them all would even
+// out the load with one copyset a server, which leaves it two peers.
+func (s *search) offerCopysets(id config.ServerID, avoid config.Owners) {
+	sets, offered := s.sets[id], 0
+	for _, i := range s.random.Perm(len(sets)) {
+		if !slices.ContainsFunc(sets[i][:], avoid.Has) {
+			s.offer(sets[i])
+			if offered++; offered >= copysetChoices && !s.spoils(config.Owners{id}) {
+				return
+			}
+		}
+	}
+}
+
 // fill chooses servers that are not in avoid for the places that are 0. There must be enough of them.
 // It keeps to a copyset, or to the peers of the other owners, unless that costs a zone or a healthy owner.
 func (p *placer) fill(owners, avoid config.Owners, tolerated int) config.Owners {
@@ -98,12 +120,7 @@ func (p *placer) fill(owners, avoid config.Owners, tolerated int) config.Owners 
 			}
 		}
 		if fresh && place == 1 {
-			for _, set := range p.sets[owners[0]] {
-				if !slices.ContainsFunc(set[:], avoid.Has) {
-					s.offer(set)
-				}
-			}
-			if !s.spoils(owners) {
+			if s.offerCopysets(owners[0], avoid); !s.spoils(owners) {
 				return s.best
 			}
 			s.found = false

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/config"
+)
+
+// fakeLog is the replicated log, and each member's fakeLedger is a view of it.
+type fakeLog struct {
+	mu       sync.Mutex
+	deltas   [][]byte
+	grown    chan struct{} // closed and replaced by each append
+	snapshot []byte
+	dropped  config.Version // the deltas up to here have been compacted away
+}
+
+type appendFault int
+
+const (
+	noFault   appendFault = iota
+	lostWrite             // the delta is not written
+	lostReply             // it is written, but Append fails
+)
+
+type fakeLedger struct {
+	*fakeLog
+	leads  bool
+	deaf   bool // it reads nothing new, as a member that lags does
+	faults []appendFault
+}
+
+const appendTime = 2 * time.Millisecond
+
+func (l *fakeLedger) set(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
+}
+
+func (l *fakeLedger) Leads() (leads bool) {
+	l.set(func() { leads = l.leads })
+	return leads
+}
+
+func (l *fakeLedger) Append(v config.Version, delta []byte) error {
+	time.Sleep(appendTime)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if int(v) != len(l.deltas)+1 {
+		return ErrConflict
+	}
+	fault := noFault
+	if len(l.faults) > 0 {
+		fault, l.faults = l.faults[0], l.faults[1:]
+	}
+	if fault != lostWrite {
+		l.deltas = append(l.deltas, delta)
+		close(l.grown)
+		l.grown = make(chan struct{})
+	}
+	if fault != noFault {
+		return errors.New("timed out")
+	}
+	return nil
+}
+
+func (l *fakeLedger) Read(after config.Version, wait time.Duration) (deltas [][]byte, snapshot []byte, err error) {
+	var grown chan struct{}
+	read := func() {
+		switch {
+		case l.deaf:
+		case after < l.dropped:
+			snapshot = l.snapshot
+		default:
+			deltas, grown = l.deltas[after:], l.grown
+		}
+	}
+	if l.set(read); len(deltas) == 0 && snapshot == nil {
+		select {
+		case <-grown:
+			l.set(read)
+		case <-time.After(wait):
+		}
+	}
+	return deltas, snapshot, nil
+}
+
+func (l *fakeLedger) Latest() (v config.Version, err error) {
+	l.set(func() { v = config.Version(len(l.deltas)) })
+	return v, nil
+}
+
+func (l *fakeLedger) Compact(v config.Version, snapshot []byte) error {
+	l.set(func() {
+		if v > l.dropped {
+			l.dropped, l.snapshot = v, snapshot
+		}
+	})
+	return nil
+}

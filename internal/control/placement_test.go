@@ -1,0 +1,106 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/config"
+)
+
+func testPlacer(t testing.TB, servers, zones int) *placer {
+	var d config.Delta
+	for i := range servers {
+		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Zone: fmt.Sprint("z", i%zones)})
+	}
+	c, _, err := new(config.Config).Apply(d.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newPlacer(newCopysets(c), slices.Repeat(healths{up}, servers+1), c.Version)
+}
+
+func meanPeers(p *placer, routes []config.Owners) float64 {
+	pairs := map[[2]config.ServerID]bool{}
+	for _, o := range routes {
+		for i := range o {
+			pairs[[2]config.ServerID{o[i], o[(i+1)%3]}], pairs[[2]config.ServerID{o[(i+1)%3], o[i]}] = true, true
+		}
+	}
+	return float64(len(pairs)) / float64(len(p.all))
+}
+
+func TestPlacementIsEvenAndSpansZones(t *testing.T) {
+	for _, size := range []struct{ servers, zones, routes int }{
+		{6, 3, 600}, {9, 3, 5000}, {60, 3, 40000}, {999, 3, 20000}, {10, 5, 1000}, {7, 1, 700}, {8, 2, 800},
+	} {
+		p := testPlacer(t, size.servers, size.zones)
+		routes := make([]config.Owners, size.routes)
+		check := func(stage string) {
+			least, most := slices.Min(p.load[1:]), slices.Max(p.load[1:])
+			t.Logf("%+v %s: %d to %d routes a server, %.1f peers", size, stage, least, most, meanPeers(p, routes))
+			if mean := 3 * size.routes / size.servers; most-least > max(mean/20, 6) {
+				t.Errorf("%+v %s: uneven", size, stage)
+			}
+			for _, o := range routes {
+				if want := []int{3, 1, 0}[min(size.zones, 3)-1]; p.clashes(o) != want {
+					t.Fatalf("%+v %s: %v does not span the zones", size, stage, o)
+				}
+			}
+		}
+		for i := range routes {
+			routes[i], _ = p.forBucket()
+		}
+		check("new")
+		if peers := meanPeers(p, routes); peers > 2*copysetsPerServer || peers < float64(min(size.servers/4, 18)) {
+			t.Errorf("%+v: %.1f peers a server", size, peers)
+		}
+		for _, n := range []int{3, 1, 2} {
+			for i, old := range routes {
+				if routes[i] = p.forMove(old, n, 0, 0); replaced(routes[i], old) != n || replaced(old, routes[i]) != n {
+					t.Fatalf("%+v: replacing %d of %v gave %v", size, n, old, routes[i])
+				}
+			}
+			check(fmt.Sprint("after replacing ", n))
+		}
+	}
+}
+
+func TestPlacementWithServersDown(t *testing.T) {
+	p := testPlacer(t, 6, 3)
+	p.health[1] = down
+	for range 20 {
+		if o, _ := p.forBucket(); o.Has(1) || p.clashes(o) > 0 {
+			t.Fatalf("with s1 down, a new bucket got %v", o)
+		}
+	}
+	if o := p.forMove(config.Owners{2, 1, 3}, 1, 0, 0); o != (config.Owners{2, 4, 3}) {
+		t.Errorf("a move did not replace the owner that is down: %v", o)
+	}
+	p.health[4] = down
+	if o, _ := p.forBucket(); p.clashes(o) > 0 || p.health.up(o) != 2 {
+		t.Errorf("with a zone down, a new bucket got %v", o)
+	}
+	if o := p.forMove(config.Owners{1, 2, 3}, 1, 1, 0); p.health.up(o) != 3 {
+		t.Errorf("with a zone down, a move off it gave %v", o)
+	}
+}
+
+func TestMoveToAServerKeepsZonesDistinct(t *testing.T) {
+	p := testPlacer(t, 9, 3)
+	if o := p.forMove(config.Owners{1, 2, 3}, 1, 0, 8); o != (config.Owners{1, 8, 3}) {
+		t.Errorf("got %v", o)
+	}
+}
+
+func BenchmarkPlanningAMove(b *testing.B) {
+	for _, n := range []int{1, 3} {
+		b.Run(fmt.Sprint("replace=", n), func(b *testing.B) {
+			p := testPlacer(b, 1000, 3)
+			owners, _ := p.forBucket()
+			for b.Loop() {
+				owners = p.forMove(owners, n, 0, 0)
+			}
+		})
+	}
+}
