@@ -1,0 +1,173 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+)
+
+func TestACutOffBodyStoresNothing(t *testing.T) {
+	f := start(t)
+	s := f.open(f.signed(http.MethodPut, "/files/k", "0123456789"), 1)
+	f.must(s.CloseWrite())
+	if got := s.reply(); got.code != "IncompleteBody" {
+		t.Errorf("got %+v", got)
+	}
+	f.holds("k", "")
+}
+
+func TestContinueComesEvenForAnEmptyBodyButNotForARefusal(t *testing.T) {
+	f := start(t)
+	for _, body := range []string{"", "content"} {
+		s := f.open(f.signed(http.MethodPut, "/files/k", body, "Expect: 100-continue"), len(body))
+		interim := s.reply()
+		_, err := io.WriteString(s, body)
+		f.must(err)
+		if final := s.reply(); interim.status != http.StatusContinue || final.status != http.StatusOK {
+			t.Errorf("%q: %d, then %d", body, interim.status, final.status)
+		}
+	}
+	if got := f.open(f.signed(http.MethodPut, "/files/k?acl", "content", "Expect: 100-continue"), 7).reply(); got.code != "NotImplemented" {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// The body is left unread, so net/http has no read pending and cannot have seen the close: only the socket knows.
+func TestAbandonedAsksTheSocket(t *testing.T) {
+	ask, answers := make(chan struct{}), make(chan bool)
+	f := start(t, func(f *fixture) {
+		f.backend.write = func(w coord.Write) (record.Version, error) {
+			for range ask {
+				answers <- w.Abandoned()
+			}
+			return record.Version{}, coord.ErrAbandoned
+		}
+	})
+	defer close(ask)
+	abandoned := func() bool { ask <- struct{}{}; return <-answers }
+	s := f.open(f.signed(http.MethodPut, "/files/k", strings.Repeat("x", 10000)), 0)
+	if abandoned() {
+		t.Fatal("abandoned while the client waits")
+	}
+	f.must(s.Close())
+	for deadline := time.Now().Add(10 * time.Second); !abandoned(); {
+		if time.Now().After(deadline) {
+			t.Fatal("not abandoned after the client closed")
+		}
+	}
+}
+
+func TestAnUploadMayTrickleButNotStall(t *testing.T) {
+	t.Parallel()
+	f := start(t, func(f *fixture) { f.limits.idle = time.Second })
+	body := strings.Repeat("x", 40)
+	stalled := f.open(f.signed(http.MethodPut, "/files/stalled", body), 1)
+	trickling := f.open(f.signed(http.MethodPut, "/files/trickled", body), len(body))
+	for range len(body) {
+		time.Sleep(f.limits.idle / 20)
+		_, err := io.WriteString(trickling, "x")
+		f.must(err)
+	}
+	if s, tr := stalled.reply(), trickling.reply(); s.code != "RequestTimeout" || tr.status != http.StatusOK {
+		t.Errorf("stalled: %+v, trickling: %+v", s, tr)
+	}
+	f.holds("stalled", "")
+	f.holds("trickled", body)
+}
+
+type writerToFunc func(io.Writer) (int64, error)
+
+func (f writerToFunc) WriteTo(w io.Writer) (int64, error) { return f(w) }
+
+// serving makes every GET find a huge file with the given body.
+func serving(body writerToFunc) func(*fixture) {
+	return func(f *fixture) {
+		f.backend.read = func(r coord.Read) (*coord.File, error) {
+			file := &coord.File{Record: record.Record{Live: true, Size: 1 << 40}}
+			if _, length := r.Range(&file.Record); length > 0 {
+				file.Body = body
+			}
+			return file, nil
+		}
+	}
+}
+
+func TestAFailedDownloadBreaksTheConnection(t *testing.T) {
+	f := start(t, serving(func(w io.Writer) (int64, error) {
+		n, _ := w.Write(make([]byte, 1<<20))
+		return int64(n), coord.ErrUnavailable
+	}))
+	response, err := f.server.Client().Do(f.signed(http.MethodGet, "/files/k", ""))
+	f.must(err)
+	defer func() { _ = response.Body.Close() }()
+	if _, err := io.Copy(io.Discard, response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStalledDownloadIsDropped(t *testing.T) {
+	ended := make(chan struct{})
+	f := start(t, func(f *fixture) { f.limits.idle = 100 * time.Millisecond }, serving(func(w io.Writer) (int64, error) {
+		defer close(ended)
+		for chunk := make([]byte, 1<<20); ; {
+			if _, err := w.Write(chunk); err != nil {
+				return 0, err
+			}
+		}
+	}))
+	f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
+	select {
+	case <-ended:
+	case <-time.After(30 * time.Second):
+		t.Error("the server still waits for the client to read")
+	}
+}
+
+func oneBodyAtATime(f *fixture) {
+	f.limits.bodyBytes, f.limits.admission = streamingBytes, 50*time.Millisecond
+}
+
+func TestUploadsAreAdmittedByBytes(t *testing.T) {
+	f := start(t, oneBodyAtATime)
+	large, medium := strings.Repeat("x", 2*streamingBytes), strings.Repeat("x", freeBytes+1)
+	holder := f.open(f.signed(http.MethodPut, "/files/large", large, "Expect: 100-continue"), len(large))
+	holder.reply() // 100 Continue, so it has been admitted
+	if got := f.do(http.MethodPut, "/files/medium", medium); got.code != "SlowDown" {
+		t.Errorf("got %+v", got)
+	}
+	f.put("small", "never waits")
+	_, err := io.WriteString(holder, large)
+	f.must(err)
+	holder.reply()
+	f.put("medium", medium)
+	f.holds("large", large)
+}
+
+func TestDownloadsAreAdmittedByBytes(t *testing.T) {
+	admitted, release := make(chan struct{}), make(chan struct{})
+	f := start(t, oneBodyAtATime, serving(func(io.Writer) (int64, error) {
+		close(admitted)
+		<-release
+		return 0, coord.ErrUnavailable
+	}))
+	defer close(release)
+	f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
+	<-admitted
+	if got := f.do(http.MethodGet, "/files/k", ""); got.code != "SlowDown" {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	f := start(t, func(f *fixture) { f.limits.connections = 1 })
+	f.open(f.signed(http.MethodGet, "/", ""), 0).reply()
+	if response, err := f.server.Client().Do(f.signed(http.MethodGet, "/", "")); err == nil {
+		t.Errorf("a second connection got %+v", f.reply(response, nil))
+	}
+}

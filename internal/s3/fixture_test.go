@@ -1,0 +1,171 @@
+package s3
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/s3/s3test"
+	"baton.example/baton/internal/sigv4"
+)
+
+const bucket = "files"
+
+// hooked is a backend whose calls a test can replace. It sets the hooks before it starts the server.
+type hooked struct {
+	*s3test.Backend
+	write func(coord.Write) (record.Version, error)
+	read  func(coord.Read) (*coord.File, error)
+}
+
+func (h *hooked) Write(w coord.Write) (record.Version, error) { return h.write(w) }
+func (h *hooked) Read(r coord.Read) (*coord.File, error)      { return h.read(r) }
+
+// fixture is a front end with one empty bucket.
+type fixture struct {
+	testing.TB
+	backend *hooked
+	limits  limits
+	secure  bool
+
+	server  *httptest.Server
+	keyring *sigv4.Keyring
+	sdk     *sdk.Client
+}
+
+func start(t testing.TB, adjust ...func(*fixture)) *fixture {
+	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
+	f := &fixture{TB: t, backend: &hooked{backend, backend.Write, backend.Read}, limits: defaultLimits()}
+	f.must(backend.CreateBucket(bucket))
+	for _, a := range adjust {
+		a(f)
+	}
+	keys := sigv4.Credentials{AccessKey: "access", SecretKey: "secret"}
+	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
+	f.server.Config = newServer(Options{f.backend, keys, []byte("key"), time.Now, slog.New(slog.DiscardHandler)}, f.limits)
+	if f.secure {
+		f.server.StartTLS()
+	} else {
+		f.server.Start()
+	}
+	t.Cleanup(f.server.Close)
+	f.server.Client().Transport.(*http.Transport).DisableCompression = true
+	f.sdk = sdk.New(sdk.Options{
+		BaseEndpoint: &f.server.URL, UsePathStyle: true, Region: sigv4.Region, HTTPClient: f.server.Client(), Retryer: aws.NopRetryer{},
+		Credentials:                credentials.NewStaticCredentialsProvider(keys.AccessKey, keys.SecretKey, ""),
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
+	})
+	return f
+}
+
+func (f *fixture) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func sdkCode(err error) string {
+	if e, ok := errors.AsType[smithy.APIError](err); ok {
+		return e.ErrorCode()
+	} else if err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// signed builds a request. Each header is "Name: value".
+func (f *fixture) signed(method, target, body string, headers ...string) *http.Request {
+	f.Helper()
+	r, err := http.NewRequest(method, f.server.URL+target, strings.NewReader(body))
+	f.must(err)
+	for _, h := range headers {
+		name, value, _ := strings.Cut(h, ": ")
+		r.Header.Add(name, value)
+	}
+	f.must(f.keyring.Sign(r, time.Now()))
+	return r
+}
+
+type reply struct {
+	status     int
+	header     http.Header
+	body, code string
+}
+
+func (f *fixture) reply(response *http.Response, err error) reply {
+	f.Helper()
+	f.must(err)
+	body, err := io.ReadAll(response.Body)
+	f.must(errors.Join(err, response.Body.Close()))
+	var document struct{ Code string }
+	if response.StatusCode >= 400 && len(body) > 0 {
+		f.must(xml.Unmarshal(body, &document))
+	}
+	return reply{response.StatusCode, response.Header, string(body), document.Code}
+}
+
+func (f *fixture) do(method, target, body string, headers ...string) reply {
+	f.Helper()
+	return f.reply(f.server.Client().Do(f.signed(method, target, body, headers...)))
+}
+
+func (f *fixture) put(key, body string, headers ...string) reply {
+	f.Helper()
+	r := f.do(http.MethodPut, "/"+bucket+"/"+sigv4.EscapePath(key), body, headers...)
+	if r.status != http.StatusOK {
+		f.Fatalf("PUT %q: %d %s", key, r.status, r.body)
+	}
+	return r
+}
+
+// holds checks a file's content. An empty want means that there is no file.
+func (f *fixture) holds(key, want string) {
+	f.Helper()
+	if r := f.do(http.MethodGet, "/"+bucket+"/"+key, ""); want == "" && r.code != "NoSuchKey" || want != "" && r.body != want {
+		f.Errorf("%s holds %d %.60q, want %.60q", key, r.status, r.body, want)
+	}
+}
+
+// socket is a connection on which a test sends a request at its own pace.
+type socket struct {
+	*net.TCPConn
+	f         *fixture
+	responses *bufio.Reader
+}
+
+// open sends all of a request but its last withheld bytes.
+func (f *fixture) open(r *http.Request, withheld int) *socket {
+	f.Helper()
+	conn, err := net.Dial("tcp", f.server.Listener.Addr().String())
+	f.must(err)
+	f.Cleanup(func() { _ = conn.Close() })
+	f.must(conn.SetDeadline(time.Now().Add(time.Minute)))
+	var wire bytes.Buffer
+	f.must(r.Write(&wire))
+	_, err = conn.Write(wire.Bytes()[:wire.Len()-withheld])
+	f.must(err)
+	return &socket{conn.(*net.TCPConn), f, bufio.NewReader(conn)}
+}
+
+func (s *socket) reply() reply {
+	s.f.Helper()
+	return s.f.reply(http.ReadResponse(s.responses, nil))
+}

@@ -1,0 +1,201 @@
+// Package s3test has an in-memory backend for testing the S3 front end and its clients.
+package s3test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+)
+
+// Backend keeps the contract of a coordinator, for a cluster whose buckets start on servers 1, 2 and 3.
+type Backend struct {
+	mu      sync.Mutex
+	config  *config.Config
+	records map[record.BucketID]map[string]record.Record
+	counter uint64
+	floor   record.WindowNum
+}
+
+// NewBackend returns a cluster of servers with the given endpoints, of which there must be at least three.
+func NewBackend(endpoints ...string) *Backend {
+	b := &Backend{config: &config.Config{}, records: map[record.BucketID]map[string]record.Record{}}
+	for i, endpoint := range endpoints {
+		b.apply(config.Delta{Boots: []config.Boot{{Name: fmt.Sprint("s", i+1), Endpoint: endpoint}}})
+	}
+	return b
+}
+
+func (b *Backend) apply(d config.Delta) {
+	next, _, err := b.config.Apply(d.Encode())
+	if err != nil {
+		panic(err)
+	}
+	b.config = next
+}
+
+// Fix gives a bucket a new window.
+func (b *Backend) Fix(bucket string, start config.Time, owners config.Owners) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.apply(config.Delta{Fix: []config.Fix{{Route: b.config.BucketNamed(bucket).Routes[0].ID, Start: start, Owners: owners}}})
+}
+
+// RaiseFloor makes every reservation so far expire.
+func (b *Backend) RaiseFloor() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.floor++
+}
+
+// in runs f on a bucket's records, under the lock.
+func (b *Backend) in(bucket string, f func(record.BucketID, map[string]record.Record) error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	found := b.config.BucketNamed(bucket)
+	if found == nil {
+		return coord.ErrNoSuchBucket
+	}
+	return f(found.ID, b.records[found.ID])
+}
+
+func (b *Backend) nextVersion() record.Version {
+	b.counter++
+	return record.Version{Window: 1, Counter: b.counter, Write: record.WriteID(b.counter)}
+}
+
+// Write keeps the highest version of each key, as owners do.
+func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
+	var value record.Record
+	if w.Body != nil {
+		value = record.Record{Live: true, Size: w.Size, Inline: make([]byte, w.Size)}
+		if _, err := io.ReadFull(w.Body, value.Inline); err != nil {
+			return record.Version{}, fmt.Errorf("reading the body: %w", err)
+		}
+		if value.Meta, err = w.Describe(); err != nil {
+			return record.Version{}, err
+		}
+	}
+	err = b.in(w.Bucket, func(id record.BucketID, records map[string]record.Record) error {
+		present := records[w.Key]
+		if w.If != nil {
+			if err := w.If(&present); err != nil {
+				return err
+			}
+		}
+		switch {
+		case w.Abandoned():
+			return coord.ErrAbandoned
+		case w.Reserved == nil:
+			value.Version = b.nextVersion()
+		case w.Reserved.Bucket != id:
+			return coord.ErrNoSuchBucket
+		case w.Reserved.Floor < b.floor:
+			return coord.ErrReservationExpired
+		default:
+			value.Version = w.Reserved.Version
+		}
+		if value.Origin = value.Version; value.Version.Above(present.Version) {
+			records[w.Key] = value
+		}
+		return nil
+	})
+	return value.Origin, err
+}
+
+// Reserve chooses a version above all so far.
+func (b *Backend) Reserve(bucket, _ string) (r coord.Reservation, err error) {
+	err = b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
+		r = coord.Reservation{Bucket: id, Version: b.nextVersion(), Floor: b.floor, Config: b.config.Version}
+		return nil
+	})
+	return r, err
+}
+
+// Read returns a live record.
+func (b *Backend) Read(r coord.Read) (*coord.File, error) {
+	file := new(coord.File)
+	err := b.in(r.Bucket, func(_ record.BucketID, records map[string]record.Record) error {
+		if file.Record = records[r.Key]; !file.Live {
+			return coord.ErrNoSuchKey
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if r.Range != nil {
+		if offset, length := r.Range(&file.Record); length > 0 {
+			file.Body = bytes.NewReader(file.Inline[offset : offset+length])
+		}
+	}
+	return file, nil
+}
+
+// List counts tombstones against the limit, so pages come short or empty, as a coordinator's do.
+func (b *Backend) List(bucket, prefix, from string, limit int) (page coord.Page, err error) {
+	err = b.in(bucket, func(_ record.BucketID, records map[string]record.Record) error {
+		for _, name := range slices.Sorted(maps.Keys(records)) {
+			if name < from || !strings.HasPrefix(name, prefix) {
+				continue
+			}
+			if limit--; limit < 0 {
+				page.Next = name
+				return nil
+			}
+			if records[name].Live {
+				page.Files = append(page.Files, coord.Listed{Name: name, Record: records[name]})
+			}
+		}
+		page.Last = true
+		return nil
+	})
+	return page, err
+}
+
+// CreateBucket adds a bucket of one route.
+func (b *Backend) CreateBucket(name string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.config.BucketNamed(name) != nil {
+		return coord.ErrBucketExists
+	}
+	b.apply(config.Delta{CreateBuckets: []config.NewBucket{{Name: name, Owners: config.Owners{1, 2, 3}}}})
+	b.records[b.config.LastBucket] = map[string]record.Record{}
+	return nil
+}
+
+// DeleteBucket deletes an empty bucket.
+func (b *Backend) DeleteBucket(name string) error {
+	return b.in(name, func(id record.BucketID, records map[string]record.Record) error {
+		for _, r := range records {
+			if r.Live {
+				return coord.ErrBucketNotEmpty
+			}
+		}
+		b.apply(config.Delta{DeleteBuckets: []record.BucketID{id}})
+		return nil
+	})
+}
+
+// HeadBucket returns nil if the bucket exists.
+func (b *Backend) HeadBucket(name string) error {
+	return b.in(name, func(record.BucketID, map[string]record.Record) error { return nil })
+}
+
+// Latest is Config, since there is only one copy.
+func (b *Backend) Latest() (*config.Config, error) { return b.Config(), nil }
+
+// Config returns the present config.
+func (b *Backend) Config() *config.Config {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.config
+}
