@@ -45,6 +45,7 @@ func controlCommand() *cobra.Command {
 	for _, name := range []string{"dir", "listen", "controls", "witnesses", "secret-file"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+	cmd.AddCommand(recoverCommand())
 	return cmd
 }
 

@@ -190,17 +190,17 @@ func (p *plane) eventually(what string, try func() error) {
 	}
 }
 
-func (p *plane) leader() (index int, l control.Ledger) {
+func (p *plane) leader() (l control.Ledger) {
 	p.t.Helper()
 	p.eventually("finding the leader", func() error {
-		for i, m := range p.members {
-			if index, l = i, m.get(); l != nil && l.Leads() {
+		for _, m := range p.members {
+			if l = m.get(); l != nil && l.Leads() {
 				return nil
 			}
 		}
 		return errors.New("nobody leads")
 	})
-	return index, l
+	return l
 }
 
 // append adds some versions, each different from any other that a test makes.
@@ -215,8 +215,7 @@ func (p *plane) appendDelta(delta []byte) {
 	p.t.Helper()
 	uncertain := false
 	p.eventually("appending", func() error {
-		_, l := p.leader()
-		err := l.Append(p.config.Version+1, delta)
+		err := p.leader().Append(p.config.Version+1, delta)
 		if errors.Is(err, control.ErrConflict) {
 			if !uncertain {
 				p.t.Fatalf("the ledger is not at version %d", p.config.Version)

@@ -68,8 +68,7 @@ func TestMembersRejoinWhateverTheirDisks(t *testing.T) {
 		p.start(i)
 		p.expectConfig(0, 1, 2)
 		p.eventually("promoting", func() error {
-			_, l := p.leader()
-			if identityOf(l.(*stint).etcd.Server, p.members[i].address).IsLearner {
+			if identityOf(p.leader().(*stint).etcd.Server, p.members[i].address).IsLearner {
 				return errors.New("it is still a learner")
 			}
 			return nil

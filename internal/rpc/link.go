@@ -1,15 +1,12 @@
 package rpc
 
 import (
-	"bufio"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/wire"
@@ -22,57 +19,14 @@ const (
 	tick = 200 * time.Millisecond
 )
 
-// socket lies under TLS. It gathers records into few writes, and notes whether bytes are moving.
-type socket struct {
-	net.Conn
-	didRead, didWrite atomic.Bool // cleared at each tick
-
-	mu     sync.Mutex // TLS also writes alerts, from the reading goroutine
-	corked *bufio.Writer
-}
-
-func (s *socket) Read(b []byte) (int, error) {
-	n, err := s.Conn.Read(b)
-	s.didRead.Store(true)
-	return n, err
-}
-
-func (s *socket) Write(b []byte) (n int, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.corked != nil {
-		n, err = s.corked.Write(b)
-	} else {
-		n, err = s.Conn.Write(b)
-	}
-	s.didWrite.Store(true)
-	return n, err
-}
-
-// cork sends writes through buffer until uncork.
-func (s *socket) cork(buffer *bufio.Writer) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	buffer.Reset(s.Conn)
-	s.corked = buffer
-}
-
-func (s *socket) uncork() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	buffer := s.corked
-	s.corked = nil
-	return buffer.Flush()
-}
-
 // link is one connection. It ends by closing its socket: closing the TLS stream can block.
 type link struct {
 	socket *socket
 	stream *tls.Conn
 }
 
-func newLink(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *link {
-	s := &socket{Conn: conn}
+func newLink(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, pool *bufferPool) *link {
+	s := &socket{Conn: conn, pool: pool}
 	return &link{socket: s, stream: side(s, config)}
 }
 

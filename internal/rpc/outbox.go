@@ -1,8 +1,8 @@
 package rpc
 
 import (
-	"bufio"
 	"errors"
+	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -15,8 +15,6 @@ const (
 	queueBytes = 64 << 20
 	// entryBytes is charged for each frame on top of its contents.
 	entryBytes = 128
-	// writeBytes is how much is gathered for one write to the socket.
-	writeBytes = 256 << 10
 	// keptFrames is the longest queue whose memory is kept for reuse.
 	keptFrames = 1024
 )
@@ -82,7 +80,7 @@ func (o *outbox) close() {
 }
 
 // drain writes the frames to l until the outbox is closed or a write fails.
-func (o *outbox) drain(l *link, buffers *bufferPool) error {
+func (o *outbox) drain(l *link) error {
 	var batch []outgoing
 	for range o.wake {
 		// Goroutines that are ready to run often have frames for this peer, and can then share the write.
@@ -91,11 +89,9 @@ func (o *outbox) drain(l *link, buffers *bufferPool) error {
 		batch, o.frames = o.frames, batch[:0]
 		o.mu.Unlock()
 
-		b := buffers.get()
-		if err := o.write(l, batch, b); err != nil {
+		if err := o.write(l, batch); err != nil {
 			return err
 		}
-		buffers.put(b)
 		if cap(batch) > keptFrames {
 			batch = nil
 		}
@@ -103,61 +99,46 @@ func (o *outbox) drain(l *link, buffers *bufferPool) error {
 	return nil
 }
 
-func (o *outbox) write(l *link, batch []outgoing, b *writeBuffers) (err error) {
-	l.socket.cork(b.sealed)
+func (o *outbox) write(l *link, batch []outgoing) error {
+	e := l.socket.pool.plain.get(func() *encoder { return &encoder{} })
+	l.socket.cork()
 	for i, f := range batch {
 		batch[i] = outgoing{}
 		if f.ended == nil || !f.ended.Load() {
-			if err = b.add(l, f); err != nil {
+			if err := e.add(l.stream, f); err != nil {
 				return err
 			}
 		}
 		o.bytes.Add(-f.bytes)
 	}
-	if err = b.seal(l); err != nil {
+	if err := e.flush(l.stream); err != nil {
 		return err
+	}
+	if cap(e.pending) <= transferBytes {
+		l.socket.pool.plain.put(e)
 	}
 	return l.socket.uncork()
 }
 
-// writeBuffers hold bytes before and after TLS. A connection has them only while it writes.
-type writeBuffers struct {
-	plain  []byte
-	sealed *bufio.Writer
-}
+// encoder gathers small frames into few TLS records. A payload goes to TLS straight from its owner's buffer.
+type encoder struct{ pending []byte }
 
-func (b *writeBuffers) add(l *link, f outgoing) (err error) {
-	if b.plain, err = appendFrame(b.plain, f.id, f.message, len(f.payload)); err != nil {
+func (e *encoder) add(w io.Writer, f outgoing) (err error) {
+	if e.pending, err = appendFrame(e.pending, f.id, f.message, len(f.payload)); err != nil {
 		return err
 	}
-	if len(f.payload) == 0 && len(b.plain) < writeBytes/4 {
+	if len(f.payload) == 0 && len(e.pending) < transferBytes/4 {
 		return nil
 	}
-	if err = b.seal(l); err != nil {
+	if err = e.flush(w); err != nil {
 		return err
 	}
-	_, err = l.stream.Write(f.payload)
+	_, err = w.Write(f.payload)
 	return err
 }
 
-func (b *writeBuffers) seal(l *link) error {
-	_, err := l.stream.Write(b.plain)
-	b.plain = b.plain[:0]
+func (e *encoder) flush(w io.Writer) error {
+	_, err := w.Write(e.pending)
+	e.pending = e.pending[:0]
 	return err
-}
-
-type bufferPool struct{ pool sync.Pool }
-
-func (p *bufferPool) get() *writeBuffers {
-	if b, ok := p.pool.Get().(*writeBuffers); ok {
-		return b
-	}
-	return &writeBuffers{sealed: bufio.NewWriterSize(nil, writeBytes)}
-}
-
-func (p *bufferPool) put(b *writeBuffers) {
-	if cap(b.plain) > writeBytes {
-		b.plain = nil
-	}
-	p.pool.Put(b)
 }

@@ -62,7 +62,7 @@ func (s *Server) accept() {
 		conn, err := s.listener.Accept()
 		switch {
 		case err == nil:
-			go s.serve(newLink(conn, tls.Server, s.config))
+			go s.serve(newLink(conn, tls.Server, s.config, &s.buffers))
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -83,7 +83,7 @@ func (s *Server) serve(l *link) {
 	s.callers.Store(c, struct{}{})
 	defer s.callers.Delete(c)
 	go func() {
-		_ = c.outbox.drain(l, &s.buffers)
+		_ = c.outbox.drain(l)
 		l.close()
 	}()
 	for frames := (frameReader{from: l.stream}); ; {

@@ -70,13 +70,13 @@ func (s *session) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := newLink(conn, tls.Client, s.client.config)
+	l := newLink(conn, tls.Client, s.client.config, &s.client.buffers)
 	context.AfterFunc(ctx, l.close)
 	if err := l.greet(); err != nil {
 		return err
 	}
 	s.link.Store(l)
-	go func() { s.end(s.outbox.drain(l, &s.client.buffers)) }()
+	go func() { s.end(s.outbox.drain(l)) }()
 	for frames := (frameReader{from: l.stream}); ; {
 		f, err := frames.next()
 		if err != nil {
