@@ -32,7 +32,7 @@ func demoCommand() *cobra.Command {
 	}
 	f, s := cmd.Flags(), &o.storm
 	f.IntVar(&o.cluster.Servers, "servers", storm.Servers, "the number of servers")
-	f.DurationVar(&o.cluster.Skew, "skew", storm.Skew, "the span over which their clocks are spread")
+	f.DurationVar(&s.Skew, "skew", s.Skew, "the span over which their clocks are spread")
 	f.StringArrayVar(&o.cluster.Settings, "set", nil, "a cluster setting, as `NAME=VALUE`")
 	f.StringVar(&o.cluster.Dir, "dir", "", "where to make the cluster's temporary directory (default $TMPDIR)")
 	f.Float64Var(&s.Rate, "rate", 0, "requests a second")
@@ -69,7 +69,7 @@ func (o *demoOptions) run(ctx context.Context, stdout, stderr io.Writer) (err er
 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	o.cluster.Port, o.cluster.Died = port, abort
+	o.cluster.Port, o.cluster.Skew, o.cluster.Died = port, o.storm.Skew, abort
 	o.storm.Say, o.storm.Progress = func(line string) { _, _ = fmt.Fprintln(stderr, line) }, stepPrinter(stderr)
 	o.storm.Say(fmt.Sprintf("Starting %d servers, their clocks spread over %v, in %s.", o.cluster.Servers, o.cluster.Skew, o.cluster.Dir))
 	cluster, err := local.Start(ctx, o.cluster)

@@ -42,7 +42,8 @@ func (s *storm) until(ctx context.Context, afterBoundary time.Duration) error {
 
 // order plans the boundary, and counts from the routes themselves how many it changes as asked.
 func (s *storm) order() error {
-	if _, err := s.operator.Move(admin.Move{Routes: s.Workload.Buckets, Replace: s.Replace, At: s.figures.Boundary}); err != nil {
+	start := s.figures.Boundary.Add(s.Skew / 2)
+	if _, err := s.operator.Move(admin.Move{Routes: s.Workload.Buckets, Replace: s.Replace, At: start}); err != nil {
 		return err
 	}
 	routes, err := s.operator.Routes("")
@@ -50,7 +51,7 @@ func (s *storm) order() error {
 		return err
 	}
 	for _, r := range routes {
-		i := slices.IndexFunc(r.Windows, func(w admin.Window) bool { return w.Start.Equal(s.figures.Boundary) })
+		i := slices.IndexFunc(r.Windows, func(w admin.Window) bool { return w.Start.Equal(start) })
 		if i < 1 {
 			continue
 		}
@@ -72,10 +73,10 @@ func (s *storm) orderAgain(ctx context.Context) error {
 		return err
 	}
 	s.figures.IncompleteAtSecondMove = before.Routes.Total - before.Routes.Complete
-	moved, err := s.operator.Move(admin.Move{Routes: max(1, s.Workload.Buckets/5), In: secondStarts - secondOrdered})
+	moved, err := s.operator.Move(admin.Move{Routes: max(1, s.Workload.Buckets/5), In: secondStarts - secondOrdered + s.Skew/2})
 	if err == nil {
 		s.say("Ordered: %d routes move again at %+.1fs. Of the first move, %d are not yet complete.",
-			moved.Routes, moved.Start.Sub(s.figures.Boundary).Seconds(), s.figures.IncompleteAtSecondMove)
+			moved.Routes, (moved.Start.Sub(s.figures.Boundary) - s.Skew/2).Seconds(), s.figures.IncompleteAtSecondMove)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ type Figures struct {
 	Offered  float64       `json:"offered_ops_per_second"`
 	Load     *bench.Result `json:"load"`
 
+	// Boundary is when the fastest clock reached the start of the new windows, which opens them.
 	Boundary time.Time `json:"boundary"`
 	// Moved counts the routes that replaced as many owners as was asked, all at the boundary.
 	Moved                  int `json:"routes_moved"`

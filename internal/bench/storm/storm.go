@@ -27,6 +27,7 @@ const (
 
 // Options describe a storm.
 type Options struct {
+	Skew     time.Duration // that of the cluster
 	Workload bench.Workload
 	Client   bench.Client
 	// Rate is the load in requests a second. If it is 0, the load is Share of the capacity that a first run measures.
@@ -63,7 +64,7 @@ const (
 func Default() Options {
 	w := bench.DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Tricklers = 5000, 4, 4, 8
-	return Options{Workload: w, Client: bench.Plain, Share: 0.7, Replace: 3, Fault: Kill, Outage: 12 * time.Second, SecondMove: true}
+	return Options{Skew: Skew, Workload: w, Client: bench.Plain, Share: 0.7, Replace: 3, Fault: Kill, Outage: 12 * time.Second, SecondMove: true}
 }
 
 // Validate names the first option that is out of range.

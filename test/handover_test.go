@@ -1,0 +1,78 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/bench/storm"
+	"baton.example/baton/internal/local"
+)
+
+// The main job: 9 servers with 2 s of skew, 5,000 buckets, 22% writes, and uploads that trickle for 10 s. Every route
+// replaces all three owners at one instant; a server is killed at that instant and restarted later; a second move is
+// ordered before the first is complete.
+func TestStorm(t *testing.T) {
+	c := startCluster(t, local.Options{Servers: 9, Skew: 2 * time.Second})
+	o := storm.Default()
+	o.Client, o.Rate, o.Say = bench.Both, 1000, func(line string) { t.Log(line) }
+	o.Workload.Size, o.Workload.Tail = 12<<10, 1.2 // a fifth of the files are too large to be kept in their records
+	figures, err := storm.Run(t.Context(), c.Running, o)
+	if figures != nil {
+		t.Log(figures)
+	}
+	must(t, err)
+	if figures.Moved != 5000 || figures.IncompleteAtSecondMove == 0 || figures.Load.ByKind["trickled"].Count == 0 || figures.History.Versioned == 0 {
+		t.Fatalf("the storm was not as stated: %+v", figures)
+	}
+	if refusal := figures.History.LongestRefusal; refusal.Length > singleFaultLimit {
+		t.Fatalf("%+v", refusal)
+	}
+}
+
+func TestOldOwnersCanBeDestroyedOnceTheWindowIsComplete(t *testing.T) {
+	share(t)
+	const bucket, lookBack = "archive", 500 * time.Millisecond
+	c := startCluster(t, local.Options{Servers: 6, Skew: 2 * time.Second, Settings: []string{"look-back=" + lookBack.String()}})
+	writer := c.user("s1")
+	must(t, writer.createBucket(bucket))
+	files := map[string][]byte{}
+	for i := range 120 {
+		key := fmt.Sprint("file-", i)
+		files[key] = content(i, []int{0, 1, 4096, 16<<10 + 1, 300_000, 2<<20 + 1}[i%6])
+		must(t, writer.put(bucket, key, files[key]))
+		if i%7 == 0 {
+			files[key] = nil
+			must(t, writer.delete(bucket, key))
+		}
+	}
+	time.Sleep(10*lookBack + storm.Skew)
+
+	old := c.owners(bucket)
+	c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
+	c.awaitComplete()
+	heirs := c.owners(bucket)
+	if slices.ContainsFunc(heirs, func(s string) bool { return slices.Contains(old, s) }) {
+		t.Fatalf("the bucket moved from %v to %v", old, heirs)
+	}
+	c.kill(old...)
+	for _, name := range old {
+		c.wipe(name)
+	}
+	for _, name := range heirs {
+		reader := c.user(name)
+		for key, want := range files {
+			must(t, reader.expect(bucket, key, want))
+		}
+	}
+	for key := range files {
+		at, err := c.operator.Locate(bucket, key)
+		must(t, err)
+		if files[key] != nil && (len(at.Record) != 3 || len(at.Bytes) != 3) {
+			t.Fatalf("want three copies: %+v", at)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package test
+
+import (
+	"errors"
+	"time"
+
+	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/bench/storm"
+)
+
+// The longest that a key may be refused. The promise to users is 60 s.
+const (
+	singleFaultLimit = 5 * time.Second
+	fullRestartLimit = 15 * time.Second
+	// outage outlasts singleFaultLimit, so a store that waits for its victim fails.
+	outage = 7 * time.Second
+)
+
+// load is checked load from plain and routing clients together, on few keys, so that operations collide.
+type load struct {
+	c       *cluster
+	bench   *bench.Bench
+	running *bench.Load
+	// hot is the bucket that takes a third of the load.
+	hot string
+}
+
+const loadBuckets = 12
+
+func (c *cluster) startLoad() *load {
+	c.t.Helper()
+	w := bench.DefaultWorkload()
+	w.Buckets, w.Keys, w.Preload, w.Zipf = loadBuckets, 30, 20, 1
+	w.Size, w.Tail, w.Puts, w.Deletes, w.Heads, w.Lists = 20<<10, 1.2, 0.3, 0.08, 0.05, 0.02
+	w.Tricklers, w.TrickleFor, w.Swappers = 3, 3*time.Second, 3
+	target := storm.Target(c.Running, bench.Both)
+	target.Timeout = 2 * time.Second // a plain client leaves a silent server well within singleFaultLimit
+	b, err := bench.New(target, w)
+	must(c.t, err)
+	c.t.Cleanup(b.Close)
+	must(c.t, b.Prepare(c.t.Context(), nil))
+	c.logf("load with seed %d; the history's time zero is %s", w.Seed, b.Epoch().UTC().Format("15:04:05.000"))
+	return &load{c: c, bench: b, running: b.Start(c.t.Context(), bench.Pace{Rate: 250}), hot: b.Buckets()[0]}
+}
+
+// verify stops the load, reads everything back and holds the store to its promises.
+func (l *load) verify(maxRefusal time.Duration) *bench.Result {
+	t := l.c.t
+	t.Helper()
+	result := l.running.Stop()
+	report, err := l.bench.Verify(t.Context(), maxRefusal, nil)
+	t.Logf("%d operations, %d with an unknown outcome; p99.9 %.0f ms, max %.0f ms; longest refusal %+v; failed attempts %v",
+		report.Operations, report.Unknown, result.Waits.P999, result.Waits.Max, report.LongestRefusal, result.Errors)
+	if report.Versioned == 0 || result.Waits.Count == result.Waits.Failed {
+		err = errors.Join(err, errors.New("the load saw no answer with a version"))
+	}
+	if err != nil {
+		t.Error(err)
+	}
+	return result
+}
+
+// verifyUnharmed is verify after a single fault, when no call may fail either. Conditional writes are exempt:
+// one whose answer was lost cannot safely be sent again.
+func (l *load) verifyUnharmed() {
+	l.c.t.Helper()
+	if result := l.verify(singleFaultLimit); result.Failed > result.ByKind["swap"].Failed {
+		l.c.t.Errorf("%v\n%v", result.Err(), result)
+	}
+}

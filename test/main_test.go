@@ -1,0 +1,34 @@
+// Package test checks Baton from outside: it runs the built program as real processes and talks to it as users do.
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// binary is the program under test. TestMain builds it.
+var binary string
+
+func TestMain(m *testing.M) {
+	if err := buildAndRun(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func buildAndRun(m *testing.M) error {
+	dir, err := os.MkdirTemp("", "baton-test-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	binary = filepath.Join(dir, "baton")
+	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/baton").CombinedOutput(); err != nil {
+		return fmt.Errorf("building baton: %w\n%s", err, out)
+	}
+	m.Run()
+	return nil
+}

@@ -1,0 +1,178 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/bench/storm"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/rpc"
+	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/wire"
+)
+
+type fault string
+
+const (
+	killed    fault = "kill"
+	paused    fault = "pause"
+	cutOff    fault = "partition"
+	deafened  fault = "deaf" // it sends and hears nothing
+	muted     fault = "mute" // it hears and nothing that it sends arrives
+	oldDisk   fault = "old-disk"
+	emptyDisk fault = "empty-disk"
+)
+
+// role is the victim's part in the handover of the hottest bucket.
+type role string
+
+const (
+	oldOwner    role = "old-owner"
+	newOwner    role = "new-owner"
+	coordinator role = "coordinator" // it owns neither window
+	controller  role = "controller"
+)
+
+// moment counts from when the fastest clock reaches the boundary. That opens the window, and the few routes of these
+// tests are complete some hundred milliseconds later.
+type moment struct {
+	name  string
+	delay time.Duration
+}
+
+var before, at, after = moment{"before", -100 * time.Millisecond}, moment{"at", 0}, moment{"after", 40 * time.Millisecond}
+
+type trial struct {
+	fault  fault
+	role   role
+	moment moment
+}
+
+// quickTrials run without the build tag "faults". They cover every fault, role and moment.
+func quickTrials() []trial {
+	return []trial{
+		{killed, newOwner, at}, {killed, controller, before}, {paused, oldOwner, before}, {paused, coordinator, at},
+		{cutOff, oldOwner, at}, {cutOff, controller, at}, {deafened, newOwner, before}, {muted, newOwner, after},
+		{oldDisk, oldOwner, at}, {oldDisk, controller, after}, {emptyDisk, newOwner, after}, {emptyDisk, oldOwner, before},
+	}
+}
+
+// Under checked load every route replaces all three owners, and one process suffers one fault near the boundary.
+// No promise may break, no call may fail, and the cluster must end up whole.
+func TestOneFaultAtABoundary(t *testing.T) {
+	t.Parallel()
+	for _, f := range []fault{killed, paused, cutOff, deafened, muted, oldDisk, emptyDisk} {
+		for _, r := range []role{oldOwner, newOwner, coordinator, controller} {
+			for _, m := range []moment{before, at, after} {
+				if tr := (trial{f, r, m}); fullMatrix || slices.Contains(quickTrials(), tr) {
+					t.Run(fmt.Sprintf("%s_%s_%s", f, r, m.name), tr.run)
+				}
+			}
+		}
+	}
+}
+
+func (tr trial) run(t *testing.T) {
+	share(t)
+	options, links := forgetful(), newNetwork(t)
+	if tr.fault == cutOff || tr.fault == deafened || tr.fault == muted {
+		options.Adjust = links.adopt
+	}
+	c := startCluster(t, options)
+	l := c.startLoad()
+	c.awaitFloorRise(l.hot)
+
+	old := c.owners(l.hot)
+	plan := c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 5 * time.Second})
+	heirs := c.owners(l.hot)
+	victim := map[role]string{
+		oldOwner: old[0], newOwner: heirs[0], coordinator: c.serversBut(slices.Concat(old, heirs)...)[0], controller: c.controller(),
+	}[tr.role]
+	var backup string
+	if tr.fault == oldDisk {
+		backup = c.copyDisk(victim)
+	}
+	time.Sleep(time.Until(opening(plan).Add(tr.moment.delay)))
+
+	c.logf("%s: %s; the hot bucket goes from %v to %v", tr.fault, victim, old, heirs)
+	switch tr.fault {
+	case killed:
+		c.kill(victim)
+		time.Sleep(outage)
+		c.restart(victim)
+	case paused:
+		must(t, c.Pause(victim))
+		time.Sleep(outage)
+		must(t, c.Resume(victim))
+	case cutOff, deafened, muted:
+		links.set(cut{victim: victim, pid: c.PID(victim), deaf: tr.fault != muted, mute: tr.fault != deafened})
+		time.Sleep(outage)
+		links.heal()
+	case oldDisk, emptyDisk: // it comes straight back, while the handover still needs what it has lost
+		c.kill(victim)
+		c.wipe(victim)
+		if tr.fault == oldDisk {
+			must(t, os.CopyFS(c.Process(victim).Dir, os.DirFS(backup)))
+		}
+		c.restart(victim)
+	}
+
+	c.awaitComplete()
+	c.awaitFloorRise(l.hot)
+	if now := c.owners(l.hot); !slices.Equal(now, heirs) {
+		t.Errorf("the hot bucket is with %v, not %v", now, heirs)
+	}
+	l.verifyUnharmed()
+	if tr.role == controller {
+		c.proveMember(victim)
+	}
+}
+
+// opening returns the true time at which the fastest clock of a forgetful cluster reaches the plan's start.
+func opening(plan *admin.Moved) time.Time { return plan.Start.Add(-storm.Skew / 2) }
+
+// copyDisk takes what a snapshot of the process's volume would hold.
+func (c *cluster) copyDisk(name string) string {
+	backup := c.t.TempDir()
+	must(c.t, c.Pause(name))
+	time.Sleep(100 * time.Millisecond) // for system calls that are under way
+	must(c.t, errors.Join(os.CopyFS(backup, os.DirFS(c.Process(name).Dir)), c.Resume(name)))
+	return backup
+}
+
+// controller returns the name of the control member that leads.
+func (c *cluster) controller() (name string) {
+	s, err := secret.Load(c.SecretFile)
+	must(c.t, err)
+	network := rpc.NewClient(s.TLS())
+	defer network.Close()
+	c.eventually(func() error {
+		for _, name = range c.controls() {
+			reply, err := wire.Call(env.Real(0), network, c.Process(name).Address, &wire.Request{Latest: &wire.Latest{}}, time.Second)
+			if err == nil && reply.Status == wire.OK {
+				return nil
+			}
+		}
+		return errors.New("no control member leads")
+	})
+	return name
+}
+
+// proveMember shows that a control member has a vote again: with another one paused, the config can still change.
+func (c *cluster) proveMember(name string) {
+	other := slices.DeleteFunc(c.controls(), func(n string) bool { return n == name })[0]
+	c.eventually(func() error {
+		must(c.t, c.Pause(other))
+		_, err := c.operator.Move(admin.Move{Routes: 1, In: time.Hour})
+		must(c.t, c.Resume(other))
+		if err != nil {
+			time.Sleep(outage) // it needs both others to rejoin
+		}
+		return err
+	})
+}

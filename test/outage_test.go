@@ -1,0 +1,162 @@
+package test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/bench/storm"
+)
+
+// A server misses three boundaries and their floor rises, during which the others forget the tombstones of files that
+// it still holds. Then it is given every route, and one of its fellow owners dies so that its answers decide.
+func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
+	t.Parallel()
+	for _, f := range []fault{killed, paused} {
+		t.Run(string(f), func(t *testing.T) {
+			share(t)
+			c := startCluster(t, forgetful())
+			l := c.startLoad()
+			victim := c.owners(l.hot)[0]
+			const bucket = "deleted-meanwhile"
+			u := c.user(c.serversBut(victim)[0])
+			must(t, u.createBucket(bucket))
+			if !slices.Contains(c.owners(bucket), victim) {
+				c.move(admin.Move{Bucket: bucket, To: victim, In: time.Second})
+			}
+			must(t, u.put(bucket, "doomed", content(1, 100_000)))
+			c.awaitComplete()
+
+			must(t, c.Pause(victim))
+			if f == killed {
+				c.kill(victim)
+			}
+			must(t, u.delete(bucket, "doomed"))
+			c.awaitHealth(victim, admin.Down)
+			c.move(admin.Move{From: victim, In: time.Second})
+			c.awaitComplete()
+			for range 2 {
+				c.move(admin.Move{Routes: loadBuckets + 1, Replace: 2, In: time.Second})
+				c.awaitComplete()
+			}
+			c.awaitFloorRise(bucket)
+			if f == killed {
+				c.restart(victim)
+			} else {
+				must(t, c.Resume(victim))
+			}
+			must(t, c.user(victim).expect(bucket, "doomed", nil))
+
+			c.awaitHealth(victim, admin.Up)
+			c.move(admin.Move{Routes: loadBuckets + 1, To: victim, In: time.Second})
+			c.awaitComplete()
+			owners := c.owners(bucket)
+			c.kill(owners[(slices.Index(owners, victim)+1)%3])
+			must(t, c.user(victim).expect(bucket, "doomed", nil))
+			time.Sleep(2 * time.Second)
+			l.verifyUnharmed()
+		})
+	}
+}
+
+func (c *cluster) awaitHealth(name string, want admin.Health) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if !slices.ContainsFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == name && s.Health == want }) {
+			return fmt.Errorf("%s is not %s", name, want)
+		}
+		return nil
+	})
+}
+
+// The three failures of the brief at once: every route moves at each boundary, clocks are 2 s apart while uploads
+// trickle across, and the config changes again before the pulls have run. One server is killed in the middle.
+func TestStormsSkewAndChurnTogether(t *testing.T) {
+	share(t)
+	const seed = 1
+	t.Log("seed", seed)
+	rng := rand.New(rand.NewPCG(seed, 0))
+	c := startCluster(t, forgetful())
+	l := c.startLoad()
+	outcomes := map[admin.Outcome]int{}
+	for round := range 16 {
+		m := admin.Move{Routes: loadBuckets, Replace: 1 + rng.IntN(3), In: time.Duration(1000+rng.IntN(1000)) * time.Millisecond}
+		if round%4 == 1 {
+			m.In = time.Minute
+		}
+		plan := c.move(m)
+		if round%4 == 3 {
+			time.Sleep(time.Until(plan.Start))
+		}
+		if round%2 == 1 {
+			cancelled, err := c.operator.Cancel(plan.Plan)
+			must(t, err)
+			outcomes[cancelled.Outcome]++
+		}
+		switch round {
+		case 6:
+			c.kill("s5")
+		case 11:
+			c.restart("s5")
+		}
+		time.Sleep(time.Duration(500+rng.IntN(1000)) * time.Millisecond)
+	}
+	c.awaitComplete()
+	l.verifyUnharmed()
+	if outcomes[admin.Unplanned] == 0 || outcomes[admin.HandedBack] == 0 {
+		t.Errorf("want both kinds of cancellation, got %v", outcomes)
+	}
+}
+
+func TestAFixedWindowOpensWithTheWholeControlPlaneDown(t *testing.T) {
+	share(t)
+	options := forgetful()
+	options.Settings = []string{"look-back=1s", "grace=1s"} // no renewal, so only the move can raise the window number
+	c := startCluster(t, options)
+	l := c.startLoad()
+	boundary := opening(c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 4 * time.Second}))
+	var next admin.Window
+	c.eventually(func() error {
+		windows := c.windows(l.hot)
+		if next = windows[len(windows)-1]; next.State == admin.Planned {
+			return fmt.Errorf("not fixed: %+v", next)
+		}
+		return nil
+	})
+	time.Sleep(200 * time.Millisecond) // for the servers to hear of it
+	c.kill(c.controls()...)
+	if late := time.Since(boundary); late > 0 {
+		t.Fatalf("the window was still not fixed and known %v after its start", late)
+	}
+
+	time.Sleep(time.Until(boundary.Add(storm.Skew + time.Second)))
+	version, err := c.user("s1").versionOfPut(l.hot, "probe")
+	if must(t, err); !strings.HasPrefix(version, fmt.Sprintf("%08x.", next.Number)) {
+		t.Errorf("a write after the boundary has version %s, which is not in window %d", version, next.Number)
+	}
+	time.Sleep(outage)
+	c.restart(c.controls()...)
+	c.controller()
+	c.awaitComplete()
+	l.verifyUnharmed()
+}
+
+func TestEverythingRestartsAtABoundary(t *testing.T) {
+	share(t)
+	c := startCluster(t, forgetful())
+	l := c.startLoad()
+	c.awaitFloorRise(l.hot)
+	time.Sleep(time.Until(opening(c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 3 * time.Second}))))
+	everything := slices.Concat(c.controls(), c.serversBut())
+	c.kill(everything...)
+	c.restart(everything...)
+	c.awaitComplete()
+	c.awaitFloorRise(l.hot)
+	if result := l.verify(fullRestartLimit); len(result.Errors) == 0 {
+		t.Error("the load did not notice the restart")
+	}
+}
