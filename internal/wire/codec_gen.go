@@ -10,7 +10,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zf88ce922limitArrays = 1048576
+	zf88ce922limitArrays = 134217728
 	zf88ce922limitMaps   = 64
 )
 
@@ -1794,9 +1794,9 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Term"
-	o = append(o, 0x84, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = append(o, 0x85, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 	o = msgp.AppendUint64(o, z.Term)
 	// string "Progress"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
@@ -1836,6 +1836,16 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Free"
 	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
 	o = msgp.AppendInt64(o, z.Usage.Free)
+	// string "Loads"
+	o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+	for za0002 := range z.Loads {
+		o, err = z.Loads[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Loads", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1955,6 +1965,29 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Loads":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads")
+				return
+			}
+			if zb0005 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Loads) >= int(zb0005) {
+				z.Loads = (z.Loads)[:zb0005]
+			} else {
+				z.Loads = make([]RouteLoad, zb0005)
+			}
+			for za0002 := range z.Loads {
+				bts, err = z.Loads[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Loads", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1973,7 +2006,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Progress {
 		s += 1 + z.Progress[za0001].Route.Msgsize() + z.Progress[za0001].Pulled.Msgsize() + z.Progress[za0001].Finished.Msgsize()
 	}
-	s += 6 + z.Clock.Msgsize() + 6 + 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size
+	s += 6 + z.Clock.Msgsize() + 6 + 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Loads {
+		s += z.Loads[za0002].Msgsize()
+	}
 	return
 }
 
@@ -3012,6 +3048,64 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.StringPrefixSize + len(z.Admin.Command)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RouteLoad) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Files)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendFloat64(o, z.Ops)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RouteLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Route.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Files")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Ops, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ops")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RouteLoad) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size
 	return
 }
 

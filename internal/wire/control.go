@@ -7,7 +7,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple RouteProgress
+//msgp:tuple RouteProgress RouteLoad
 
 // Watch asks for what follows the sender's config, waiting up to Wait for a change.
 // The answer is Conflict if the receiver's config does not extend the sender's.
@@ -39,6 +39,17 @@ type Report struct {
 	Progress []RouteProgress
 	Clock    config.Time
 	Usage    Usage
+	// Loads has the routes whose size or traffic has changed noticeably, or in a new Term all of them.
+	Loads []RouteLoad
+}
+
+// RouteLoad is what one server holds and serves of a route.
+type RouteLoad struct {
+	Route config.RouteID
+	// Files and Bytes count its live records. For a split bucket they are estimated from the route's share of the hashes.
+	Files, Bytes int64
+	// Ops is the queries, listings and commits that it takes a second.
+	Ops float64
 }
 
 // RouteProgress names the last window for which the server ended its pull, and the last one that it finished.

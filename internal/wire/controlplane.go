@@ -37,7 +37,7 @@ func (c *ControlPlane) Call(req *Request, attempt, patience time.Duration) (*Rep
 		c.next.CompareAndSwap(turn, turn+1)
 		if c.rt.Elapsed()-began >= patience {
 			if err == nil {
-				return nil, fmt.Errorf("no controller: %s does not lead", address)
+				return nil, fmt.Errorf("no controller: %s: %v %s", address, reply.Status, reply.Problem)
 			}
 			return nil, fmt.Errorf("no controller: %s: %w", address, err)
 		}

@@ -12,7 +12,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:1048576 maps:64"
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:134217728 maps:64"
 //msgp:ignore Handler Network
 //msgp:tuple Sender
 
