@@ -8,11 +8,15 @@ import (
 	"baton.example/baton/internal/config"
 )
 
-func testPlacer(t testing.TB, servers, zones int) *placer {
-	var d config.Delta
+func testBoots(servers, zones int) (boots []config.Boot) {
 	for i := range servers {
-		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Zone: fmt.Sprint("z", i%zones)})
+		boots = append(boots, config.Boot{Name: fmt.Sprint("s", i+1), Zone: fmt.Sprint("z", i%zones)})
 	}
+	return boots
+}
+
+func testPlacer(t testing.TB, servers, zones int) *placer {
+	d := config.Delta{Boots: testBoots(servers, zones)}
 	c, _, err := new(config.Config).Apply(d.Encode())
 	if err != nil {
 		t.Fatal(err)
@@ -90,17 +94,5 @@ func TestMoveToAServerKeepsZonesDistinct(t *testing.T) {
 	p := testPlacer(t, 9, 3)
 	if o := p.forMove(config.Owners{1, 2, 3}, 1, 0, 8); o != (config.Owners{1, 8, 3}) {
 		t.Errorf("got %v", o)
-	}
-}
-
-func BenchmarkPlanningAMove(b *testing.B) {
-	for _, n := range []int{1, 3} {
-		b.Run(fmt.Sprint("replace=", n), func(b *testing.B) {
-			p := testPlacer(b, 1000, 3)
-			owners, _ := p.forBucket()
-			for b.Loop() {
-				owners = p.forMove(owners, n, 0, 0)
-			}
-		})
 	}
 }

@@ -62,7 +62,7 @@ type routeState struct {
 func newTerm(m *Member) *term {
 	c := m.Config()
 	t := &term{
-		member: m, id: m.rt.Uint64() | 1, began: m.rt.Elapsed(), config: &config.Config{}, settings: c.Settings,
+		member: m, id: m.rt.Uint64() | 1, config: &config.Config{}, settings: c.Settings,
 		requests: &queue{rt: m.rt, wake: m.wake},
 		progress: &progress{tallies: map[config.RouteID][]tally{}, news: routeSet{}},
 		servers:  make([]serverState, 1), routes: map[config.RouteID]routeState{}, pending: map[config.PlanID]int{},
@@ -73,6 +73,7 @@ func newTerm(m *Member) *term {
 		all = append(all, r.ID)
 	}
 	t.observe(c, all)
+	t.began = m.rt.Elapsed() // reports are refused until now, so that time is no silence
 	t.checkHealth()
 	return t
 }

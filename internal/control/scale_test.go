@@ -1,0 +1,85 @@
+package control
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/wire"
+)
+
+// instantLedger takes every append at once and keeps nothing, so that only the controller's own work is timed.
+type instantLedger struct{ *fakeLedger }
+
+func (instantLedger) Append(config.Version, []byte) error { return nil }
+
+// benchMember returns a member whose task the benchmark plays itself.
+func benchMember(b *testing.B, servers, buckets int) *Member {
+	settings, p, rt := config.DefaultSettings(), testPlacer(b, servers, 3), env.Real(0)
+	d := config.Delta{Settings: &settings, Boots: testBoots(servers, 3)}
+	m := &Member{
+		opts: Options{Ledger: instantLedger{&fakeLedger{fakeLog: &fakeLog{}, deaf: true}}, Log: slog.New(slog.DiscardHandler)},
+		rt:   rt, feed: feed.New(rt, &config.Config{}), roster: newRoster(rt), wake: rt.NewSignal(),
+	}
+	mustWrite(b, m, &d)
+	d = config.Delta{}
+	for i := range buckets {
+		owners, _ := p.forBucket()
+		d.CreateBuckets = append(d.CreateBuckets, config.NewBucket{Name: fmt.Sprint("b", i), Created: config.TimeOf(rt.Now()), Owners: owners})
+	}
+	mustWrite(b, m, &d)
+	for s := range m.Config().Servers() {
+		m.roster.beats[s.ID] = beat{furthest: wire.Sender{Boot: s.Boot}, at: env.Forever}
+	}
+	return m
+}
+
+func mustWrite(b *testing.B, m *Member, d *config.Delta) {
+	if err := m.write(d.Encode()); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func BenchmarkController(b *testing.B) {
+	for _, size := range []struct{ servers, buckets int }{{60, 10}, {60, 40_000}, {1000, 200_000}} {
+		m := benchMember(b, size.servers, size.buckets)
+		run := func(name string, step func(b *testing.B)) {
+			b.Run(fmt.Sprintf("servers=%d/routes=%d/%s", size.servers, size.buckets, name), func(b *testing.B) {
+				for b.Loop() {
+					step(b)
+				}
+			})
+		}
+		var t *term
+		takeOver := func(*testing.B) {
+			t = newTerm(m)
+			m.term.Store(t)
+			t.round()
+		}
+		takeOver(b)
+		run("take-over", takeOver)
+		run("idle-round", func(*testing.B) { t.round() })
+		run("status", func(*testing.B) { m.status(t, m.Config()) })
+		run("plan-a-quarter", func(b *testing.B) {
+			d := t.newDraft()
+			if _, err := d.move(&admin.Move{Token: 1, Routes: size.buckets / 4, Replace: 3}); err != nil {
+				b.Fatal(err)
+			}
+			delta := d.delta.Encode()
+			if _, _, err := m.Config().Apply(delta); err != nil {
+				b.Fatal(err)
+			}
+			b.ReportMetric(float64(len(delta)), "delta-bytes")
+		})
+		run("create-a-bucket", func(b *testing.B) {
+			d := t.newDraft()
+			d.createBucket(fmt.Sprint("new", d.config.LastBucket))
+			mustWrite(b, m, &d.delta)
+			t.round()
+		})
+	}
+}
