@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"text/tabwriter"
 	"time"
 
@@ -14,9 +12,6 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
 )
 
 func operatorCommands() []*cobra.Command {
@@ -28,22 +23,13 @@ func operatorCommands() []*cobra.Command {
 func operate[Result any](
 	cmd *cobra.Command, ask func(client *admin.Client, args []string) (Result, error), show func(io.Writer, Result),
 ) *cobra.Command {
-	clusterFile := cmd.Flags().String("cluster", "", "the cluster.json `FILE` (default $BATON_CLUSTER)")
+	connect := clusterFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON value")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		path := cmp.Or(*clusterFile, os.Getenv("BATON_CLUSTER"))
-		if path == "" {
-			return errors.New("name the cluster with --cluster FILE or BATON_CLUSTER")
-		}
-		cluster, err := local.Load(path)
+		cluster, network, err := connect()
 		if err != nil {
 			return err
 		}
-		key, err := secret.Load(cluster.SecretFile)
-		if err != nil {
-			return err
-		}
-		network := rpc.NewClient(key.TLS())
 		defer network.Close()
 		client := admin.NewClient(env.Real(0), network, cluster.ControlAddresses())
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"baton.example/baton/internal/admin"
@@ -32,6 +33,10 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	for p := range c.Plans() {
 		s.Plans = append(s.Plans, admin.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
+	// Shorter names first puts s2 before s10.
+	slices.SortFunc(s.Servers, func(a, b admin.Server) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
 	return s
 }
 
@@ -45,6 +50,7 @@ func (h healths) describe(id config.ServerID) admin.Health {
 	return admin.Down
 }
 
+// countRoute needs s.Servers in order of id.
 func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.Time) {
 	last := r.Last()
 	s.Routes.Total++
