@@ -37,7 +37,7 @@ func (a *attempt) send(r *http.Request, results chan<- *attempt) {
 		r.Body, r.GetBody = io.NopCloser(a.upload), nil
 	}
 	a.server.inFlight.Add(1)
-	a.response, a.err = a.server.pool.transport.RoundTrip(r)
+	a.response, a.err = a.server.pool.transport.RoundTrip(r) //nolint:bodyclose // the call closes it, or hands it to its caller
 	a.server.inFlight.Add(-1)
 	results <- a
 }

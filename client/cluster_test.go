@@ -1,0 +1,212 @@
+package client
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	frontend "baton.example/baton/internal/s3"
+	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/s3/s3test"
+	"baton.example/baton/internal/sigv4"
+)
+
+const bucket = "files"
+
+// fault stands between the network and the front end of server id, counted from 1.
+type fault func(id int, w http.ResponseWriter, r *http.Request, front http.Handler)
+
+// arrival is a request for a file that reached a server.
+type arrival struct {
+	id            int
+	method, token string
+}
+
+// cluster is six front ends on one backend, with a bucket on servers 1 to 3, and a client that knows its routes.
+type cluster struct {
+	*testing.T
+	backend *s3test.Backend
+	servers []*httptest.Server
+	client  *Client
+	sdk     *s3.Client
+
+	mu       sync.Mutex
+	fault    fault
+	arrivals []arrival
+	skew     time.Duration // of the client's clock
+}
+
+func start(t *testing.T) *cluster {
+	t.Parallel()
+	c := &cluster{T: t}
+	var endpoints []string
+	for range 6 {
+		s := httptest.NewUnstartedServer(nil)
+		c.servers, endpoints = append(c.servers, s), append(endpoints, "http://"+s.Listener.Addr().String())
+	}
+	c.backend = s3test.NewBackend(endpoints...)
+	c.must(c.backend.CreateBucket(bucket))
+	for i, s := range c.servers {
+		s.Config = frontend.NewServer(frontend.Options{
+			Backend: c.backend, Credentials: sigv4.Credentials{AccessKey: "access", SecretKey: "secret"},
+			ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
+		})
+		s.Config.Handler = c.intercept(i+1, s.Config.Handler)
+		s.Start()
+		t.Cleanup(s.Close)
+	}
+	var err error
+	c.client, err = New(Options{Endpoints: endpoints[5:], AccessKey: "access", SecretKey: "secret", Now: func() time.Time {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return time.Now().Add(c.skew)
+	}})
+	c.must(err)
+	t.Cleanup(c.client.Close)
+	noBackoff := retry.BackoffDelayerFunc(func(int, error) (time.Duration, error) { return 0, nil })
+	c.sdk = s3.New(s3.Options{Retryer: retry.NewStandard(func(o *retry.StandardOptions) { o.Backoff = noBackoff })}, c.client.Configure)
+	c.must(c.put("k", strings.NewReader("old")))
+	c.eventually("routes are fetched", func() bool { return c.client.Stats().Fetches > 0 })
+	return c
+}
+
+func (c *cluster) intercept(id int, front http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c.mu.Lock()
+		if strings.HasPrefix(r.URL.Path, "/"+bucket+"/") {
+			c.arrivals = append(c.arrivals, arrival{id, r.Method, r.Header.Get(extension.ReservationHeader)})
+		}
+		fault := c.fault
+		c.mu.Unlock()
+		if fault == nil {
+			front.ServeHTTP(w, r)
+		} else {
+			fault(id, w, r, front)
+		}
+	})
+}
+
+// inject sets the fault, and forgets the arrivals so far.
+func (c *cluster) inject(f fault) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fault, c.arrivals = f, nil
+}
+
+// injectFirst hands the first n requests with a method to f.
+func (c *cluster) injectFirst(n int, method string, f fault) {
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		c.mu.Lock()
+		hit := r.Method == method && n > 0
+		if hit {
+			n--
+		}
+		c.mu.Unlock()
+		if hit {
+			f(id, w, r, front)
+		} else {
+			front.ServeHTTP(w, r)
+		}
+	})
+}
+
+// neverHedge spends the budget, so that a slow test machine causes no attempts that a test would count.
+func (c *cluster) neverHedge() { c.client.hedging.debt.Store(1 << 40) }
+
+func (c *cluster) arrived(method string) []arrival {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.arrivals), func(a arrival) bool { return a.method != method })
+}
+
+// pause holds a request until the test ends.
+func (c *cluster) pause() {
+	<-c.Context().Done()
+	panic(http.ErrAbortHandler)
+}
+
+// loseTheAnswer serves a request and then breaks the connection.
+func loseTheAnswer(_ int, _ http.ResponseWriter, r *http.Request, front http.Handler) {
+	r.Header.Del("Expect")
+	front.ServeHTTP(httptest.NewRecorder(), r)
+	panic(http.ErrAbortHandler)
+}
+
+func answer(status int) fault {
+	return func(_ int, w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.WriteHeader(status)
+	}
+}
+
+func (c *cluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatal("it never came true that " + what)
+		}
+	}
+}
+
+func (c *cluster) put(key string, body io.Reader) error {
+	_, err := c.sdk.PutObject(c.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: &key, Body: body})
+	return err
+}
+
+func (c *cluster) get(key string) (string, error) {
+	out, err := c.sdk.GetObject(c.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: &key})
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = out.Body.Close() }()
+	body, err := io.ReadAll(out.Body)
+	return string(body), err
+}
+
+func (c *cluster) holds(key, want string) {
+	c.Helper()
+	if got, err := c.get(key); err != nil || got != want {
+		c.Errorf("%s holds %.40q, %v; want %.40q", key, got, err, want)
+	}
+}
+
+// plainPut goes through RoundTrip, unsigned. Unless open is nil, it is the request's GetBody.
+func (c *cluster) plainPut(size int, body io.Reader, open func() io.Reader) (status int, err error) {
+	r, err := http.NewRequestWithContext(c.Context(), http.MethodPut, "http://any.test/"+bucket+"/k", io.NopCloser(body))
+	c.must(err)
+	if r.ContentLength = int64(size); open != nil {
+		r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(open()), nil }
+	}
+	response, err := c.client.RoundTrip(r)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
+}
+
+// trickle yields one byte at a time, each after a pause.
+type trickle struct{ bytes.Reader }
+
+func newTrickle(content string) io.Reader { return &trickle{*bytes.NewReader([]byte(content))} }
+
+func (t *trickle) Read(p []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return t.Reader.Read(p[:1])
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+func TestNoCallFailsWhileEveryOwnerIsDead(t *testing.T) {
+	c := start(t)
+	for _, s := range c.servers[:3] {
+		s.Close()
+	}
+	c.must(c.put("k", strings.NewReader("new")))
+	c.holds("k", "new")
+}
+
+func TestAPausedServerIsAvoidedUntilItWakes(t *testing.T) {
+	c := start(t)
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if id == 1 {
+			c.pause()
+		}
+		front.ServeHTTP(w, r)
+	})
+	onFirst := func() int {
+		return len(slices.DeleteFunc(c.arrived(http.MethodGet), func(a arrival) bool { return a.id != 1 }))
+	}
+	for range 200 {
+		c.holds("k", "old")
+	}
+	if n := onFirst(); n > 3 || c.client.Stats().Hedges == 0 {
+		t.Errorf("%d requests went to the paused server: %+v", n, c.client.Stats())
+	}
+	c.inject(nil)
+	c.eventually("it is used again", func() bool { c.holds("k", "old"); return onFirst() > 0 })
+}
+
+func TestHedgesAreABoundedShare(t *testing.T) {
+	var h hedging
+	hedges := 0
+	for range 10000 {
+		if h.earn(); h.afford() {
+			hedges++
+		}
+	}
+	if most := 10000/hedgeCost + hedgeBurst; hedges > most || hedges < most-1 {
+		t.Errorf("%d hedges, want %d", hedges, most)
+	}
+}
+
+func TestSlowUploadsAreNotHedged(t *testing.T) {
+	c := start(t)
+	c.injectFirst(2, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		time.Sleep(3 * quietSpan)
+		front.ServeHTTP(w, r)
+	})
+	open := func() io.Reader { return newTrickle("0123456789") }
+	status, err := c.plainPut(10, open(), open)
+	c.must(err)
+	c.must(c.put("huge", strings.NewReader(strings.Repeat("x", hugeUpload+1))))
+	if puts := c.arrived(http.MethodPut); status != http.StatusOK || len(puts) != 2 {
+		t.Errorf("status %d after %+v", status, puts)
+	}
+}
+
+func TestAHugeUploadLeavesAPausedServer(t *testing.T) {
+	c := start(t)
+	var paused atomic.Int64
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.Method == http.MethodPut {
+			paused.CompareAndSwap(0, int64(id))
+		}
+		if paused.Load() == int64(id) {
+			c.pause()
+		}
+		front.ServeHTTP(w, r)
+	})
+	content := strings.Repeat("x", hugeUpload+1)
+	c.must(c.put("huge", strings.NewReader(content)))
+	c.holds("huge", content)
+}
+
+// interrupted calls stop when half of a response's body has been written.
+type interrupted struct {
+	http.ResponseWriter
+	stop func()
+}
+
+func (w interrupted) Write(p []byte) (int, error) {
+	_, _ = w.ResponseWriter.Write(p[:len(p)/2])
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+	w.stop()
+	panic(http.ErrAbortHandler)
+}
+
+func TestADownloadGoesOnFromAnotherServer(t *testing.T) {
+	const content = "0123456789abcdefghijklmnopqrstuvwxyz"
+	for _, event := range []string{"dies", "pauses", "dies as the file is replaced"} {
+		t.Run(event, func(t *testing.T) {
+			c := start(t)
+			c.neverHedge()
+			c.must(c.put("k", strings.NewReader(content)))
+			var victim atomic.Int64
+			c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+				if victim.CompareAndSwap(0, int64(id)) {
+					w = interrupted{w, func() {
+						if event == "pauses" {
+							c.pause()
+						} else if event != "dies" {
+							_ = c.put("k", strings.NewReader(strings.ToUpper(content)))
+						}
+					}}
+				} else if event == "pauses" && victim.Load() == int64(id) {
+					c.pause()
+				}
+				front.ServeHTTP(w, r)
+			})
+			out, err := c.sdk.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k"), Range: new("bytes=3-30")})
+			c.must(err)
+			got, err := io.ReadAll(out.Body)
+			c.must(out.Body.Close())
+			if whole := event == "dies" || event == "pauses"; !strings.HasPrefix(content[3:], string(got)) || (err == nil) != whole || whole && len(got) != 28 {
+				t.Errorf("got %q, %v", got, err)
+			}
+		})
+	}
+}

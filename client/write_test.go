@@ -1,0 +1,145 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+func tokensOf(arrivals []arrival) (tokens []string) {
+	for _, a := range arrivals {
+		tokens = append(tokens, a.token)
+	}
+	return tokens
+}
+
+// seekOnly is a body that the SDK can rewind for a retry, but that two attempts cannot read at once.
+type seekOnly struct{ io.ReadSeeker }
+
+// The first attempt lands unanswered, and someone overwrites it. The second must not bring the first back.
+func TestAttemptsTakeEffectOnce(t *testing.T) {
+	for name, write := range map[string]func(*cluster) error{
+		"PUT by failover":        func(c *cluster) error { return c.put("k", strings.NewReader("first")) },
+		"PUT by the SDK's retry": func(c *cluster) error { return c.put("k", seekOnly{strings.NewReader("first")}) },
+		"DELETE by failover": func(c *cluster) error {
+			_, err := c.sdk.DeleteObject(c.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("k")})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			c.neverHedge()
+			c.injectFirst(1, strings.Fields(name)[0], func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+				defer func() { _ = c.put("k", strings.NewReader("second")) }()
+				loseTheAnswer(id, w, r, front)
+			})
+			c.must(write(c))
+			c.holds("k", "second")
+		})
+	}
+}
+
+func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
+	conditional := func(c *cluster) error {
+		_, err := c.sdk.PutObject(c.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: strings.NewReader("new"), IfMatch: new("*")})
+		return err
+	}
+	stream := func(c *cluster) error { _, err := c.plainPut(3, strings.NewReader("new"), nil); return err }
+	for name, test := range map[string]struct {
+		write func(*cluster) error
+		fault fault
+	}{"conditional, unanswered": {conditional, loseTheAnswer}, "conditional, 500": {conditional, answer(500)}, "stream": {stream, loseTheAnswer}} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			c.injectFirst(1, http.MethodPut, test.fault)
+			if err := test.write(c); !errors.Is(err, ErrIndeterminate) || !slices.Equal(tokensOf(c.arrived(http.MethodPut)), []string{""}) {
+				t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
+			}
+		})
+	}
+	t.Run("but they may be if the first was refused", func(t *testing.T) {
+		c := start(t)
+		c.injectFirst(1, http.MethodPut, answer(http.StatusServiceUnavailable))
+		c.must(conditional(c))
+	})
+	t.Run("or never left", func(t *testing.T) {
+		c := start(t)
+		for _, s := range c.servers[:3] {
+			s.Close()
+		}
+		c.client.options.Transport.(*http.Transport).CloseIdleConnections()
+		c.must(stream(c))
+		c.holds("k", "new")
+	})
+}
+
+func TestAnExpiredReservation(t *testing.T) {
+	expire := func(c *cluster) fault {
+		return func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			c.backend.RaiseFloor()
+			front.ServeHTTP(w, r)
+		}
+	}
+	for name, body := range map[string]io.Reader{"is replaced, then dropped": strings.NewReader("new"), "also by the SDK's retries": seekOnly{strings.NewReader("new")}} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			c.neverHedge()
+			c.injectFirst(100, http.MethodPut, expire(c))
+			c.must(c.put("k", body))
+			c.holds("k", "new")
+			if tokens := tokensOf(c.arrived(http.MethodPut)); len(tokens) != 3 || tokens[0] == tokens[1] || tokens[1] == "" || tokens[2] != "" {
+				t.Errorf("sent with %q", tokens)
+			}
+		})
+	}
+	t.Run("ends a write that may have landed", func(t *testing.T) {
+		c := start(t)
+		c.neverHedge()
+		c.injectFirst(1, http.MethodPut, func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			defer c.backend.RaiseFloor()
+			loseTheAnswer(id, w, r, front)
+		})
+		if err := c.put("k", strings.NewReader("new")); !errors.Is(err, ErrIndeterminate) || len(c.arrived(http.MethodPut)) != 2 {
+			t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
+		}
+	})
+	t.Run("does not end one that was cut off", func(t *testing.T) {
+		c := start(t)
+		c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			c.backend.RaiseFloor()
+			// Aborting the handler would not do: net/http reads the rest of the body first.
+			if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+				_ = conn.Close()
+			}
+		})
+		open := func() io.Reader { return newTrickle("0123456789") }
+		_, err := c.plainPut(10, open(), open)
+		c.must(err)
+		c.holds("k", "0123456789")
+	})
+}
+
+func TestDefiniteFailuresSaySo(t *testing.T) {
+	c := start(t)
+	c.neverHedge()
+	_, err := c.sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("absent"), Key: new("k")})
+	if err == nil || !strings.Contains(err.Error(), "NoSuchBucket") || errors.Is(err, ErrIndeterminate) {
+		t.Errorf("no bucket: %v", err)
+	}
+	broken := errors.New("the caller's reader failed")
+	open := func() io.Reader { return iotest.ErrReader(broken) }
+	if _, err := c.plainPut(3, open(), open); !errors.Is(err, broken) || errors.Is(err, ErrIndeterminate) || c.client.Stats().Failovers > 0 {
+		t.Errorf("a broken body: %v, %+v", err, c.client.Stats())
+	}
+	c.injectFirst(100, http.MethodPut, answer(http.StatusServiceUnavailable))
+	if err := c.put("k", strings.NewReader("new")); err == nil || errors.Is(err, ErrIndeterminate) {
+		t.Errorf("unavailable: %v", err)
+	}
+	c.holds("k", "old")
+}
