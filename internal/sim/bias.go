@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/sim/world"
+	"baton.example/baton/internal/wire"
+)
+
+// biases steer a storm towards the states that the rules exist for. Uniform faults all but never get there: every
+// write reaches three owners, repair evens out the rest within a second, and every pull fences every old owner.
+type biases struct {
+	// shunned tends to miss queries, pulls and configs, so it stays unfenced and behind.
+	shunned *node
+	// spreads says where each write's record and bytes may go for now.
+	spreads map[spreadID]*spread
+}
+
+type spreadID struct {
+	from    string
+	window  record.WindowNum
+	version record.Version
+	blob    record.BlobID
+}
+
+// spread keeps a record from all but one owner, or a record or a blob from just one.
+type spread struct {
+	only, except config.ServerID
+	late         bool // the others get it much later, instead of never
+	until        time.Duration
+}
+
+// fixed is told of each new window. It shuns one of the owners before it, and sends clients to the boundary.
+func (s *sim) fixed(before *config.Route, f config.Fix) {
+	if !s.storming || before == nil {
+		return
+	}
+	if old := before.Last().Owners; !old.Has(s.shunned.id) {
+		s.shun(old)
+	}
+	opens := max(f.Start.Std().Sub(s.Now())-s.skew/2, 0)
+	for s.Chance(s.pBoundary) {
+		s.during(opens+s.UpTo(s.skew+time.Second)-s.UpTo(200*ms), s.request)
+	}
+}
+
+// completed is told of each rise of a floor.
+func (s *sim) completed(r *config.Route) {
+	if s.storming && r != nil && s.Chance(0.5) {
+		s.shun(r.Last().Owners)
+	}
+}
+
+func (s *sim) shun(among config.Owners) {
+	s.shunned = s.node(among[s.IntN(len(among))])
+	s.Logf("%s is shunned", s.shunned.name)
+}
+
+// stall sometimes keeps a server's task from running for a long time.
+func (s *sim) stall(p *world.Process) time.Duration {
+	if s.storming && p != s.outside && s.Chance(s.pStall) {
+		return s.UpTo(s.long)
+	}
+	return 0
+}
+
+func (s *sim) meddle(p *world.Packet) {
+	if s.observe(p); s.storming {
+		s.disturb(p)
+		if p.Reply == nil {
+			s.steerRequest(p)
+		} else {
+			s.steerReply(p)
+		}
+	}
+	s.tracePacket(p)
+}
+
+func (s *sim) drop(p *world.Packet) {
+	if s.Chance(s.pSilent) {
+		p.Lost = true
+	} else {
+		p.Reset = true
+	}
+}
+
+func (s *sim) delay(p *world.Packet) { p.Delay += s.UpTo(s.long) }
+
+// disturb is the trouble that any packet can meet.
+func (s *sim) disturb(p *world.Packet) {
+	switch {
+	case s.Chance(s.pLoss):
+		s.drop(p)
+	case s.Chance(s.pSlow):
+		s.delay(p)
+	case s.Chance(s.pRepeat):
+		p.Repeat = s.Between(1, 2*s.long)
+	}
+}
+
+func (s *sim) steerRequest(p *world.Packet) {
+	switch req := p.Request; {
+	case req.Commit != nil:
+		c := req.Commit
+		s.confine(p, spreadID{from: p.From, window: c.Under.Window, version: c.Record.Version}, c.Key, s.pLone)
+	case req.Stage != nil:
+		s.confine(p, spreadID{from: p.From, window: req.Stage.Tag, blob: req.Stage.Chunk.Blob}, req.Stage.Chunk.Key, 0)
+	case req.Query != nil, req.List != nil, req.Scan != nil && req.Scan.Pull:
+		if p.To == s.shunned.name && s.Chance(s.pShun) {
+			s.drop(p)
+		}
+	case req.Scan != nil:
+		if !s.finishing(req.Scan) && s.Chance(s.pNoRepair) {
+			p.Reset = true
+		}
+	}
+}
+
+func (s *sim) steerReply(p *world.Packet) {
+	switch req := p.Request; {
+	case req.Scan != nil, req.Collect != nil, req.Fetch != nil:
+		if s.Chance(s.pSlowScan) {
+			s.delay(p)
+		}
+	case req.Watch != nil:
+		if s.Chance(s.pSlowConfig) || p.To == s.shunned.name && s.Chance(2*s.pSlowConfig) {
+			s.delay(p)
+		}
+	}
+	if n := s.nodeNamed(p.From); n != nil && p.Reply.Status == wire.OK && (p.Request.Commit != nil || p.Request.Scan != nil && p.Request.Scan.Pull) {
+		s.jolt(n, s.pJolt)
+	}
+}
+
+// finishing reports whether a window waits for this scan in order to complete.
+func (s *sim) finishing(scan *wire.Scan) bool {
+	for _, sr := range scan.Routes {
+		if r := s.config.Route(sr.Under.Route); r != nil && r.AllPulled == sr.Under.Window && r.Floor() < r.AllPulled {
+			return true
+		}
+	}
+	return false
+}
+
+// confine holds a record or a chunk to its spread, which it draws when it first sees one.
+func (s *sim) confine(p *world.Packet, id spreadID, k record.Key, pLone float64) {
+	r := s.config.RouteOf(k)
+	if r == nil || r.Window(id.window) == nil {
+		return
+	}
+	if s.spreads == nil {
+		s.spreads = map[spreadID]*spread{}
+	}
+	if s.spreads[id] == nil {
+		s.spreads[id] = s.drawSpread(s.nodeNamed(p.From), r.Window(id.window).Owners, pLone)
+	}
+	sp, to := s.spreads[id], p.Request.To
+	switch {
+	case s.Elapsed() > sp.until, to == sp.only, sp.only == 0 && to != sp.except:
+	case sp.late:
+		p.Delay += s.Between(0, 2*s.long)
+	default:
+		s.drop(p)
+	}
+}
+
+func (s *sim) drawSpread(coordinator *node, owners config.Owners, pLone float64) *spread {
+	sp := &spread{late: s.Chance(0.3), until: s.Elapsed() + s.Between(0, 2*s.long)}
+	switch one := owners[s.IntN(len(owners))]; {
+	case s.Chance(pLone):
+		s.reach(loneRecord)
+		if sp.only = one; owners.Has(coordinator.id) {
+			sp.only = coordinator.id // its own copy does not cross the network
+		} else if owners.Has(s.shunned.id) && s.Chance(0.6) {
+			sp.only = s.shunned.id
+		}
+		if s.Chance(s.pLoneCrash) {
+			s.during(2*s.syncTime+2*ms, func() { s.restart(coordinator) })
+		}
+	case s.Chance(s.pPartial):
+		sp.except = one
+	}
+	return sp
+}

@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/sim/world"
+)
+
+const (
+	filesBucket   = "files"
+	scratchBucket = "scratch" // it is emptied, deleted and created again
+)
+
+// key is a name that clients use.
+type key struct {
+	history.Key
+	// lastSeen is what some client last learned of it. Conditional writes expect that.
+	lastSeen history.Value
+}
+
+// call is one operation in the history. Its outcome is unknown until a coordinator answers.
+type call struct {
+	history.Op
+	key *key
+
+	size int64
+	// writers are the coordinators that were given the write, and origins the versions that they have sent it under.
+	writers   []*node
+	origins   []record.Version
+	abandoned bool
+}
+
+// then is told whether a request got an answer. It is not called if the coordinator dies.
+type then func(answered bool)
+
+func (s *sim) buckets() []string {
+	if s.scratchFiles > 0 {
+		return []string{filesBucket, scratchBucket}
+	}
+	return []string{filesBucket}
+}
+
+func (s *sim) addKeys() {
+	for i := range s.files + s.scratchFiles {
+		k := &key{Key: history.Key{Bucket: filesBucket, Name: fmt.Sprintf("%c/%d", 'a'+i%2, i)}}
+		if i >= s.files {
+			k.Bucket = scratchBucket
+		}
+		s.keys = append(s.keys, k)
+	}
+}
+
+// clock tells apart the events of one instant.
+func (s *sim) clock() time.Duration { return s.Elapsed() + time.Duration(s.Steps()) }
+
+// coordinator returns a server that is serving and is not the one to avoid, or nil.
+func (s *sim) coordinator(avoid *node) *node {
+	for _, i := range s.Perm(len(s.nodes)) {
+		if n := s.nodes[i]; n.serving() && n != avoid {
+			return n
+		}
+	}
+	return nil
+}
+
+// on runs a request on a server, which must be serving.
+func (s *sim) on(n *node, request func(*coord.Coordinator)) {
+	c := n.coord
+	n.process.Go(func() { request(c) })
+}
+
+// request begins one random request of a storm.
+func (s *sim) request() {
+	n, k, ignore := s.coordinator(nil), world.Pick(s.World, s.keys...), func(bool) {}
+	switch {
+	case n == nil:
+	case s.Chance(s.pList):
+		s.list(n, k.Bucket, world.Pick(s.World, "", "", "a/"), "", world.Pick(s.World, 1, 2, 100))
+	case s.Chance(s.pRead) || s.writes <= 0:
+		s.get(n, k, ignore)
+	default:
+		s.writes--
+		c := s.newWrite(k, s.Chance(s.pDelete), s.Chance(s.pConditional))
+		if c.Condition == history.Always && s.Chance(s.pReserved) {
+			s.writeReserved(n, c)
+			return
+		}
+		s.write(n, c, ignore)
+		if s.Chance(s.pAbandon) {
+			s.abandon(n, c)
+		}
+	}
+}
+
+func (s *sim) newCall(k *key, kind history.Kind) *call {
+	c := &call{key: k, Op: history.Op{Key: k.Key, Kind: kind, Outcome: history.Unknown, Start: s.clock()}}
+	s.calls = append(s.calls, c)
+	return c
+}
+
+// answer records the outcome of a call. Versions start afresh in a bucket that is created again, so those are left out.
+func (s *sim) answer(c *call, outcome history.Outcome, version record.Version) {
+	c.Outcome, c.End = outcome, s.clock()
+	if outcome == history.OK {
+		if c.key.lastSeen = c.Value; !version.IsZero() && c.Key.Bucket == filesBucket {
+			c.Version = version.String()
+		}
+	}
+}
+
+// valueOf returns the put that a record claims to hold.
+func (s *sim) valueOf(r *record.Record) history.Value {
+	switch put := s.puts[r.Meta.ETag]; {
+	case !r.Live:
+		return history.Absent
+	case put == nil || put.size != r.Size:
+		return history.Garbled
+	default:
+		return put.Value
+	}
+}
+
+func etag(v history.Value) string { return strconv.FormatUint(uint64(v), 10) }
+
+// get reads a key: its record, its bytes or a range of them.
+func (s *sim) get(n *node, k *key, done then) {
+	c, read := s.newCall(k, history.Get), coord.Read{Bucket: k.Bucket, Key: k.Name}
+	var offset, length int64
+	if whole := s.Chance(0.7); whole || s.Chance(0.5) {
+		read.Range = func(r *record.Record) (int64, int64) {
+			if offset, length = 0, r.Size; !whole {
+				offset = s.Int64N(r.Size + 1)
+				length = s.Int64N(r.Size - offset + 1)
+			}
+			return offset, length
+		}
+	}
+	s.on(n, func(co *coord.Coordinator) {
+		s.Logf("%s: get %v", n.name, k.Key)
+		bucket := s.bucketID(k)
+		file, err := co.Read(read)
+		switch {
+		case err == nil:
+			c.Value = s.valueOf(&file.Record)
+			s.answer(c, history.OK, file.Origin)
+			s.acknowledged(k, bucket, file.Version)
+			s.Logf("%s: get %v found %v", n.name, k.Key, recordText{&file.Record})
+			err = s.download(c, file, offset, length)
+		case errors.Is(err, coord.ErrNoSuchKey), errors.Is(err, coord.ErrNoSuchBucket):
+			s.Logf("%s: get %v: %v", n.name, k.Key, err)
+			s.answer(c, history.OK, record.Version{})
+			err = nil
+		}
+		if err != nil {
+			s.Logf("%s: get %v failed: %v", n.name, k.Key, err)
+		}
+		done(err == nil)
+	})
+}
+
+// download checks a body. One that breaks off is no wrong answer, since its file may have been replaced meanwhile.
+func (s *sim) download(c *call, file *coord.File, offset, length int64) (err error) {
+	got := &verifier{value: c.Value, offset: offset}
+	if file.Body != nil {
+		_, err = file.Body.WriteTo(got)
+	}
+	if got.wrong || err == nil && got.offset != offset+length {
+		c.Value = history.Garbled
+	}
+	return err
+}
+
+// list reads a bucket page by page.
+func (s *sim) list(n *node, bucket, prefix, from string, limit int) {
+	s.on(n, func(co *coord.Coordinator) {
+		for range s.keys { // a page moves on by at least one key
+			began := s.clock()
+			page, err := co.List(bucket, prefix, from, limit)
+			s.Logf("%s: list %s from %q: %d files, next %q, error %v", n.name, bucket, from, len(page.Files), page.Next, err)
+			if err != nil {
+				return
+			}
+			s.listed(bucket, prefix, from, page, began)
+			if from = page.Next; page.Last {
+				return
+			}
+			s.reach(pagedListing)
+		}
+	})
+}
+
+// listed records a page as a read of each name in its range, so that a page with no file in it is checked too.
+func (s *sim) listed(bucket, prefix, from string, page coord.Page, began time.Duration) {
+	files := page.Files
+	for _, k := range slices.SortedFunc(slices.Values(s.keys), func(a, b *key) int { return strings.Compare(a.Name, b.Name) }) {
+		if k.Bucket != bucket || !strings.HasPrefix(k.Name, prefix) || k.Name < from || !page.Last && k.Name >= page.Next {
+			continue
+		}
+		c, version := s.newCall(k, history.Head), record.Version{}
+		if c.Start = began; len(files) > 0 && files[0].Name == k.Name {
+			c.Value, version, files = s.valueOf(&files[0].Record), files[0].Record.Origin, files[1:]
+		}
+		s.answer(c, history.OK, version)
+	}
+	if len(files) > 0 {
+		s.failf(History, "%s/%s was listed twice, out of order or out of range", bucket, files[0].Name)
+	}
+}
+
+func (s *sim) createBucket(name string) {
+	if n := s.coordinator(nil); n != nil {
+		s.on(n, func(co *coord.Coordinator) { s.Logf("%s: create bucket %s: %v", n.name, name, co.CreateBucket(name)) })
+	}
+}
+
+// recycleBucket empties the scratch bucket, deletes it while other clients write to it, and creates it again.
+func (s *sim) recycleBucket() {
+	n := s.coordinator(nil)
+	if n == nil {
+		return
+	}
+	scratch := s.keys[s.files:]
+	for _, k := range scratch {
+		s.write(n, s.newWrite(k, true, false), func(bool) {})
+	}
+	wait := s.Between(0, 500*ms)
+	s.during(wait+s.UpTo(30*s.syncTime), func() {
+		if other := s.coordinator(nil); other != nil && s.Chance(0.6) {
+			s.write(other, s.newWrite(world.Pick(s.World, scratch...), false, false), func(bool) {})
+		}
+	})
+	s.during(wait+s.Between(0, 2*time.Second), func() { s.createBucket(scratchBucket) })
+	process := n.process
+	s.on(n, func(co *coord.Coordinator) {
+		env.Sleep(process, wait)
+		began := s.clock()
+		err := co.DeleteBucket(scratchBucket)
+		if s.Logf("%s: delete bucket %s: %v", n.name, scratchBucket, err); err == nil {
+			s.listed(scratchBucket, "", "", coord.Page{Last: true}, began)
+		}
+	})
+}
+
+func (s *sim) checkHistory() error {
+	var h history.History
+	for _, c := range s.calls {
+		if c.Outcome == history.Unknown {
+			c.End = s.clock()
+		}
+		h.Add(c.Op)
+	}
+	// A storm may refuse a key for as long as it lasts. The limits are checked where a single fault is in force.
+	if err := h.Check(env.Forever).Err(); err != nil {
+		return fmt.Errorf("%w: %w", History, err)
+	}
+	return nil
+}

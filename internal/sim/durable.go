@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
+)
+
+// invariantsEvery is how often the invariants are checked while disks change. They are also checked at every change
+// of the config and at every acknowledgement.
+const invariantsEvery = 25 * ms
+
+// fact is what is known of a key from outside the servers.
+type fact struct {
+	// acknowledged is the highest version that a client has been told of.
+	acknowledged record.Version
+	// forgettable is the highest tombstone that a floor has passed. Nothing at or below it needs to be kept.
+	forgettable record.Version
+}
+
+// bucketID returns 0 if the key's bucket does not exist.
+func (s *sim) bucketID(k *key) record.BucketID {
+	if b := s.config.BucketNamed(k.Bucket); b != nil {
+		return b.ID
+	}
+	return 0
+}
+
+func (s *sim) fact(k record.Key) *fact {
+	if s.facts[k] == nil {
+		s.facts[k] = &fact{}
+	}
+	return s.facts[k]
+}
+
+// acknowledged is told of each version that a client learns, and of the bucket's id when it asked.
+func (s *sim) acknowledged(k *key, bucket record.BucketID, v record.Version) {
+	if bucket == 0 || bucket != s.bucketID(k) {
+		return
+	}
+	if f := s.fact(record.Key{Bucket: bucket, Name: k.Name}); v.Above(f.acknowledged) {
+		f.acknowledged = v
+		s.checkKey(k)
+	}
+}
+
+func (s *sim) recordOf(st *store.Store, k record.Key) record.Record {
+	e, err := st.Get(k, false)
+	if err != nil {
+		s.Fail(err)
+	}
+	return e.Record
+}
+
+func (s *sim) hasBytes(st *store.Store, k record.Key, r *record.Record) bool {
+	return !slices.ContainsFunc(r.Blobs, func(b record.Blob) bool {
+		missing, err := st.Missing(k, b)
+		return err != nil || len(missing) > 0
+	})
+}
+
+// checkSynced holds, at the moment when a write is acknowledged, that it would survive a power loss on two servers:
+// two have its record or a higher one, and two have its bytes or a higher record. It reads the bytes from copies of
+// the disks that keep only what was synced. A server that has lost its disk since the write began is the one fault.
+func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, began int) {
+	k := record.Key{Bucket: bucket, Name: c.Key.Name}
+	r := s.config.RouteOf(k)
+	if r == nil || !v.Above(s.fact(k).forgettable) {
+		return
+	}
+	var disks []*store.Store
+	var mine *record.Record
+	records, higher, excused := 0, 0, 0
+	for _, id := range config.OwnersOf(r.Windows) {
+		n := s.node(id)
+		if n.rotten || n.lostStep > began {
+			excused = 1
+			continue
+		}
+		st := s.synced(n, n.disk)
+		if st == nil {
+			return
+		}
+		disks = append(disks, st)
+		switch held := s.recordOf(st, k); {
+		case held.Origin == v:
+			records, mine = records+1, &held
+		case held.Version.Above(v):
+			records, higher = records+1, higher+1
+		}
+	}
+	need := config.Quorum - excused
+	if records < need {
+		s.failf(Synced, "%v was acknowledged as %v with its record synced on %d servers", writeText{c}, versionText(v), records)
+	}
+	if higher >= need || mine == nil || c.Kind != history.Put {
+		return
+	}
+	if copies := count(disks, func(st *store.Store) bool { return intact(st, k, mine, c.Value) }); copies < need {
+		s.failf(Synced, "%v was acknowledged as %v with its bytes synced on %d servers", writeText{c}, versionText(v), copies)
+	}
+}
+
+// intact reports whether a store can read back all the bytes of a put's record.
+func intact(st *store.Store, k record.Key, r *record.Record, value history.Value) bool {
+	got := &verifier{value: value}
+	if len(r.Blobs) == 0 {
+		e, err := st.Get(k, true)
+		if err != nil || e.Record.Version.Above(r.Version) && e.Record.Origin != r.Origin {
+			return err == nil
+		}
+		_, _ = got.Write(e.Record.Inline)
+	}
+	for _, b := range r.Blobs {
+		for i := range b.Chunks() {
+			chunk, _, err := st.ReadChunk(k, b.ID, i)
+			if err != nil {
+				return false
+			}
+			_, _ = got.Write(chunk)
+		}
+	}
+	return !got.wrong && got.offset == r.Size
+}
+
+func count[T any](items []T, match func(T) bool) (n int) {
+	for _, item := range items {
+		if match(item) {
+			n++
+		}
+	}
+	return n
+}

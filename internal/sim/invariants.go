@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
+)
+
+func (s *sim) watchInvariants() {
+	s.After(invariantsEvery, s.watchInvariants)
+	if s.changed {
+		s.checkInvariants()
+	}
+}
+
+// checkInvariants finds a loss when it happens, whether or not a client ever picks the quorum that would show it.
+func (s *sim) checkInvariants() {
+	s.changed = false
+	for _, k := range s.keys {
+		s.checkKey(k)
+	}
+}
+
+// holding is what one owner would show for a key.
+type holding struct {
+	*node
+	record.Record
+	known    bool // its disk can be read
+	hasBytes []*node
+}
+
+// checkKey tries every quorum that a read under the latest config could use, with each server destroyed in turn,
+// or with none while an earlier loss has not been made good.
+func (s *sim) checkKey(name *key) {
+	k := record.Key{Bucket: s.bucketID(name), Name: name.Name}
+	r := s.config.RouteOf(k)
+	if r == nil {
+		return
+	}
+	held := s.holdings(k, r)
+	s.checkQuorums(k, r, held, nil)
+	if s.degraded() == nil {
+		for _, h := range held {
+			s.checkQuorums(k, r, held, h.node)
+		}
+	}
+}
+
+func (s *sim) holdings(k record.Key, r *config.Route) []holding {
+	owners, f := config.OwnersOf(r.Windows), s.fact(k)
+	held := make([]holding, len(owners))
+	for i, id := range owners {
+		h := &held[i]
+		h.node = s.node(id)
+		st := s.view(h.node)
+		if h.known = st != nil; h.known {
+			h.Record = s.recordOf(st, k)
+		}
+		if h.leftover(k, r) {
+			h.Record = record.Record{}
+		}
+		if !h.Live && h.Stamp < r.Floor() {
+			f.forgettable = f.forgettable.Max(h.Version)
+		}
+	}
+	for i := range held {
+		h := &held[i]
+		if j := slices.IndexFunc(held[:i], func(o holding) bool { return o.Version == h.Version }); j >= 0 {
+			h.hasBytes = held[j].hasBytes
+			continue
+		}
+		for _, other := range held {
+			if len(h.Blobs) > 0 && other.known && s.hasBytes(s.view(other.node), k, &h.Record) {
+				h.hasBytes = append(h.hasBytes, other.node)
+			}
+		}
+	}
+	return held
+}
+
+// leftover reports whether the record predates a floor that its server did not finish and may not have heard of.
+// The server must drop it before it answers under that floor. Once it has scanned under the floor, it has done so.
+func (h *holding) leftover(k record.Key, r *config.Route) bool {
+	floor := &r.Windows[0]
+	finished := floor.Owners.Has(h.id) && !h.lacks(floor)
+	return !finished && h.Stamp < floor.Num && h.scanned[k] < floor.Num
+}
+
+// scanning is told of every scan that a server sends.
+func (s *sim) scanning(n *node, scan *wire.Scan) {
+	for _, sr := range scan.Routes {
+		r := n.coord.Config().Route(sr.Under.Route)
+		for _, name := range s.keys {
+			if k := (record.Key{Bucket: s.bucketID(name), Name: name.Name}); r != nil && r.Span.Has(k) {
+				n.scanned[k] = max(n.scanned[k], sr.Under.Floor)
+			}
+		}
+	}
+}
+
+func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destroyed *node) {
+	// least is the lowest winner over all choices of two owners from each window.
+	var least record.Version
+	var readable []*holding
+	for _, w := range r.Consulted(r.Last().Num) {
+		var lowest, second record.Version
+		voters := 0
+		for i := range held {
+			h := &held[i]
+			// An owner that has only restarted may be vouched for at any moment, so it stays in.
+			ignored := h.lacks(&w) && (h.unregistered != nil || !w.Counts(h.id, s.config.Since(r, h.id)))
+			if !w.Owners.Has(h.id) || h.node == destroyed || !h.known || ignored {
+				continue
+			}
+			switch readable, voters = append(readable, h), voters+1; {
+			case voters == 1:
+				lowest = h.Version
+			case lowest.Above(h.Version):
+				lowest, second = h.Version, lowest
+			case voters == 2 || second.Above(h.Version):
+				second = h.Version
+			}
+		}
+		least = least.Max(second)
+	}
+	f := s.fact(k)
+	fail := func(check Check, problem string) {
+		if destroyed != nil {
+			problem = "with " + destroyed.name + " destroyed, " + problem
+		}
+		s.failf(check, "%s: %s; %v is acknowledged\n%s%s", k.Name, problem, versionText(f.acknowledged), describeHoldings(held), s.describeRoutes())
+	}
+	if f.acknowledged.Above(least.Max(f.forgettable)) {
+		fail(Value, fmt.Sprintf("a read could pick %v", versionText(least)))
+	}
+	for _, h := range readable {
+		switch {
+		case !h.Live || least.Above(h.Version):
+		case f.acknowledged.Above(h.Version):
+			fail(Value, fmt.Sprintf("a read could bring back %v from %s", versionText(h.Version), h.name))
+		case len(h.Blobs) > 0 && !slices.ContainsFunc(h.hasBytes, func(n *node) bool { return n != destroyed }):
+			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", versionText(h.Version), h.name))
+		}
+	}
+}

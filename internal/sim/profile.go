@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/sim/world"
+	"baton.example/baton/internal/store"
+)
+
+const (
+	ms      = time.Millisecond
+	maxSkew = 2 * time.Second
+)
+
+// profile is what a seed stresses. Most faults are off in most seeds: a run with few kinds of trouble gets much
+// further into each of them, and does not hide one stale value behind the next write.
+type profile struct {
+	// isDrill replaces the storm by a single fault, under which the time limits are strict.
+	isDrill bool
+
+	servers, zones, controls int
+	settings                 config.Settings
+	tuning                   store.Tuning
+	scanPage, compactEvery   int
+	skew, syncTime           time.Duration
+
+	length time.Duration // of the storm
+	long   time.Duration // bounds delays, pauses and outages
+
+	// Clients. The chances of the kinds of request are tried in the order of the fields.
+	files, scratchFiles                             int
+	writes                                          int // how many more may begin
+	think                                           time.Duration
+	pList, pRead, pDelete, pConditional, pReserved  float64
+	pBlob, pLarge, pSlowUpload, pAbandon, pBoundary float64
+
+	// The operator.
+	churn                time.Duration
+	pHasty, pLoan, pUndo float64
+
+	// The network and the scheduler.
+	pLoss, pSlow, pRepeat, pStall      float64
+	pShun, pLone, pPartial, pNoRepair  float64
+	pSlowScan, pSlowConfig, pLoneCrash float64
+	pSilent                            float64 // that a message is lost without the caller being told
+
+	// Faults.
+	faultGap         time.Duration
+	faults           []fault
+	pJolt, pLoseDisk float64
+	pUnsure          float64
+}
+
+func drawProfile(w *world.World) profile {
+	chance := func(choices ...float64) float64 { return world.Pick(w, choices...) }
+	span := func(choices ...time.Duration) time.Duration { return world.Pick(w, choices...) }
+	p := profile{
+		isDrill: w.Chance(0.12),
+
+		servers: world.Pick(w, 5, 6, 6, 7), zones: world.Pick(w, 3, 7, 7), controls: world.Pick(w, 1, 1, 2, 3),
+		settings: config.Settings{
+			LookBack: span(0, 0, 0, 200*ms, 5*time.Second), RenewEvery: span(300*ms, time.Second, 3*time.Second),
+			Grace: span(0, 0, 0, 0, 1500*ms), ReplaceAfter: time.Hour,
+		},
+		tuning: store.Tuning{
+			SegmentSize: world.Pick[int64](w, 8<<10, 16<<10, 64<<10), Reserve: 256 << 10,
+			Checkpoint: span(time.Second, 5*time.Second), Retention: span(2*time.Second, time.Minute), Scrub: 10 * time.Second,
+		},
+		scanPage: world.Pick(w, 1, 2, 0), compactEvery: world.Pick(w, 5, 0),
+		skew: span(0, 200*ms, maxSkew), syncTime: span(ms, ms, 10*ms, 40*ms),
+
+		length: span(3*time.Second, 6*time.Second, 12*time.Second), long: span(500*ms, 2*time.Second, 6*time.Second),
+
+		files: world.Pick(w, 1, 1, 2, 3, 5), scratchFiles: world.Pick(w, 0, 0, 0, 1, 2),
+		writes: 60, think: span(100*ms, 400*ms, 1500*ms),
+		pList: chance(0, 0.1, 0.3), pRead: chance(0.3, 0.6), pDelete: chance(0.1, 0.35, 0.6),
+		pConditional: chance(0, 0, 0.3, 0.9), pReserved: chance(0, 0, 0.2, 0.7),
+		pBlob: chance(0, 0.5, 1, 1), pLarge: chance(0, 0, 0, 0, 0, 0, 0, 0, 0, 0.15), pSlowUpload: chance(0, 0.1, 0.4),
+		pAbandon: chance(0, 0, 0.3), pBoundary: chance(0, 0.5, 0.75),
+
+		churn:  span(400*ms, 1500*ms, 4*time.Second),
+		pHasty: chance(0.05, 0.3, 1), pLoan: chance(0, 0, 0.3), pUndo: chance(0, 0.1, 0.4),
+
+		pLoss: chance(0, 0, 0.02, 0.1), pSlow: chance(0, 0.01, 0.05, 0.15), pRepeat: chance(0, 0.02, 0.2), pStall: chance(0, 0.001, 0.01),
+		pShun: chance(0, 0.7, 0.95), pLone: chance(0, 0.2, 0.6), pPartial: chance(0, 0.3, 0.9), pNoRepair: chance(0, 0.9, 1),
+		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0.05, 0.3), pLoneCrash: chance(0, 0.2, 0.9), pSilent: chance(0, 0.2, 1),
+
+		faultGap: span(400*ms, 1500*ms, 5*time.Second),
+		pJolt:    chance(0, 0, 0.01, 0.05), pLoseDisk: chance(0, 0.5), pUnsure: chance(0, 0, 0.1),
+	}
+	if w.Chance(0.6) { // a quiet network and a few writes, most of them partial and at a boundary
+		p.writes, p.think, p.files = 3+w.IntN(10), span(500*ms, 2*time.Second), world.Pick(w, 1, 1, 2, 3)
+		p.pLoss, p.pSlow, p.pStall = 0, chance(0, 0.01), 0
+		p.pShun, p.pLone, p.pPartial, p.pNoRepair = chance(0.7, 0.95), chance(0.3, 0.6), 0.9, chance(0.9, 1)
+		p.pBoundary, p.pSilent = chance(0.5, 0.75), chance(0, 0.2)
+	}
+	for f := range numFaults {
+		if w.Chance(0.25) {
+			p.faults = append(p.faults, f)
+		}
+	}
+	return p
+}

@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/sim/world"
+)
+
+const (
+	// refusalLimit is the longest that a single fault may refuse a key.
+	refusalLimit = 5 * time.Second
+	// restartLimit is the longest after a restart of everything. The end of a storm is held to it too.
+	restartLimit = 15 * time.Second
+	// settleLimit bounds the waits for the control plane, on which no request depends.
+	settleLimit = time.Minute
+	retryAfter  = 50 * ms
+	// drillLength is how long clients keep asking after a drill's fault.
+	drillLength = 4 * time.Second
+)
+
+// prober asks for every key, again and again, through any coordinator but the faulty one.
+type prober struct {
+	*sim
+	faulty *node
+	// limit is how long a request may take, retries included.
+	limit   time.Duration
+	waiting int
+}
+
+// insist repeats a request until it is answered. The client asks elsewhere once its coordinator is dead or faulty.
+func (p *prober) insist(what string, request func(*node, then), next func()) {
+	answered, attempt := false, 0
+	p.waiting++
+	var try func()
+	try = func() {
+		attempt++
+		n, mine, failed := p.coordinator(p.faulty), attempt, false
+		var process *world.Process
+		if n != nil {
+			process = n.process
+			request(n, func(ok bool) {
+				if failed = !ok; ok && !answered && mine == attempt {
+					answered = true
+					p.waiting--
+					next()
+				}
+			})
+		}
+		var watch func()
+		watch = func() {
+			switch {
+			case answered:
+			case n == nil || failed || process.Dead() || n == p.faulty:
+				try()
+			default:
+				p.After(retryAfter, watch)
+			}
+		}
+		p.After(retryAfter, watch)
+	}
+	try()
+	limit := p.limit
+	p.After(limit, func() {
+		if !answered {
+			p.failf(Stuck, "%s was refused for more than %v\n%s", what, limit, p.describeRoutes())
+		}
+	})
+}
+
+func (p *prober) read(k *key, next func()) {
+	p.insist(fmt.Sprint("a read of ", k.Key), func(n *node, done then) { p.get(n, k, done) }, next)
+}
+
+func (p *prober) change(k *key, next func()) {
+	p.insist(fmt.Sprint("a write of ", k.Key), func(n *node, done then) {
+		p.write(n, p.newWrite(k, p.Chance(p.pDelete), p.Chance(p.pConditional)), done)
+	}, next)
+}
+
+// everyKey makes one request for each key, and waits for the answers.
+func (p *prober) everyKey(request func(*key, func())) {
+	for _, k := range p.keys {
+		request(k, func() {})
+	}
+	p.finish()
+}
+
+func (p *prober) finish() {
+	p.await("the requests", 2*restartLimit, func() bool { return p.waiting == 0 })
+}
+
+// outlastOneFault ends every fault of the storm but one. Every key must be served and the last window must settle.
+// A lost disk that has not been made good is that one fault, whether or not its server is also out of reach.
+func (s *sim) outlastOneFault() {
+	p := &prober{sim: s, faulty: s.degraded(), limit: restartLimit}
+	if p.faulty == nil {
+		p.faulty = s.victim()
+	} else if s.Chance(0.5) {
+		p.faulty = nil
+	}
+	if s.mendAll(nil); p.faulty != nil {
+		s.disable(p.faulty)
+	}
+	p.everyKey(p.read)
+	s.awaitSettled()
+	p.limit = refusalLimit
+	p.everyKey(p.read)
+	if s.Chance(0.5) { // or else the storm's last writes stay, to be checked after the floor has risen
+		p.everyKey(p.change)
+	}
+}
+
+// disable takes a server out until mendAll.
+func (s *sim) disable(n *node) {
+	switch s.IntN(6) {
+	case 0:
+		s.kill(n)
+	case 1:
+		s.cutPower(n)
+	case 2:
+		s.pause(n.process)
+	case 3:
+		s.isolate(n.name, true, true)
+	case 4:
+		s.isolate(n.name, true, false)
+	default:
+		s.isolate(n.name, false, true)
+	}
+}
+
+// awaitSettled waits until every window that is fixed by now, or a later one, has settled.
+func (s *sim) awaitSettled() {
+	fixed := s.config.Version
+	s.await("settling", settleLimit, func() bool {
+		return s.everyRoute(func(r *config.Route) bool {
+			return r.Settled == r.Last().Num || r.Window(r.Settled+1).FixedAt > fixed
+		})
+	})
+}
+
+func (s *sim) everyRoute(holds func(*config.Route) bool) bool {
+	for r := range s.config.Routes() {
+		if !holds(r) {
+			return false
+		}
+	}
+	return true
+}
+
+// drill brings one fault to a healthy cluster, close to a boundary, while clients read and write every key.
+func (s *sim) drill() {
+	p := &prober{sim: s, limit: refusalLimit}
+	boundary := s.Between(time.Second, 4*time.Second)
+	at := boundary + s.UpTo(time.Second) - s.UpTo(time.Second)
+	everything := s.Chance(0.15)
+	if everything {
+		p.limit = restartLimit
+	}
+	end := s.Elapsed() + at + drillLength
+	for _, k := range s.keys {
+		var again func()
+		again = func() {
+			s.After(s.Between(0, 600*ms), func() {
+				if s.Elapsed() < end {
+					world.Pick(s.World, p.read, p.change)(k, again)
+				}
+			})
+		}
+		p.change(k, again)
+	}
+	s.move(boundary)
+	s.Run(at / 2)
+	n := s.victim()
+	s.backUp(n)
+	s.Run(at - at/2)
+
+	settles := true
+	switch kind := s.IntN(10); {
+	case everything:
+		s.restartEverything()
+	case kind == 0:
+		s.killMember(s.controller())
+		settles = len(s.members) > 1
+	case kind == 1:
+		s.stopLedger()
+		settles = false
+	case kind == 2:
+		s.fill(n)
+		p.faulty = n
+	case kind == 3:
+		s.jump(n.process)
+	case kind <= 5:
+		if s.cutPower(n); s.Chance(0.6) {
+			s.loseDisk(n)
+		}
+		s.After(s.UpTo(3*time.Second), func() { s.boot(n) })
+	default:
+		p.faulty = s.victim()
+		s.disable(p.faulty)
+	}
+	s.Run(drillLength)
+	if p.finish(); settles {
+		s.awaitSettled()
+	}
+}

@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/sim/world"
+	"baton.example/baton/internal/wire"
+)
+
+// Mark is something that a run may reach. A check that passes says nothing about a path that no seed took.
+type Mark string
+
+// Reached counts how often each mark was reached.
+type Reached map[Mark]int
+
+const (
+	blobWritten        Mark = "blob written"
+	largeWritten       Mark = "blob of several chunks written"
+	conditionalWritten Mark = "conditional write took effect"
+	conditionFailed    Mark = "condition failed"
+	reservedTwice      Mark = "reserved write acknowledged twice"
+	reservationExpired Mark = "reservation expired"
+	abandonedWrite     Mark = "abandoned write stopped"
+	indeterminateWrite Mark = "indeterminate write"
+	refusedAsFull      Mark = "write refused as full"
+	pagedListing       Mark = "listing of several pages"
+	loneRecord         Mark = "record sent to one owner"
+
+	redirected      Mark = "redirect"
+	belowMark       Mark = "refused below the mark"
+	belowImplied    Mark = "refused below the mark by a former owner"
+	belowPromise    Mark = "refused below a promise"
+	writeBack       Mark = "write-back"
+	holdRestaged    Mark = "blob restaged by Hold"
+	partialScan     Mark = "scan read by name over several pages"
+	pagedScan       Mark = "scan of the log over several pages"
+	collected       Mark = "entries collected"
+	cursorSurvived  Mark = "cursor survived its source's restart"
+	cursorVoided    Mark = "cursor void at its source"
+	plannedPreCopy  Mark = "planned owner scanned another"
+	configFromPeer  Mark = "config passed between servers"
+	configSnapshot  Mark = "config sent as a snapshot"
+	forgotTombstone Mark = "tombstone forgotten"
+	forgotInGrace   Mark = "tombstone forgotten after a grace period"
+
+	floorRose      Mark = "floor rose in a storm"
+	hastyWindow    Mark = "window fixed before the last had settled"
+	disjointOwners Mark = "all three owners replaced"
+	loanFixed      Mark = "loan"
+	cancelledPlan  Mark = "plan cancelled"
+	handedBack     Mark = "plan handed back"
+	windowClosed   Mark = "closed window"
+	bucketReopened Mark = "closed bucket reopened"
+	bucketDeleted  Mark = "bucket deleted"
+	bucketRemade   Mark = "bucket created again"
+	vouch          Mark = "vouch"
+	twoControllers Mark = "two controllers"
+
+	powerLoss              Mark = "power loss"
+	everythingRestarted    Mark = "restart of everything"
+	diskErrorStoppedServer Mark = "disk error stopped a server"
+	bitRot                 Mark = "bit rot"
+	emptyDisk              Mark = "empty disk"
+	oldDisk                Mark = "old disk"
+	rollbackSeenByWitness  Mark = "rollback seen only by a witness"
+
+	corruptDiskSetAside Mark = "corrupt disk set aside"
+	rollbackUnseen      Mark = "rollback that nobody saw"
+	knownLimit          Mark = "run ended at the known limit"
+)
+
+// Expected returns the marks that a few hundred seeds must reach between them.
+func Expected() []Mark {
+	return []Mark{
+		blobWritten, largeWritten, conditionalWritten, conditionFailed, reservedTwice, reservationExpired, abandonedWrite,
+		indeterminateWrite, refusedAsFull, pagedListing, loneRecord,
+		redirected, belowMark, belowImplied, belowPromise, writeBack, holdRestaged, partialScan, pagedScan, collected,
+		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
+		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
+		bucketDeleted, bucketRemade, vouch, twoControllers,
+		powerLoss, everythingRestarted, diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,
+	}
+}
+
+func (s *sim) reach(m Mark) { s.reached[m]++ }
+
+func (s *sim) reachIf(m Mark, reached bool) {
+	if reached {
+		s.reach(m)
+	}
+}
+
+func (s *sim) countWrite(c *call) {
+	s.reachIf(blobWritten, c.size > record.InlineLimit)
+	s.reachIf(largeWritten, c.size > record.ChunkSize)
+	s.reachIf(conditionalWritten, c.Condition != history.Always)
+}
+
+func (s *sim) countDelta(before *config.Config, d *config.Delta) {
+	s.reachIf(floorRose, len(d.Complete) > 0 && s.storming)
+	s.reachIf(vouch, len(d.Vouch) > 0)
+	s.reachIf(bucketDeleted, len(d.DeleteBuckets) > 0)
+	s.reachIf(bucketRemade, len(d.CreateBuckets) > 0 && int(s.config.LastBucket) > len(s.buckets()))
+	for _, f := range d.Fix {
+		if r := before.Route(f.Route); r != nil {
+			s.reachIf(hastyWindow, r.Settled < r.Last().Num)
+			s.reachIf(disjointOwners, !slices.ContainsFunc(f.Owners[:], r.Last().Owners.Has))
+			s.reachIf(loanFixed, f.Loan)
+			s.reachIf(windowClosed, f.Closed)
+			s.reachIf(bucketReopened, r.Last().Closed && !f.Closed)
+		}
+	}
+}
+
+// observe sees every packet as it is sent.
+func (s *sim) observe(p *world.Packet) {
+	from, req := s.nodeNamed(p.From), p.Request
+	switch {
+	case p.Reply != nil:
+		s.observeReply(from, p)
+	case req.Commit != nil:
+		s.checkAbandoned(req.Commit)
+		put := s.puts[req.Commit.Record.Meta.ETag]
+		s.reachIf(writeBack, put != nil && !slices.Contains(put.writers, from))
+	case req.Scan != nil && from.serving():
+		s.scanning(from, req.Scan)
+	}
+}
+
+func (s *sim) observeReply(from *node, p *world.Packet) {
+	req, reply := p.Request, p.Reply
+	switch {
+	case reply.Status == wire.Redirect:
+		s.reach(redirected)
+	case reply.Status == wire.BelowPromise:
+		s.reach(belowPromise)
+	case reply.Status == wire.BelowMark:
+		s.reach(belowMark)
+		if req.Query != nil {
+			r := s.config.Route(req.Query.Under.Route)
+			s.reachIf(belowImplied, r != nil && !slices.Contains(config.OwnersOf(r.Windows), from.id))
+		}
+	case reply.Status != wire.OK:
+	case req.Hold != nil:
+		s.reachIf(holdRestaged, reply.Missing == 0)
+	case req.Collect != nil:
+		s.reach(collected)
+	case req.Watch != nil:
+		s.reachIf(configFromPeer, from != nil && len(reply.Watch.Deltas) > 0)
+		s.reachIf(configSnapshot, len(reply.Watch.Snapshot) > 0)
+	case req.Scan != nil:
+		for i, v := range reply.Scan.Routes {
+			if v.Status == wire.OK {
+				s.observeScan(req.From.Server, from.id, req.Scan.Routes[i], v)
+			}
+		}
+	}
+}
+
+func (s *sim) observeScan(reader, source config.ServerID, asked wire.ScanRoute, v wire.ScanVerdict) {
+	s.reachIf(partialScan, v.Cursor.Partial)
+	s.reachIf(pagedScan, !v.Cursor.Partial && !v.Done)
+	if log := asked.Cursor.Log; log.Epoch != 0 && log.Epoch != v.Cursor.Log.Epoch {
+		if s.node(source).store.Continues(log) {
+			s.reach(cursorSurvived)
+		} else {
+			s.reach(cursorVoided)
+		}
+	}
+	if r := s.config.Route(asked.Under.Route); r != nil && len(r.Planned) > 0 {
+		owners := config.OwnersOf(r.Windows)
+		s.reachIf(plannedPreCopy, !slices.Contains(owners, reader) && !slices.Contains(owners, source))
+	}
+}

@@ -1,0 +1,119 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/sim"
+)
+
+type options struct {
+	first, seeds, replay uint64
+	failures             int
+}
+
+// flags are the test binary's command line.
+var flags options //nolint:gochecknoglobals // package testing offers no other way from TestMain to a test
+
+func TestMain(m *testing.M) {
+	flag.Uint64Var(&flags.first, "first", 1, "the first seed of TestSeeds")
+	flag.Uint64Var(&flags.seeds, "seeds", 400, "how many seeds TestSeeds runs")
+	flag.IntVar(&flags.failures, "failures", 1, "how many failing seeds end TestSeeds")
+	flag.Uint64Var(&flags.replay, "seed", 0, "the seed that TestReplay traces")
+	// A run allocates fast and keeps little, so by default most of the time goes on collecting a tiny heap.
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+// batch sums the results of many seeds.
+type batch struct {
+	mu      sync.Mutex
+	seeds   int
+	steps   int
+	elapsed time.Duration
+	reached sim.Reached // how many seeds reached each mark
+	failed  []string
+}
+
+// add reports whether to go on.
+func (b *batch) add(seed uint64, r sim.Result) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.seeds, b.steps, b.elapsed = b.seeds+1, b.steps+r.Steps, b.elapsed+r.Elapsed
+	for mark := range r.Reached {
+		b.reached[mark]++
+	}
+	if r.Err != nil {
+		b.failed = append(b.failed, fmt.Sprintf("seed %d: %v", seed, r.Err))
+	}
+	return len(b.failed) < flags.failures
+}
+
+func TestSeeds(t *testing.T) {
+	b, goroutines := batch{reached: sim.Reached{}}, runtime.NumGoroutine()
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1) - 1; i < flags.seeds && b.add(flags.first+i, sim.Run(flags.first+i, nil)); {
+				i = taken.Add(1) - 1
+			}
+		})
+	}
+	workers.Wait()
+
+	t.Logf("%d seeds from %d: %d events, %v of fake time", b.seeds, flags.first, b.steps, b.elapsed.Round(time.Second))
+	if len(b.failed) > 0 {
+		t.Fatalf("%s\nreplay one with: go test ./internal/sim -run TestReplay -seed N", strings.Join(b.failed, "\n"))
+	}
+	for _, mark := range slices.Sorted(maps.Keys(b.reached)) {
+		t.Logf("%7d seeds: %s", b.reached[mark], mark)
+	}
+	for _, mark := range sim.Expected() {
+		if b.reached[mark] == 0 {
+			t.Errorf("no seed reached: %s", mark)
+		}
+	}
+	if left := runtime.NumGoroutine() - goroutines; left > runtime.GOMAXPROCS(0) { // the workers may not quite have gone
+		t.Errorf("%d goroutines are left over", left)
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if flags.replay == 0 {
+		t.Skip("needs -seed")
+	}
+	if err := sim.Run(flags.replay, os.Stdout).Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestASeedReplaysExactly also holds the product to the rules of package env: a map's order or a real clock shows here.
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := flags.first; seed <= flags.first+flags.seeds/20; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			var first, second strings.Builder
+			traced, _, plain := sim.Run(seed, &first), sim.Run(seed, &second), sim.Run(seed, nil)
+			a, b := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
+			for i := range a {
+				if i >= len(b) || a[i] != b[i] {
+					t.Fatalf("the traces part at line %d:\n%s\n%s", i+1, a[i], b[min(i, len(b)-1)])
+				}
+			}
+			if traced.Steps != plain.Steps || traced.Elapsed != plain.Elapsed || !maps.Equal(traced.Reached, plain.Reached) {
+				t.Errorf("tracing changed the run:\n%+v\n%+v", traced, plain)
+			}
+		})
+	}
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/sim/world"
+	"baton.example/baton/internal/wire"
+)
+
+func (s *sim) newWrite(k *key, remove, conditional bool) *call {
+	c := s.newCall(k, history.Put)
+	if conditional {
+		if c.Condition, c.Match = history.IfMatch, k.lastSeen; c.Match == history.Absent {
+			c.Condition, remove = history.IfAbsent, false
+		}
+	}
+	if remove {
+		c.Kind = history.Delete
+		return c
+	}
+	switch c.Value = history.Value(len(s.calls)); {
+	case s.storming && s.Chance(s.pLarge):
+		c.size = world.Pick[int64](s.World, 1, 1, 2)*record.ChunkSize + 1 + s.Int64N(100)
+	case s.Chance(s.pBlob):
+		c.size = record.InlineLimit + 1 + s.Int64N(100)
+	default:
+		c.size = s.Int64N(100)
+	}
+	s.puts[etag(c.Value)] = c
+	return c
+}
+
+// write gives a call to one coordinator.
+func (s *sim) write(n *node, c *call, done then) {
+	s.attempt(n, c, nil, func(version record.Version, err error) {
+		switch {
+		case err == nil:
+			s.answer(c, history.OK, version)
+		case errors.Is(err, coord.ErrIndeterminate):
+			s.reach(indeterminateWrite)
+		case errors.Is(err, coord.ErrPrecondition):
+			s.reach(conditionFailed)
+			s.answer(c, history.ConditionFailed, version)
+		default:
+			s.answer(c, history.Refused, version)
+		}
+		done(c.Outcome == history.OK || c.Outcome == history.ConditionFailed || errors.Is(err, coord.ErrNoSuchBucket))
+	})
+}
+
+func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(record.Version, error)) {
+	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, Abandoned: func() bool { return c.abandoned }}
+	if c.Kind == history.Put {
+		b := &body{value: c.Value, size: c.size, rt: n.process}
+		if s.storming && s.Chance(s.pSlowUpload) {
+			b.stallAt, b.stall = s.Int64N(c.size+1), s.Between(0, s.long)
+		}
+		w.Body, w.Size = b, c.size
+		w.Describe = func() (record.Meta, error) { return record.Meta{ETag: etag(c.Value)}, nil }
+	}
+	if c.Condition != history.Always {
+		w.If = func(present *record.Record) error {
+			if s.valueOf(present) != c.Match {
+				return coord.ErrPrecondition
+			}
+			return nil
+		}
+	}
+	c.writers = append(c.writers, n)
+	s.on(n, func(co *coord.Coordinator) {
+		s.Logf("%s: %v", n.name, writeText{c})
+		bucket, began := s.bucketID(c.key), s.Steps()
+		version, err := co.Write(w)
+		s.Logf("%s: %v: version %v, error %v", n.name, writeText{c}, versionText(version), err)
+		switch {
+		case err == nil:
+			s.checkSynced(c, bucket, version, began)
+			s.acknowledged(c.key, bucket, version)
+			s.countWrite(c)
+		case errors.Is(err, coord.ErrAbandoned):
+			s.reach(abandonedWrite)
+		case errors.Is(err, coord.ErrFull):
+			s.reach(refusedAsFull)
+		case errors.Is(err, coord.ErrReservationExpired):
+			s.reach(reservationExpired)
+		}
+		done(version, err)
+	})
+}
+
+// writeReserved makes several attempts at one call, some at once and some long after. They take effect once.
+func (s *sim) writeReserved(n *node, c *call) {
+	var first record.Version
+	answered := func(version record.Version, err error) {
+		switch {
+		case err != nil:
+		case first.IsZero():
+			first = version
+			s.answer(c, history.OK, version)
+		case version.String() != first.String():
+			s.failf(History, "%v was acknowledged as %v and as %v", writeText{c}, versionText(first), versionText(version))
+		default:
+			s.reach(reservedTwice)
+		}
+	}
+	s.on(n, func(co *coord.Coordinator) {
+		reservation, err := co.Reserve(c.Key.Bucket, c.Key.Name)
+		if s.Logf("%s: reserve for %v: %v, error %v", n.name, writeText{c}, versionText(reservation.Version), err); err != nil {
+			s.answer(c, history.Refused, record.Version{})
+			return
+		}
+		for range 1 + s.IntN(3) {
+			s.during(world.Pick(s.World, 0, s.UpTo(s.long), s.Between(0, 2*s.long)), func() {
+				if other := s.coordinator(nil); other != nil {
+					s.attempt(other, c, &reservation, answered)
+				}
+			})
+		}
+	})
+}
+
+// abandon pauses a write's coordinator. Its client gives up, tries elsewhere and overwrites; then the coordinator wakes.
+func (s *sim) abandon(n *node, c *call) {
+	s.during(s.UpTo(8*s.syncTime), func() {
+		resume := s.pause(n.process)
+		s.during(s.Between(0, s.long), resume)
+		s.during(s.UpTo(s.long), func() {
+			c.abandoned = true
+			s.Logf("the client abandons %v", writeText{c})
+			s.writeElsewhere(n, c.key, c.Kind == history.Delete, func(bool) {
+				s.writeElsewhere(n, c.key, s.Chance(s.pDelete), func(bool) { resume() })
+			})
+		})
+	})
+}
+
+func (s *sim) writeElsewhere(avoid *node, k *key, remove bool, done then) {
+	if n := s.coordinator(avoid); n != nil && s.storming {
+		s.write(n, s.newWrite(k, remove, false), done)
+	}
+}
+
+// checkAbandoned sees every record that is sent. A version that was first sent while the client still waited cannot
+// have counted past what that client writes later. No other may ever be sent.
+func (s *sim) checkAbandoned(commit *wire.Commit) {
+	c, origin := s.puts[commit.Record.Meta.ETag], commit.Record.Origin
+	if c == nil || slices.Contains(c.origins, origin) {
+		return
+	}
+	if c.origins = append(c.origins, origin); c.abandoned {
+		s.failf(Abandoned, "%v was sent as %v after its client had gone", writeText{c}, versionText(origin))
+	}
+}
