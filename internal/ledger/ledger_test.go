@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -77,6 +79,45 @@ func TestMembersRejoinWhateverTheirDisks(t *testing.T) {
 	p.append(1)
 }
 
+func TestMemberJoinsAfterRaftHasTrimmedItsLog(t *testing.T) {
+	p := runningPlane(t, 3)
+	p.stop(1)
+	p.append(keptEntries) // each takes several entries
+	p.start(1)
+	p.expectConfig(1)
+	p.stop(0)
+	p.append(1)
+	p.expectConfig(1, 2)
+}
+
+// Two members commit in etcd, but one of them cannot write its archive.
+func TestVersionIsHiddenUntilAMajorityHasSyncedIt(t *testing.T) {
+	p := runningPlane(t, 3)
+	p.stop(2)
+	p.append(1)
+	p.expectConfig(0, 1)
+	healthy, stuck := p.members[0].get(), p.members[1].get().(*stint).archive
+	stuck.mu.Lock()
+	unstick := sync.OnceFunc(stuck.mu.Unlock)
+	defer unstick()
+	p.eventually("committing", func() error {
+		if err := healthy.Append(3, p.deltas[1]); err == nil {
+			t.Fatal("a version on one disk was acknowledged")
+		}
+		if v, err := healthy.Latest(); v != 3 {
+			return fmt.Errorf("the latest version is %d: %w", v, err)
+		}
+		return nil
+	})
+	if deltas, _, err := healthy.Read(2, 0); len(deltas) > 0 || err != nil {
+		t.Fatalf("a version on one disk was shown, or %v", err)
+	}
+	unstick()
+	if deltas, _, err := healthy.Read(2, time.Minute); len(deltas) != 1 {
+		t.Fatalf("the version was never released: %v", err)
+	}
+}
+
 func TestFiveMembersOutliveTwo(t *testing.T) {
 	p := runningPlane(t, 5)
 	p.stop(0, 3)
@@ -84,6 +125,21 @@ func TestFiveMembersOutliveTwo(t *testing.T) {
 	p.wipe(0, 3)
 	p.start(0, 3)
 	p.append(3)
+	p.expectConfig(0, 1, 2, 3, 4)
+}
+
+func TestMembersChangeAcrossARestart(t *testing.T) {
+	p := runningPlane(t, 5)
+	all := p.members
+	p.stop(0, 1, 2, 3, 4)
+	p.wipe(3, 4)
+	p.members = all[:3]
+	p.start(0, 1, 2)
+	p.append(3)
+	p.stop(0, 1, 2)
+	p.members = all
+	p.start(0, 1, 2, 3, 4)
+	p.append(1)
 	p.expectConfig(0, 1, 2, 3, 4)
 }
 

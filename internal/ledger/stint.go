@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -99,6 +100,7 @@ func (s *stint) close() {
 	s.tasks.Wait()
 	_ = s.client.Close() // it reports only its own cancellation
 	s.etcd.Close()
+	_ = os.RemoveAll(s.etcd.Config().Dir) // only to free the space: startEtcd makes sure
 }
 
 // follow copies etcd's deltas into the archive.
