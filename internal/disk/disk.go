@@ -51,9 +51,14 @@ type File interface {
 type Rows interface {
 	// Get calls use with the key's value, if it has one.
 	Get(key []byte, use func(value []byte)) error
-	// Scan yields the rows in [from, to) as they were when it began, until yield returns false.
-	Scan(from, to []byte, yield func(key, value []byte) bool) error
+	// Range quickly pins the rows in [from, to) as they are now. Its result must be called once.
+	Range(from, to []byte) Range
 }
+
+// Range yields rows in order, until yield returns false.
+type Range func(yield func(key, value []byte) bool) error
+
+func failedRange(err error) Range { return func(func(key, value []byte) bool) error { return err } }
 
 // Index is an ordered map with no log of its own.
 // A crash keeps some prefix of its transactions, which includes all that were committed before the last Flush.

@@ -36,11 +36,13 @@ func (r memRows) Get(key []byte, use func([]byte)) error {
 	return nil
 }
 
-func (r memRows) Scan(from, to []byte, yield func(key, value []byte) bool) error {
-	r.tree.Ascend(&memRow{key: from}, func(row *memRow) bool {
-		return bytes.Compare(row.key, to) < 0 && yield(row.key, row.value)
-	})
-	return nil
+func (r memRows) Range(from, to []byte) Range {
+	return func(yield func(key, value []byte) bool) error {
+		r.tree.Ascend(&memRow{key: from}, func(row *memRow) bool {
+			return bytes.Compare(row.key, to) < 0 && yield(row.key, row.value)
+		})
+		return nil
+	}
 }
 
 // memIndex takes none of its disk's capacity, and does not rot.
@@ -62,12 +64,12 @@ func (x memIndex) Get(key []byte, use func([]byte)) error {
 	return rows.Get(key, use)
 }
 
-func (x memIndex) Scan(from, to []byte, yield func(key, value []byte) bool) error {
+func (x memIndex) Range(from, to []byte) Range {
 	rows, err := x.rows()
 	if err != nil {
-		return err
+		return failedRange(err)
 	}
-	return rows.Scan(from, to, yield)
+	return rows.Range(from, to)
 }
 
 func (x memIndex) Begin() (t Txn, err error) {
@@ -102,10 +104,8 @@ type memTxn struct {
 	mount *mount
 }
 
-// Scan reads a copy, since yield may change the transaction.
-func (t memTxn) Scan(from, to []byte, yield func(key, value []byte) bool) error {
-	return memRows{tree: t.tree.Copy()}.Scan(from, to, yield)
-}
+// Range reads a copy, since the transaction may go on changing.
+func (t memTxn) Range(from, to []byte) Range { return memRows{tree: t.tree.Copy()}.Range(from, to) }
 
 func (t memTxn) Set(key, value []byte) {
 	both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
@@ -115,7 +115,7 @@ func (t memTxn) Set(key, value []byte) {
 func (t memTxn) Delete(key []byte) { t.tree.Delete(&memRow{key: key}) }
 
 func (t memTxn) DeleteRange(from, to []byte) {
-	_ = t.Scan(from, to, func(key, _ []byte) bool { // it cannot fail
+	_ = t.Range(from, to)(func(key, _ []byte) bool { // it cannot fail
 		t.Delete(key)
 		return true
 	})

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,7 +51,7 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 }
 
 func classify(err error) error {
-	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrIO)) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
@@ -70,8 +69,15 @@ func (p *pebbleIndex) Get(key []byte, use func([]byte)) error {
 	return p.whileOpen(func() error { return pebbleRows{p.db}.Get(key, use) })
 }
 
-func (p *pebbleIndex) Scan(from, to []byte, yield func(key, value []byte) bool) error {
-	return p.whileOpen(func() error { return pebbleRows{p.db}.Scan(from, to, yield) })
+func (p *pebbleIndex) Range(from, to []byte) Range {
+	if !p.open.TryRLock() {
+		return failedRange(fs.ErrClosed)
+	}
+	rows := pebbleRows{p.db}.Range(from, to)
+	return func(yield func(key, value []byte) bool) error {
+		defer p.open.RUnlock()
+		return rows(yield)
+	}
 }
 
 func (p *pebbleIndex) Flush() error { return p.whileOpen(p.db.Flush) }
@@ -110,18 +116,20 @@ func (r pebbleRows) Get(key []byte, use func([]byte)) error {
 	return closer.Close()
 }
 
-func (r pebbleRows) Scan(from, to []byte, yield func(key, value []byte) bool) error {
-	it, err := r.reader.NewIterWithContext(context.Background(), &pebble.IterOptions{LowerBound: from, UpperBound: to})
+func (r pebbleRows) Range(from, to []byte) Range {
+	it, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
-		return classify(err)
+		return failedRange(classify(err))
 	}
-	for ok := it.First(); ok; ok = it.Next() {
-		// Close reports the error of a value that cannot be read.
-		if value, err := it.ValueAndErr(); err != nil || !yield(it.Key(), value) {
-			break
+	return func(yield func(key, value []byte) bool) error {
+		for ok := it.First(); ok; ok = it.Next() {
+			// Close reports the error of a value that cannot be read.
+			if value, err := it.ValueAndErr(); err != nil || !yield(it.Key(), value) {
+				break
+			}
 		}
+		return classify(it.Close())
 	}
-	return classify(it.Close())
 }
 
 type pebbleTxn struct {

@@ -138,7 +138,7 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 // Values returns the values whose names have the prefix, in order of name.
 func (s *Store) Values(prefix string) ([]Value, error) {
 	var found []Value
-	err := s.index.Scan(valueKey(prefix), prefixEnd(valueKey(prefix)), func(key, data []byte) bool {
+	err := s.index.Range(valueKey(prefix), prefixEnd(valueKey(prefix)))(func(key, data []byte) bool {
 		found = append(found, Value{string(key[1:]), append([]byte{}, data...)})
 		return true
 	})

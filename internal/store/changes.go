@@ -98,7 +98,7 @@ func (t *txn) trimChanges() {
 	oldest := tickOf(t.s.clock() - t.s.tuning.Retention)
 	var tick uint64
 	var upTo record.Seq
-	t.check(scanRows(t.rows, marks.start(), marks.end(), func(key []byte, m *markRow) bool {
+	t.check(scanRows(marks.all(t.rows), func(key []byte, m *markRow) bool {
 		tick, upTo = numberOf(key), m.Head
 		return tick < oldest || st.Changes-m.Changes > keptChanges
 	}))

@@ -37,6 +37,7 @@ func (s *Store) runCompactor() {
 		case p.flush:
 			err = s.checkpoint()
 		case p.victim == 0:
+			err = s.space.keepBallast()
 			s.wakePack.Wait(packInterval)
 		case !p.ended:
 			err = s.lanes[p.victim.lane()].roll(p.victim.number()).Wait()
@@ -54,6 +55,7 @@ func (s *Store) runCompactor() {
 // segment's bytes are likely to die by themselves. On a nearly full disk it does not wait for that.
 func (s *Store) plan() (p plan) {
 	low, now := s.space.low(), s.clock()
+	room := max(s.space.room()-s.tuning.SegmentSize/2, 0) // the rest is for deletes
 	var stored, live, empty int64
 	var best float64
 	s.applyMu.Lock()
@@ -74,7 +76,7 @@ func (s *Store) plan() (p plan) {
 		if !low {
 			score *= float64(max(now-r.Written, 1))
 		}
-		if share <= maxLiveShare && score > best {
+		if share <= maxLiveShare && score > best && r.Live <= room {
 			best, p.victim, p.ended = score, id, ended
 		}
 		return true

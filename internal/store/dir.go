@@ -20,6 +20,9 @@ const (
 	damagedDir = "store.damaged"
 )
 
+// indexRoom is the free space that the index waits for, once the device has refused it.
+const indexRoom = 1 << 20
+
 // OpenDir opens the store in dir on the real disk, and locks it against other processes.
 // If the disk fails later, the store logs why and ends the process.
 func OpenDir(rt env.Runtime, dir string, log *slog.Logger) (*Store, error) {
@@ -36,7 +39,13 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Stor
 		log.Error("stopping, since the disk cannot be trusted", "error", err)
 		os.Exit(1)
 	}
-	index, err := disk.OpenPebble(vfs.Default, filepath.Join(dir, storeDir, indexDir), log, fatal)
+	// Pebble retries a write once after this returns, and cannot survive some of its writes failing.
+	indexFiles := vfs.OnDiskFull(vfs.Default, func() {
+		for free, _, err := files.Space(); err == nil && free < indexRoom; free, _, err = files.Space() {
+			awaitRoom(rt, files, log)
+		}
+	})
+	index, err := disk.OpenPebble(indexFiles, filepath.Join(dir, storeDir, indexDir), log, fatal)
 	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}

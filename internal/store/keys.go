@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"baton.example/baton/internal/disk"
 	"baton.example/baton/internal/record"
 )
 
@@ -26,10 +27,13 @@ const (
 	litter   table = 't' // file key: litterRow
 	voids    table = 'v' // a number that grows: voidRow
 	wants    table = 'w' // file key: wantRow
+	sizes    table = 'z' // bucket: sizeRow
 )
 
 func (t table) start() []byte { return []byte{byte(t)} }
 func (t table) end() []byte   { return []byte{byte(t) + 1} }
+
+func (t table) all(rows disk.Rows) disk.Range { return rows.Range(t.start(), t.end()) }
 
 func (t table) number(n uint64) []byte { return binary.BigEndian.AppendUint64(t.start(), n) }
 

@@ -19,8 +19,6 @@ const (
 	// sealDelay is how long a lane idles before it writes an empty frame. That frame proves that the group before it
 	// was synced, so that rot there cannot pass for a torn tail.
 	sealDelay = 200 * time.Millisecond
-	// roomRetry is how often a lane looks for room on a device that has none at all.
-	roomRetry = time.Second
 )
 
 // Ticket stands for a write on its way to the disk.
@@ -168,9 +166,9 @@ func (l *lane) count(bytes int64) {
 func (l *lane) commit(group []*write) {
 	err := l.append(group)
 	for errors.Is(err, seglog.ErrNoRoom) {
-		if group = l.shed(group); !l.s.space.dropBallast() && len(group) > 0 {
-			l.s.log.Error("the disk has no room at all; waiting for some", "lane", l.id)
-			env.Sleep(l.s.rt, roomRetry)
+		l.s.space.measure()
+		if group = l.shed(group); len(group) > 0 {
+			awaitRoom(l.s.rt, l.s.disk, l.s.log)
 		}
 		err = l.append(group)
 	}

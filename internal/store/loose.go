@@ -33,7 +33,7 @@ func (s *Store) DropBlob(b LooseBlob, seen record.Version) error {
 		}
 		t.setBlob(b.Key, b.ID, old, blobRow{})
 		prefix := chunks.blob(b.Key, b.ID)
-		t.check(scanRows(t.rows, prefix, prefixEnd(prefix), func(key []byte, at *place) bool {
+		t.check(scanRows(t.rows.Range(prefix, prefixEnd(prefix)), func(key []byte, at *place) bool {
 			t.setChunk(b.Key, key, *at, place{})
 			return true
 		}))

@@ -37,6 +37,7 @@ func Open(o Options) (*Store, error) {
 	s := &Store{
 		rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal,
 		synced: env.NewMailbox[syncedGroup](o.Runtime), files: newFileCache(o.Disk), background: env.NewGroup(o.Runtime),
+		sizes: bucketSizes{rows: map[record.BucketID]sizeRow{}},
 	}
 	s.wakeCheckpoint, s.wakeErase, s.wakePack = s.background.NewSignal(), s.background.NewSignal(), s.background.NewSignal()
 	if err := s.recover(o.Tuning); err != nil {
@@ -68,7 +69,7 @@ func (s *Store) recover(tuning Tuning) error {
 	if slices.Contains(names, condemnedName) {
 		return fmt.Errorf("%w: the last run found the index damaged", ErrCorrupt)
 	}
-	s.space = &space{disk: s.disk, log: s.log, tuning: s.tuning, ballast: slices.Contains(names, ballastName)}
+	s.space = &space{disk: s.disk, log: s.log, tuning: s.tuning}
 	s.view.Store(&view{voids: new(btree.Map[record.BucketID, []void])})
 
 	var stored []byte
@@ -91,7 +92,7 @@ func (s *Store) recover(tuning Tuning) error {
 	}
 	s.setClock()
 	s.space.measure()
-	return nil
+	return s.space.keepBallast()
 }
 
 func (s *Store) logOptions(id laneID) seglog.Options {
@@ -127,12 +128,16 @@ func (s *Store) load(names []string) error {
 	v := s.view.Load()
 	_, stateErr := getRow(s.index, state.start(), &s.state)
 	_, epochsErr := getRow(s.index, epochs.start(), &v.epochs)
-	voidsErr := scanRows(s.index, voids.start(), voids.end(), func(key []byte, r *voidRow) bool {
+	voidsErr := scanRows(voids.all(s.index), func(key []byte, r *voidRow) bool {
 		v.addVoid(void{*r, numberOf(key)})
 		return true
 	})
+	sizesErr := scanRows(sizes.all(s.index), func(key []byte, r *sizeRow) bool {
+		s.sizes.add(record.BucketID(numberOf(key)), *r)
+		return true
+	})
 	var missing error
-	segmentsErr := scanRows(s.index, segments.start(), segments.end(), func(key []byte, r *segmentRow) bool {
+	segmentsErr := scanRows(segments.all(s.index), func(key []byte, r *segmentRow) bool {
 		id := segmentID(numberOf(key))
 		if _, found := slices.BinarySearch(names, id.fileName()); !found {
 			missing = fmt.Errorf("%w: %s is missing", ErrCorrupt, id.fileName())
@@ -141,7 +146,7 @@ func (s *Store) load(names []string) error {
 		s.space.logBytes.Add(r.Size)
 		return missing == nil
 	})
-	if err := errors.Join(stateErr, epochsErr, voidsErr, segmentsErr, missing); err != nil {
+	if err := errors.Join(stateErr, epochsErr, voidsErr, sizesErr, segmentsErr, missing); err != nil {
 		return err
 	}
 	v.trimmed = s.state.Trimmed

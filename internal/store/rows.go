@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:tuple journalOp valueOp forgetOp pieceOp stateRow epochEnd entryRow place blobRow changeRow markRow litterRow
-//msgp:tuple wantRow segmentRow voidRow
+//msgp:tuple wantRow segmentRow voidRow sizeRow
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
 
 // format is the version of everything in this file and in keys.go.
@@ -135,6 +135,8 @@ type voidRow struct {
 	Span record.Span
 	Seq  record.Seq
 }
+
+type sizeRow struct{ Files, Bytes int64 }
 
 type segmentRow struct {
 	Size int64

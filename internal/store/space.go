@@ -6,12 +6,18 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/env"
 )
 
-// ballastName is a file that only holds space. It is given up when something else has filled the device.
-const ballastName = "ballast"
+const (
+	// ballastName is a file that only holds space. It is given up when something else has filled the device.
+	ballastName = "ballast"
+	// roomRetry is how often a write looks for room on a device that has none at all.
+	roomRetry = time.Second
+)
 
 // space decides whether the disk has room for more file bytes.
 type space struct {
@@ -26,8 +32,7 @@ type space struct {
 	closing    atomic.Bool
 
 	mu      sync.Mutex
-	ballast bool
-	wasLow  bool
+	wasFull bool
 }
 
 // Usage returns the bytes that the store takes on disk, and those still free there.
@@ -54,7 +59,7 @@ func (p *space) wrote(n int64) {
 	}
 }
 
-// measure asks the device how much is free, and takes or gives up the ballast to match.
+// measure asks the device how much is free.
 func (p *space) measure() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -64,46 +69,36 @@ func (p *space) measure() {
 		p.log.Error("cannot measure the free space", "error", err)
 		return
 	}
-	switch size := p.tuning.SegmentSize; {
-	case p.ballast && free < size/2 && p.removeBallast():
-		free += size
-	case !p.ballast && free > p.tuning.Reserve+size && p.makeBallast():
-		free -= size
-	}
 	p.free.Store(free)
-	if low := free < p.tuning.Reserve; low && !p.wasLow {
+	if free < p.tuning.Reserve && !p.wasFull {
 		p.log.Warn("the disk is full: refusing file bytes", "free", free, "reserve", p.tuning.Reserve)
-		p.wasLow = true
-	} else if p.wasLow && !p.low() {
+		p.wasFull = true
+	} else if p.wasFull && !p.low() {
 		p.log.Info("the disk has room again", "free", free)
-		p.wasLow = false
+		p.wasFull = false
 	}
 }
 
-func (p *space) makeBallast() bool {
-	f, err := p.disk.Create(ballastName)
-	if err == nil {
-		err = errors.Join(f.Allocate(p.tuning.SegmentSize), f.Close())
+// keepBallast makes the ballast if it is missing and there is room to spare.
+func (p *space) keepBallast() error {
+	size := 2 * p.tuning.SegmentSize
+	if p.room() < p.tuning.Reserve+size {
+		return nil
 	}
-	if p.ballast = err == nil; !p.ballast {
-		p.log.Error("cannot make the ballast file", "error", err)
+	f, err := p.disk.Open(ballastName)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = p.disk.Create(ballastName)
 	}
-	return p.ballast
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Allocate(size), f.Close())
 }
 
-func (p *space) removeBallast() bool {
-	err := p.disk.Remove(ballastName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		p.log.Error("cannot remove the ballast file", "error", err)
+// awaitRoom answers a device that has refused to allocate. It gives up the ballast, or else waits a while.
+func awaitRoom(rt env.Runtime, d disk.FS, log *slog.Logger) {
+	if d.Remove(ballastName) != nil {
+		log.Error("the device has no room at all: waiting until something frees some")
+		env.Sleep(rt, roomRetry)
 	}
-	p.ballast = false
-	return err == nil
-}
-
-// dropBallast answers a device that has refused to allocate, and reports whether that freed anything.
-func (p *space) dropBallast() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.free.Store(0)
-	return p.removeBallast()
 }

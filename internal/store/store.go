@@ -89,6 +89,7 @@ type Store struct {
 	applied env.Latch                 // the applier has returned
 	files   *fileCache
 	space   *space
+	sizes   bucketSizes
 	// clockBase turns the runtime's monotonic clock into the store's, which runs only while the store is open.
 	clockBase time.Duration
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/record"
 )
 
 // txn is one change to the index, made under the apply lock. After an error its reads find nothing and it cannot
@@ -22,8 +23,10 @@ type txn struct {
 
 // scratch is memory that transactions reuse.
 type scratch struct {
-	value    []byte
-	segments []segmentID // those whose rows have changed
+	value []byte
+	// The rows of these have changed, and are written once at the end.
+	segments []segmentID
+	buckets  []record.BucketID
 }
 
 // update runs f as a transaction. It does not block, and any error is fatal.
@@ -44,6 +47,7 @@ func (s *Store) transact(f func(t *txn)) error {
 	t, before := &txn{s: s, rows: rows, view: s.view.Load()}, s.state
 	f(t)
 	t.saveSegments()
+	t.saveSizes()
 	if s.state != before {
 		t.put(state.start(), &s.state)
 	}

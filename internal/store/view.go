@@ -61,9 +61,9 @@ type row[R any] interface {
 	msgp.Unmarshaler
 }
 
-func scanRows[R any, P row[R]](rows disk.Rows, from, to []byte, yield func(key []byte, r *R) bool) error {
+func scanRows[R any, P row[R]](rows disk.Range, yield func(key []byte, r *R) bool) error {
 	var bad error
-	err := rows.Scan(from, to, func(key, value []byte) bool {
+	err := rows(func(key, value []byte) bool {
 		r := new(R)
 		bad = decode(value, P(r))
 		return bad == nil && yield(key, r)
@@ -77,7 +77,7 @@ const pageRows = 256
 // scanPage reads a bounded number of rows. It returns the key to go on from, or nil at the end.
 func scanPage[R any, P row[R]](rows disk.Rows, from, to []byte, visit func(key []byte, r *R)) (next []byte, err error) {
 	n := 0
-	err = scanRows[R, P](rows, from, to, func(key []byte, r *R) bool {
+	err = scanRows[R, P](rows.Range(from, to), func(key []byte, r *R) bool {
 		if n++; n > pageRows {
 			next = bytes.Clone(key)
 		} else {
@@ -105,16 +105,7 @@ func (s *Store) checked(err error) error {
 // scan yields rows with the view that belongs to them, and returns that view. yield may call the store.
 func scan[R any, P row[R]](s *Store, from, to []byte, yield func(v *view, key []byte, r *R) bool) (*view, error) {
 	s.viewMu.RLock()
-	v, locked := s.view.Load(), true
-	err := scanRows[R, P](s.index, from, to, func(key []byte, r *R) bool {
-		if locked {
-			s.viewMu.RUnlock()
-			locked = false
-		}
-		return yield(v, key, r)
-	})
-	if locked {
-		s.viewMu.RUnlock()
-	}
-	return v, s.checked(err)
+	v, rows := s.view.Load(), s.index.Range(from, to)
+	s.viewMu.RUnlock()
+	return v, s.checked(scanRows[R, P](rows, func(key []byte, r *R) bool { return yield(v, key, r) }))
 }

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"baton.example/baton/internal/record"
+)
+
+// bucketSizes is a copy of the sizes table. It has a lock of its own, so that readers never wait for a transaction.
+type bucketSizes struct {
+	mu   sync.Mutex
+	rows map[record.BucketID]sizeRow
+}
+
+func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.rows[bucket]
+	if b.rows[bucket] = (sizeRow{r.Files + more.Files, r.Bytes + more.Bytes}); r.Files+more.Files == 0 {
+		delete(b.rows, bucket)
+	}
+}
+
+// Size returns how many live records the store has in a bucket, and the sum of their sizes.
+// Voided records count until they have been erased.
+func (s *Store) Size(b record.BucketID) (files, bytes int64) {
+	s.sizes.mu.Lock()
+	defer s.sizes.mu.Unlock()
+	r := s.sizes.rows[b]
+	return r.Files, r.Bytes
+}
+
+func sizeOf(r *record.Record) sizeRow {
+	if !r.Live {
+		return sizeRow{}
+	}
+	return sizeRow{1, r.Size}
+}
+
+func (t *txn) resize(bucket record.BucketID, old, next sizeRow) {
+	if old != next {
+		t.s.sizes.add(bucket, sizeRow{next.Files - old.Files, next.Bytes - old.Bytes})
+		t.s.scratch.buckets = append(t.s.scratch.buckets, bucket)
+	}
+}
+
+func (t *txn) saveSizes() {
+	changed := t.s.scratch.buckets
+	slices.Sort(changed)
+	for _, bucket := range slices.Compact(changed) {
+		if files, bytes := t.s.Size(bucket); files > 0 {
+			t.put(sizes.number(uint64(bucket)), &sizeRow{files, bytes})
+		} else {
+			t.delete(sizes.number(uint64(bucket)))
+		}
+	}
+	t.s.scratch.buckets = changed[:0]
+}
