@@ -19,7 +19,7 @@ import (
 const patience = 2 * time.Minute
 
 // room bounds the clusters that run at once, so that a stall is the store's doing and not the machine's.
-var room = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))
+var room = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 
 // share lets a test run beside others.
 func share(t *testing.T) {

@@ -118,11 +118,13 @@ func TestAFixedWindowOpensWithTheWholeControlPlaneDown(t *testing.T) {
 	options.Settings = []string{"look-back=1s", "grace=1s"} // no renewal, so only the move can raise the window number
 	c := startCluster(t, options)
 	l := c.startLoad()
-	boundary := opening(c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 4 * time.Second}))
+	plan := c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 4 * time.Second})
+	boundary := opening(plan)
 	var next admin.Window
 	c.eventually(func() error {
 		windows := c.windows(l.hot)
-		if next = windows[len(windows)-1]; next.State == admin.Planned {
+		next = windows[slices.IndexFunc(windows, func(w admin.Window) bool { return w.Start.Equal(plan.Start) })]
+		if next.State == admin.Planned {
 			return fmt.Errorf("not fixed: %+v", next)
 		}
 		return nil

@@ -137,9 +137,9 @@ func (o *benchOptions) run(ctx context.Context, stdout, stderr io.Writer) error 
 	}
 
 	load := b.Start(ctx, o.pace)
-	_, _ = fmt.Fprintln(stderr, "load began at", time.Now().UTC().Format(time.RFC3339Nano))
+	_, _ = fmt.Fprintln(stderr, "load begins; the times in the verdict count from", b.Epoch().UTC().Format(time.RFC3339Nano))
 	for end := time.Now().Add(o.duration); bench.Sleep(ctx, min(time.Second, time.Until(end))) && time.Until(end) > 0; {
-		_, _ = fmt.Fprintln(stderr, load.Glance())
+		_, _ = fmt.Fprintf(stderr, "%7.1fs %s\n", time.Since(b.Epoch()).Seconds(), load.Glance())
 	}
 	report := benchReport{Result: load.Stop()}
 	if ctx.Err() != nil {
@@ -163,10 +163,10 @@ func conclude[T any](stdout io.Writer, asJSON bool, figures T, text string, chec
 	if asJSON {
 		err = json.NewEncoder(stdout).Encode(figures)
 	} else {
-		_, err = fmt.Fprintf(stdout, "\n%s\n\n%s\n", text, bench.Verdict(checked, failure))
+		_, err = fmt.Fprintf(stdout, "\n%s\n\n%s\n", text, bench.Verdict(checked))
 	}
 	if checked.Broken > 0 {
-		return fmt.Errorf("the check found %d violations, the first a %s on %s", checked.Broken, checked.Violations[0].Fault, checked.Violations[0].Key)
+		return fmt.Errorf("the check failed %d times, first with %q on %s", checked.Broken, checked.Violations[0].Fault, checked.Violations[0].Key)
 	}
 	return errors.Join(failure, err)
 }

@@ -3,7 +3,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -87,7 +86,7 @@ func (b *Bench) Prepare(ctx context.Context, progress Progress) error {
 }
 
 // Verify reads back every key that was ever written and lists every bucket, then judges all that has been recorded.
-// No Load may be running. The error says that a read failed or that a promise was broken.
+// No Load may be running. The error is the report's. A read-back that fails makes the verdict inconclusive.
 func (b *Bench) Verify(ctx context.Context, maxRefusal time.Duration, progress Progress) (history.Report, error) {
 	keys := b.ledger.keys()
 	err := b.each(ctx, "reading every file back", len(keys), progress, func(c *caller, i int) error {
@@ -101,7 +100,11 @@ func (b *Bench) Verify(ctx context.Context, maxRefusal time.Duration, progress P
 	}
 	b.settleLedger()
 	report := b.history.Check(maxRefusal)
-	return report, errors.Join(err, report.Err())
+	if err != nil {
+		report.Broken++
+		report.Violations = append(report.Violations, history.Violation{Fault: history.Inconclusive, Key: "the read-back", Why: err.Error()})
+	}
+	return report, report.Err()
 }
 
 // Clean deletes the files of this run, and leaves the buckets.

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"compress/flate"
+	"context"
 	"io"
 	"math"
 	"net/http"
@@ -84,6 +85,17 @@ func TestOneLostFileIsFoundByTheReadBack(t *testing.T) {
 	delete(store.files, "/"+b.key(keyID{2, sharedKeys, 39}).String())
 	store.mu.Unlock()
 	if report, err := b.Verify(t.Context(), history.PromisedRefusal, nil); report.Broken != 1 || report.Violations[0].Fault != history.LostWrite {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAReadBackThatFailsIsNoPass(t *testing.T) {
+	_, target := startFake(t, sound)
+	b := prepare(t, target, smallWorkload())
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	b.Close()
+	if report, err := b.Verify(ended, history.PromisedRefusal, nil); err == nil || report.Violations[0].Fault != history.Inconclusive {
 		t.Fatalf("got %v", err)
 	}
 }

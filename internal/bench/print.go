@@ -39,12 +39,14 @@ func (r *Result) String() string {
 	return strings.Join(append(lines, r.Waits.Row("get and put")), "\n")
 }
 
-// Verdict puts the results of Verify into words.
-func Verdict(report history.Report, err error) string {
-	if err != nil {
-		return "FAILED: " + err.Error()
+// Verdict puts a check into words.
+func Verdict(report history.Report) string {
+	verdict := fmt.Sprintf("Every promise held in %d operations and %d listings on %d keys: "+
+		"no lost write, stale read, resurrection, second winner or wrong byte.", report.Operations, report.Listings, report.Keys)
+	if err := report.Err(); err != nil {
+		verdict = "BROKEN PROMISES: " + err.Error()
 	}
-	return fmt.Sprintf("Every promise held in %d operations and %d listings on %d keys.\n"+
-		"No lost write, stale read, resurrection, second winner or wrong byte. The longest that a key went unanswered: %v.",
-		report.Operations, report.Listings, report.Keys, report.LongestRefusal.Length.Round(time.Millisecond))
+	r := report.LongestRefusal
+	return fmt.Sprintf("Longest time without an answer: %v, on %s at %.3fs. Writes with an unknown outcome: %d.\n%s",
+		r.Length.Round(time.Millisecond), r.Key, r.From.Seconds(), report.Unknown, verdict)
 }

@@ -109,6 +109,14 @@ func TestListings(t *testing.T) {
 	}
 }
 
+func TestARefusalEndsWithTheFirstAnswer(t *testing.T) {
+	failed, retried, later := op(Put, 1, 0, 0).with(Refused), op(Put, 2, 0, 0), op(Put, 3, 1, 1)
+	retried.Start, retried.End = 100*time.Millisecond, 200*time.Millisecond
+	if got := check([]Op{failed, retried, later}).LongestRefusal; got != (Refusal{Key: testKey.String(), Length: retried.End}) {
+		t.Fatalf("got %+v", got)
+	}
+}
+
 func TestAViolationShowsItsEvidence(t *testing.T) {
 	got := check([]Op{op(Put, 1, 0, 1), op(Delete, 0, 2, 3), op(Get, 1, 4, 5)}).Violations[0].String()
 	want := strings.Join([]string{

@@ -48,12 +48,14 @@ func (e *event) answered() bool { return e.outcome == OK || e.outcome == Conditi
 
 // busyUntil returns the end of the first unbroken run of requests, and the requests after it.
 func busyUntil(asked []*event) (until time.Duration, rest []*event) {
-	reach := asked[0].start
+	reach, lastAnswer := asked[0].start, -never
 	for ; len(asked) > 0 && asked[0].start <= reach; asked = asked[1:] {
 		e := asked[0]
-		until, reach = max(until, e.end), max(reach, e.end)
-		if !e.answered() {
-			reach = max(reach, e.end+retryGap)
+		if until = max(until, e.end); e.answered() {
+			lastAnswer = max(lastAnswer, e.end)
+		}
+		if reach = until; lastAnswer < until {
+			reach += retryGap
 		}
 	}
 	return until, asked
