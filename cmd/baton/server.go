@@ -27,6 +27,7 @@ type serverFlags struct {
 	listen, peerListen, advertise string
 	controls                      []string
 	secretFile                    string
+	weight                        float64
 	clockOffset                   time.Duration
 }
 
@@ -54,6 +55,7 @@ func serverCommand() *cobra.Command {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
+	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	return cmd
 }
@@ -90,6 +92,9 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	if f.name == "" || f.zone == "" || f.dir == "" || len(f.controls) == 0 {
 		return errors.New("--name, --zone, --dir and --controls must not be empty")
 	}
+	if !(f.weight >= 0.01 && f.weight <= 1000) {
+		return fmt.Errorf("--weight is %v, and must be from 0.01 to 1000", f.weight)
+	}
 	address, err := f.advertised(f.peerListen)
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
@@ -113,7 +118,7 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	defer network.Close()
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log,
-		Name: f.name, Zone: f.zone, Address: address, Endpoint: "http://" + endpoint, Controls: f.controls,
+		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: "http://" + endpoint, Controls: f.controls,
 	})
 	// This port opens before the boot: a control plane that has lost its disks needs the stored config to start.
 	peerListener, err := net.Listen("tcp", f.peerListen)

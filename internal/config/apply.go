@@ -87,7 +87,7 @@ func (e *editor) set(s *Settings) error {
 }
 
 func (e *editor) boot(b Boot) error {
-	s := Server{Name: b.Name, Zone: b.Zone, Address: b.Address, Endpoint: b.Endpoint, Boot: e.Version, Log: b.Log}
+	s := Server{Name: b.Name, Zone: b.Zone, Weight: b.Weight, Address: b.Address, Endpoint: b.Endpoint, Boot: e.Version, Log: b.Log}
 	if old := e.ServerNamed(b.Name); old != nil {
 		s.ID, s.Lost = old.ID, old.Lost
 	} else {
@@ -109,7 +109,7 @@ func (e *editor) createBucket(n NewBucket) error {
 	e.LastRoute++
 	e.addBucket(&Bucket{ID: e.LastBucket, Name: n.Name, Created: n.Created, Routes: []RouteRef{{ID: e.LastRoute}}})
 	e.routes.Set(e.LastRoute, &Route{
-		ID: e.LastRoute, Span: record.Span{Bucket: e.LastBucket, To: 1<<64 - 1}, Settled: 1, AllPulled: 1,
+		ID: e.LastRoute, Born: e.Version, Span: record.Span{Bucket: e.LastBucket, To: 1<<64 - 1}, Settled: 1, AllPulled: 1,
 		Windows: []Window{{Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version}},
 	})
 	e.changed = append(e.changed, e.LastRoute)

@@ -16,9 +16,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Name"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Zone"
 	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
@@ -29,6 +29,9 @@ func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Endpoint"
 	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
 	o = msgp.AppendString(o, z.Endpoint)
+	// string "Weight"
+	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+	o = msgp.AppendFloat64(o, z.Weight)
 	// string "Log"
 	o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
 	o, err = z.Log.MarshalMsg(o)
@@ -88,6 +91,12 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Endpoint")
 				return
 			}
+		case "Weight":
+			z.Weight, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Weight")
+				return
+			}
 		case "Log":
 			bts, err = z.Log.UnmarshalMsg(bts)
 			if err != nil {
@@ -114,7 +123,7 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Boot) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 4 + z.Log.Msgsize() + 7 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 7 + msgp.Float64Size + 4 + z.Log.Msgsize() + 7 + msgp.BoolSize
 	return
 }
 
@@ -1837,9 +1846,9 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	// string "Span"
 	o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
@@ -1848,6 +1857,9 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Span")
 		return
 	}
+	// string "Born"
+	o = append(o, 0xa4, 0x42, 0x6f, 0x72, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Born))
 	// string "Windows"
 	o = append(o, 0xa7, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
@@ -1940,21 +1952,31 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Span")
 				return
 			}
+		case "Born":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Born")
+					return
+				}
+				z.Born = Version(zb0003)
+			}
 		case "Windows":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Windows")
 				return
 			}
-			if zb0003 > zf88ce922limitArrays {
+			if zb0004 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Windows) >= int(zb0003) {
-				z.Windows = (z.Windows)[:zb0003]
+			if cap(z.Windows) >= int(zb0004) {
+				z.Windows = (z.Windows)[:zb0004]
 			} else {
-				z.Windows = make([]Window, zb0003)
+				z.Windows = make([]Window, zb0004)
 			}
 			for za0001 := range z.Windows {
 				bts, err = z.Windows[za0001].UnmarshalMsg(bts)
@@ -1982,20 +2004,20 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Planned":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Planned")
 				return
 			}
-			if zb0004 > zf88ce922limitArrays {
+			if zb0005 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Planned) >= int(zb0004) {
-				z.Planned = (z.Planned)[:zb0004]
+			if cap(z.Planned) >= int(zb0005) {
+				z.Planned = (z.Planned)[:zb0005]
 			} else {
-				z.Planned = make([]Planned, zb0004)
+				z.Planned = make([]Planned, zb0005)
 			}
 			for za0002 := range z.Planned {
 				bts, err = z.Planned[za0002].UnmarshalMsg(bts)
@@ -2005,20 +2027,20 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouched":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouched")
 				return
 			}
-			if zb0005 > zf88ce922limitArrays {
+			if zb0006 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouched) >= int(zb0005) {
-				z.Vouched = (z.Vouched)[:zb0005]
+			if cap(z.Vouched) >= int(zb0006) {
+				z.Vouched = (z.Vouched)[:zb0006]
 			} else {
-				z.Vouched = make([]Vouch, zb0005)
+				z.Vouched = make([]Vouch, zb0006)
 			}
 			for za0003 := range z.Vouched {
 				bts, err = z.Vouched[za0003].UnmarshalMsg(bts)
@@ -2041,7 +2063,7 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Route) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + z.Span.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.Uint64Size + 5 + z.Span.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Windows {
 		s += z.Windows[za0001].Msgsize()
 	}
@@ -2133,9 +2155,9 @@ func (z RouteRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -2143,6 +2165,9 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Zone"
 	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
 	o = msgp.AppendString(o, z.Zone)
+	// string "Weight"
+	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+	o = msgp.AppendFloat64(o, z.Weight)
 	// string "Address"
 	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
 	o = msgp.AppendString(o, z.Address)
@@ -2209,6 +2234,12 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Zone")
 				return
 			}
+		case "Weight":
+			z.Weight, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Weight")
+				return
+			}
 		case "Address":
 			z.Address, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -2261,7 +2292,7 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Server) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize()
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize()
 	return
 }
 

@@ -39,8 +39,9 @@ type Server struct {
 	ID       ServerID
 	Name     string
 	Zone     string
-	Address  string // for other servers
-	Endpoint string // for S3 clients
+	Weight   float64 // its share of the data, relative to the other servers'; 0 counts as 1
+	Address  string  // for other servers
+	Endpoint string  // for S3 clients
 
 	// Boot is the version that registered its latest boot. It counts only for windows fixed later, unless vouched for.
 	Boot Version

@@ -27,6 +27,7 @@ type Delta struct {
 // Boot registers a start of a server. A new name joins the cluster.
 type Boot struct {
 	Name, Zone, Address, Endpoint string
+	Weight                        float64
 	Log                           record.Position
 	Intact                        bool // it passed the disk check
 }

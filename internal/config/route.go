@@ -34,6 +34,9 @@ type Window struct {
 	Periodic bool
 }
 
+// Quorum returns how many of the window's owners a query or pull must hear from.
+func (w *Window) Quorum() int { return Quorum }
+
 // Counts reports whether a server that counts since the given version is one of the window's voters (rule 8).
 func (w *Window) Counts(id ServerID, since Version) bool {
 	return w.Owners.Has(id) && w.FixedAt > since
@@ -61,6 +64,7 @@ type Vouch struct {
 type Route struct {
 	ID   RouteID
 	Span record.Span
+	Born Version // the version that made it, with its bucket or by a split
 	// Windows is never empty. Its numbers are consecutive from the floor, and its starts never fall.
 	Windows   []Window
 	Settled   record.WindowNum // two of its owners have pulled
@@ -131,7 +135,7 @@ func (w *Window) Votes(voters []Voter) (n int) {
 // Covered reports whether the voters include a quorum of every one of the windows.
 func Covered(windows []Window, voters []Voter) bool {
 	for i := range windows {
-		if windows[i].Votes(voters) < Quorum {
+		if windows[i].Votes(voters) < windows[i].Quorum() {
 			return false
 		}
 	}

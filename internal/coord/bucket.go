@@ -98,16 +98,16 @@ func (c *Coordinator) DeleteBucket(name string) error {
 }
 
 func (c *Coordinator) deleteIfEmpty(id record.BucketID) error {
-	closed, cfg, err := c.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
+	closed, _, err := c.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
 	if err != nil {
 		return err
 	}
-	o := c.newOp("", record.Key{Bucket: id})
-	chain := cfg.RouteOf(o.key)
-	if closed.Status != wire.OK || chain == nil {
+	if closed.Status != wire.OK {
 		return errAgain
 	}
-	o.closing, o.opened = true, chain.Last().Num
+	// The controller declares closed windows open at once, so the listing runs under them whatever the clock says.
+	o := c.newOp("", record.Key{Bucket: id})
+	o.closing = true
 	if err := o.checkEmpty(); err != nil {
 		// If this is lost, the controller reopens the bucket by itself.
 		_, _, _ = c.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})

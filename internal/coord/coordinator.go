@@ -57,6 +57,7 @@ func (c *Coordinator) Config() *config.Config { return c.Feed.Current() }
 var (
 	errAgain        = errors.New("query again")
 	errBelowMark    = errors.New("the floor has risen")
+	errRouteGone    = errors.New("the route has been split or deleted")
 	errBelowPromise = errors.New("a higher ballot is under way")
 )
 
@@ -66,6 +67,7 @@ type op struct {
 	*Coordinator
 	bucket   string // empty if the request names its bucket by id
 	key      record.Key
+	only     config.RouteID // if set, the request is for this route rather than for the key's
 	deadline time.Duration
 
 	config *config.Config
@@ -93,7 +95,9 @@ func (o *op) progressed() { o.deadline = o.Runtime.Elapsed() + patience }
 func (o *op) expired() bool { return o.Runtime.Elapsed() >= o.deadline }
 
 func (o *op) under() wire.Under {
-	return wire.Under{Route: o.chain.ID, Window: o.window.Num, FixedAt: o.window.FixedAt, Floor: o.floor}
+	u := wire.NewUnder(o.chain, o.window)
+	u.Floor = o.floor
+	return u
 }
 
 // holders returns the servers that may have a key's bytes: the owners of every window back to the floor.
@@ -137,7 +141,11 @@ func (o *op) findChain() (err error) {
 			o.key.Bucket, o.opened = b.ID, 0
 		}
 	}
-	if o.chain = o.config.RouteOf(o.key); o.chain == nil {
+	if o.only != 0 {
+		if o.chain = o.config.Route(o.only); o.chain == nil {
+			return errRouteGone
+		}
+	} else if o.chain = o.config.RouteOf(o.key); o.chain == nil {
 		return ErrNoSuchBucket
 	}
 	return nil

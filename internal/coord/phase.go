@@ -46,7 +46,7 @@ type call struct {
 	tries   int
 	waiting bool
 	heard   bool
-	full    bool
+	status  wire.Status // of its last answer
 }
 
 // start asks the first eager servers.
@@ -91,6 +91,10 @@ func (p *phase) count(match func(call) bool) (n int) {
 	return n
 }
 
+func (p *phase) answered(s wire.Status) int {
+	return p.count(func(c call) bool { return c.status == s })
+}
+
 func (p *phase) callTo(id config.ServerID) *call {
 	i := 0
 	for p.calls[i].server != id {
@@ -102,14 +106,17 @@ func (p *phase) callTo(id config.ServerID) *call {
 // wait hands each good answer to take, each server's at most once unless take found it useless.
 func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	o := p.op
-	problem, satisfied := wire.ErrTimeout, false
-	wake := o.Runtime.Elapsed() + hedge
+	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
+	defer func() { o.Peers.Pacer.Observe(o.Runtime.Elapsed() - began) }()
+	wake := began + hedge
 	for hedged := false; ; {
 		a, ok := p.box.Take(wake - o.Runtime.Elapsed())
 		if !ok {
 			switch {
 			case satisfied:
 				return nil
+			case p.answered(wire.BelowPromise) > 0:
+				return errBelowPromise // the other two could have made up a quorum, but not promptly
 			case o.expired():
 				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
 			case hedged && (o.outdated() || p.abort != nil && p.abort()):
@@ -120,7 +127,9 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			continue
 		}
 		c := p.callTo(a.From)
-		c.waiting, c.full = false, a.Err == nil && a.Reply.Status == wire.Full
+		if c.waiting, c.status = false, wire.Failed; a.Err == nil {
+			c.status = a.Reply.Status
+		}
 		v := useless
 		if err := a.Problem(); err == nil {
 			v = take(a.From, a.Reply)
@@ -138,8 +147,10 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 		switch {
 		case v == enough, satisfied && p.count(func(c call) bool { return c.waiting }) == 0:
 			return nil
-		case p.count(func(c call) bool { return c.full }) >= config.Quorum:
+		case p.answered(wire.Full) >= config.Quorum:
 			return ErrFull
+		case p.answered(wire.BelowPromise) >= config.Quorum:
+			return errBelowPromise
 		}
 	}
 }
@@ -152,9 +163,6 @@ func (o *op) outdated() bool {
 
 // refused returns the error with which a refusal ends the pass, or nil if other servers may still make up a quorum.
 func (o *op) refused(r *wire.Reply) error {
-	if r.Status == wire.BelowPromise {
-		return errBelowPromise
-	}
 	if r.Status != wire.Redirect && r.Status != wire.BelowMark && r.Status != wire.NoRoute {
 		return nil
 	}

@@ -77,7 +77,7 @@ func (o *op) bringForward(servers []config.ServerID, windows []config.Window) in
 	chosen := make([]config.Voter, 0, len(servers))
 	for i, id := range servers {
 		voter := config.Voter{Server: id, Since: o.config.Since(o.chain, id)}
-		if slices.ContainsFunc(windows, func(w config.Window) bool { return w.Counts(id, voter.Since) && w.Votes(chosen) < config.Quorum }) {
+		if slices.ContainsFunc(windows, func(w config.Window) bool { return w.Counts(id, voter.Since) && w.Votes(chosen) < w.Quorum() }) {
 			copy(servers[len(chosen)+1:i+1], servers[len(chosen):i])
 			servers[len(chosen)] = id
 			chosen = append(chosen, voter)

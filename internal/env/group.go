@@ -47,7 +47,12 @@ func (g *Group) NewSignal() Signal {
 }
 
 // Sleep waits for d, and reports whether the group is still running.
-func (g *Group) Sleep(d time.Duration) bool { return !g.stopped.Wait(g.rt, d) }
+func (g *Group) Sleep(d time.Duration) bool {
+	if d <= 0 {
+		return !g.Stopped()
+	}
+	return !g.stopped.Wait(g.rt, d)
+}
 
 // Stopped reports whether Stop has been called.
 func (g *Group) Stopped() bool { return g.stopped.IsOpen() }

@@ -53,7 +53,7 @@ func (h *Handover) assign(id config.RouteID) {
 	}
 	w := r.Current(config.TimeOf(h.Runtime.Now()), opened)
 	d := &duty{
-		terms:  terms{under: wire.Under{Route: id, Window: w.Num, FixedAt: w.FixedAt, Floor: r.Floor()}},
+		terms:  terms{under: wire.NewUnder(r, w)},
 		opened: w.Num, sources: h.partners(r, w),
 	}
 	if len(d.sources) == 0 {
@@ -85,12 +85,28 @@ func (h *Handover) assign(id config.RouteID) {
 func (h *Handover) partners(r *config.Route, open *config.Window) []config.ServerID {
 	ahead := slices.Clone(r.Windows[open.Num-r.Floor():])
 	for _, p := range r.Planned {
-		ahead = append(ahead, config.Window{Owners: p.Owners})
+		ahead = append(ahead, config.Window{Owners: p.Owners, Loan: p.Loan})
 	}
 	for len(ahead) > 0 && !ahead[len(ahead)-1].Owners.Has(h.self) {
 		ahead = ahead[:len(ahead)-1]
 	}
-	return h.without(config.OwnersOf(ahead))
+	return slices.DeleteFunc(h.without(config.OwnersOf(ahead)), func(id config.ServerID) bool { return onlyStandsIn(r, ahead, id) })
+}
+
+// onlyStandsIn reports whether a server's part in the windows is to be the one borrower of loans. Whatever it
+// acknowledges is on one of the other two owners as well, so its log, which holds the whole route, need not be read.
+func onlyStandsIn(r *config.Route, windows []config.Window, id config.ServerID) bool {
+	lenders := r.Windows[0].Owners
+	for _, w := range r.Windows {
+		if !w.Loan {
+			lenders = w.Owners
+		}
+	}
+	return !lenders.Has(id) && !slices.ContainsFunc(windows, func(w config.Window) bool {
+		return w.Owners.Has(id) && (!w.Loan || slices.ContainsFunc(w.Owners[:], func(other config.ServerID) bool {
+			return other != id && !lenders.Has(other)
+		}))
+	})
 }
 
 func (h *Handover) without(ids []config.ServerID) []config.ServerID {

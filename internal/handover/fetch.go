@@ -92,42 +92,36 @@ func (h *Handover) fetchKey(k record.Key) error {
 		return h.heal(r, &e, holders)
 	}
 	for _, b := range e.Record.Blobs {
-		if _, err := h.copyBlob(k, b, holders, int(b.Chunks())); err != nil {
+		missing, err := h.Store.Missing(k, b)
+		if err != nil {
 			return err
+		}
+		for _, index := range missing {
+			began := h.Runtime.Elapsed()
+			if err := h.copyChunk(k, b, index, holders); err != nil {
+				return err
+			}
+			if !h.Tasks.Sleep(h.Peers.Pacer.Rest(h.Runtime.Elapsed() - began)) {
+				return nil
+			}
 		}
 	}
 	return nil
 }
 
-// copyBlob fetches up to limit of the blob's missing chunks, and returns how many it fetched. They keep their tag.
-func (h *Handover) copyBlob(k record.Key, b record.Blob, holders []config.ServerID, limit int) (int, error) {
-	missing, err := h.Store.Missing(k, b)
+// copyChunk fetches a chunk, which keeps its tag.
+func (h *Handover) copyChunk(k record.Key, b record.Blob, index uint32, holders []config.ServerID) error {
+	data, tag, err := h.Peers.Download(k, b, index, holders).Wait()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	missing = missing[:min(limit, len(missing))]
-	for n, index := range missing {
-		if h.Tasks.Stopped() {
-			return n, errors.New("the server is stopping")
-		}
-		data, tag, err := h.Peers.Download(k, b, index, holders).Wait()
-		if err == nil {
-			err = h.Store.Stage(k, b.ID, index, tag, data).Wait()
-		}
-		if err != nil {
-			return n, err
-		}
-	}
-	return len(missing), nil
+	return h.Store.Stage(k, b.ID, index, tag, data).Wait()
 }
 
 // heal replaces a rotten inline body by another server's copy of the same version.
 func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.ServerID) error {
 	open := r.Current(config.TimeOf(h.Runtime.Now()), h.Owner.Standing(r.ID).Fence)
-	req := &wire.Collect{
-		Routes: []wire.Under{{Route: r.ID, Window: open.Num, FixedAt: open.FixedAt, Floor: r.Floor()}},
-		Keys:   []record.Key{e.Key},
-	}
+	req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, open)}, Keys: []record.Key{e.Key}}
 	h.Peers.Rank(holders)
 	for _, id := range holders {
 		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)

@@ -17,18 +17,19 @@ func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
 	holders := h.without(slices.Clone(req.Holders))
 	reply, budget := &wire.Reply{}, holdChunks
 	for _, b := range req.Blobs {
-		fetched, err := h.copyBlob(req.Key, b, holders, budget)
+		missing, err := h.Store.Missing(req.Key, b)
+		for ; err == nil && len(missing) > 0 && budget > 0; missing, budget = missing[1:], budget-1 {
+			err = h.copyChunk(req.Key, b, missing[0], holders)
+		}
 		if err != nil && !errors.Is(err, peers.ErrNoHolder) {
 			return owner.Failure(err)
 		}
-		budget -= fetched
 		// Once the tag is raised, no sweep under this window takes the blob. So the count that follows stays true.
 		retagged := h.Store.Retag(req.Key, b.ID, req.Tag)
 		if err := retagged.Wait(); err != nil {
 			return owner.Failure(err)
 		}
-		missing, err := h.Store.Missing(req.Key, b)
-		if err != nil {
+		if missing, err = h.Store.Missing(req.Key, b); err != nil {
 			return owner.Failure(err)
 		}
 		if retagged.Refused() {

@@ -3,6 +3,7 @@ package handover
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
@@ -27,6 +28,7 @@ var errMalformed = errors.New("the answer does not match the request")
 
 // read runs a page. Cursors move only at its end, when all that it brought is synced.
 func (h *Handover) read(p *page) error {
+	began := h.Runtime.Elapsed()
 	if err := h.prepare(p); err != nil || len(p.links) == 0 {
 		return err
 	}
@@ -44,7 +46,7 @@ func (h *Handover) read(p *page) error {
 		keys, err = h.collect(p, keys, reply.From.Boot)
 	}
 	if err == nil {
-		h.conclude(p)
+		h.conclude(p, h.Peers.Pacer.Rest(h.Runtime.Elapsed()-began))
 	}
 	return err
 }
@@ -185,8 +187,8 @@ func (h *Handover) merge(d *duty, entries []record.Entry) *store.Ticket {
 	return h.Owner.Merge(d.under, entries)
 }
 
-// conclude moves the cursors, and decides when each link is next due.
-func (h *Handover) conclude(p *page) {
+// conclude moves the cursors, and decides when each link is next due. Unless it is a pull, it rests before its next page.
+func (h *Handover) conclude(p *page, rest time.Duration) {
 	for i, l := range p.links {
 		v, d := p.verdicts[i], l.duty
 		h.mu.Lock()
@@ -195,7 +197,9 @@ func (h *Handover) conclude(p *page) {
 			d.opened = max(d.opened, v.Fence)
 			h.setBack(l)
 		case d.ended || !v.Done:
-			l.lookedBack = true
+			if l.lookedBack = true; d.stage != pulling {
+				l.due = h.Runtime.Elapsed() + rest
+			}
 		case h.hear(d, config.Voter{Server: p.source, Since: v.Since}):
 			l.lookedBack, l.due, l.reached = true, env.Forever, v.Cursor.Log
 		default:

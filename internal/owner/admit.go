@@ -37,7 +37,7 @@ func (a admission) reply() *wire.Reply {
 // refusal returns why a request under u cannot be taken now, or OK.
 func (o *Owner) refusal(v view, u wire.Under) wire.Status {
 	switch {
-	case v.config.Version < u.FixedAt, v.config.Server(o.Self).Boot != o.Boot:
+	case v.config.Version < u.Config, v.config.Server(o.Self).Boot != o.Boot:
 		return wire.NotReady
 	case v.route == nil:
 		return wire.NoRoute
@@ -87,8 +87,11 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 	}
 	a.Since, a.span, a.synced = v.config.Since(v.route, o.Self), v.Span, v.saved
 	a.counts = window.Counts(o.Self, a.Since)
-	if how == serve && a.counts && o.catchingUp(v) {
-		a.Status = wire.NotReady
+	if how == serve {
+		v.served++
+		if a.counts && o.catchingUp(v) {
+			a.Status = wire.NotReady
+		}
 	}
 	return a
 }
@@ -103,7 +106,7 @@ func (o *Owner) catchingUp(v view) bool {
 // enter admits a request and, in the same step, queues the batch that write returns, if any.
 // It returns once all that the request may see or has written is synced.
 func (o *Owner) enter(u wire.Under, write func(admission) *store.Batch) (admission, error) {
-	o.Feed.Await(u.FixedAt, configWait)
+	o.Feed.Await(u.Config, configWait)
 	o.mu.Lock()
 	a := o.admit(u, serve)
 	if a.Status == wire.OK && write != nil {

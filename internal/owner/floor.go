@@ -23,17 +23,17 @@ func (o *Owner) applyFloor(h *holding, r *config.Route) bool {
 		h.cursorsMoved = true
 		return true
 	}
-	o.held.Delete(h.Route)
+	o.remove(h)
 	o.Store.Submit(store.Batch{Void: []record.Span{h.Span}, Values: []store.Value{{Name: stateName(h.Route)}}})
 	return false
 }
 
-// RaiseMark makes this server refuse requests that began below a floor, and returns once that is durable and all that
+// RaiseMark makes this server refuse requests for a key's route that began below a floor, and returns once that is durable and all that
 // it admitted earlier has landed. It comes before anything is forgotten under that floor.
-func (o *Owner) RaiseMark(id config.RouteID, floor record.WindowNum) error {
+func (o *Owner) RaiseMark(k record.Key, floor record.WindowNum) error {
 	o.mu.Lock()
 	var synced *store.Ticket
-	switch v := o.look(id); {
+	switch v := o.lookUp(k); {
 	case v.holding == nil:
 		synced = o.Store.Submit(store.Batch{})
 	case v.Mark < floor:

@@ -7,12 +7,14 @@ package owner
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidwall/btree"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 )
 
@@ -35,6 +37,7 @@ type Owner struct {
 
 	mu         sync.Mutex
 	held       btree.Map[config.RouteID, *holding]
+	buckets    map[record.BucketID][]*holding // the same holdings
 	unreported btree.Set[config.RouteID]
 }
 
@@ -44,14 +47,14 @@ func Open(opts Options) (*Owner, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading routes: %w", err)
 	}
-	o := &Owner{Options: opts}
+	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}}
 	loaded := opts.Store.Submit(store.Batch{})
 	for _, v := range values {
 		s, err := decodeState(v)
 		if err != nil {
 			return nil, err
 		}
-		o.held.Set(s.Route, &holding{state: s, saved: loaded})
+		o.add(&holding{state: s, saved: loaded})
 	}
 	return o, nil
 }
@@ -61,6 +64,19 @@ func (o *Owner) Held() []config.RouteID {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.held.Keys()
+}
+
+func (o *Owner) add(h *holding) {
+	o.held.Set(h.Route, h)
+	o.buckets[h.Span.Bucket] = append(o.buckets[h.Span.Bucket], h)
+}
+
+func (o *Owner) remove(h *holding) {
+	o.held.Delete(h.Route)
+	b := h.Span.Bucket
+	if o.buckets[b] = slices.DeleteFunc(o.buckets[b], func(other *holding) bool { return other == h }); len(o.buckets[b]) == 0 {
+		delete(o.buckets, b)
+	}
 }
 
 // save queues a write of h's state. The caller holds the lock.
@@ -75,12 +91,31 @@ type view struct {
 	*holding
 }
 
-// look returns the route under the newest config, with that config's floor applied. holding is nil if nothing is held.
+// look returns the route under the newest config, with that config's splits and floor applied. holding is nil if nothing is held.
 // The caller holds the lock, so decisions see configs in order.
-func (o *Owner) look(id config.RouteID) view {
+func (o *Owner) look(id config.RouteID) view { return o.lookIn(o.Feed.Current(), id) }
+
+// lookUp is look for the route that has a key now.
+func (o *Owner) lookUp(k record.Key) view {
 	c := o.Feed.Current()
+	if r := c.RouteOf(k); r != nil {
+		return o.lookIn(c, r.ID)
+	}
+	return view{config: c}
+}
+
+func (o *Owner) lookIn(c *config.Config, id config.RouteID) view {
 	v := view{config: c, route: c.Route(id)}
-	if h, ok := o.held.Get(id); ok && o.applyFloor(h, v.route) {
+	h, _ := o.held.Get(id)
+	switch {
+	case h != nil && v.route == nil:
+		o.inherit(c, h.Span.Bucket)
+		h, _ = o.held.Get(id)
+	case h == nil && v.route != nil && !v.route.Span.Whole():
+		o.inherit(c, v.route.Span.Bucket)
+		h, _ = o.held.Get(id)
+	}
+	if h != nil && o.applyFloor(h, v.route) {
 		v.holding = h
 	}
 	return v
@@ -91,7 +126,7 @@ func (o *Owner) hold(v *view) {
 	if v.holding == nil {
 		r := v.route
 		v.holding = &holding{state: state{Route: r.ID, Span: r.Span, Floor: r.Floor(), Mark: r.Floor()}}
-		o.held.Set(r.ID, v.holding)
+		o.add(v.holding)
 		o.save(v.holding)
 	}
 }

@@ -28,7 +28,7 @@ func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
 	s := &scan{owner: o, under: under, places: map[record.Key]int{}}
 	var newest config.Version
 	for _, u := range under {
-		newest = max(newest, u.FixedAt)
+		newest = max(newest, u.Config)
 	}
 	o.Feed.Await(newest, configWait)
 	admitted := make([]admission, len(under))

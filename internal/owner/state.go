@@ -47,6 +47,9 @@ type holding struct {
 	// pulled is the last window whose pull has ended since this boot.
 	pulled       record.WindowNum
 	cursorsMoved bool
+
+	served   int // requests since the load was last measured
+	reported wire.RouteLoad
 }
 
 func stateName(id config.RouteID) string { return fmt.Sprintf("%s%016x", statePrefix, uint64(id)) }

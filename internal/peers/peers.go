@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
@@ -28,6 +29,7 @@ type Options struct {
 	Boot    config.Version
 	Head    func() record.Position
 	Local   wire.Handler
+	Pacer   *pace.Pacer
 	// Behind is told of a server whose config is newer. It must not block.
 	Behind func(config.Version, config.ServerID)
 }
@@ -62,7 +64,7 @@ func (p *Peers) peer(id config.ServerID) *peer {
 
 // Sender returns this server's stamp for a message.
 func (p *Peers) Sender() wire.Sender {
-	return wire.Sender{Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head()}
+	return wire.Sender{Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Strain: p.Pacer.Strain()}
 }
 
 // Observe notes the stamp of a message that has arrived.
@@ -104,6 +106,9 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		p.answered(to, began, req.Query != nil, err)
 		if err == nil {
 			p.Observe(reply.From)
+			if req.Bulk() {
+				p.Pacer.Hear(reply.From.Strain)
+			}
 		}
 		done(reply, err)
 	}

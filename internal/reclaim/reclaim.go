@@ -84,7 +84,7 @@ func (p *pass) forgetLitter() error {
 		}
 		for _, k := range keys {
 			r := p.aged.RouteOf(k)
-			if err := p.Owner.RaiseMark(r.ID, r.Floor()); err != nil {
+			if err := p.Owner.RaiseMark(k, r.Floor()); err != nil {
 				return err
 			}
 			if err := p.Store.Forget(k, r.Floor()); err != nil {
@@ -186,7 +186,7 @@ func (j *judge) mayDrop(b store.LooseBlob) (bool, error) {
 			return false, err
 		}
 	}
-	return true, j.Owner.RaiseMark(j.route.ID, floor)
+	return true, j.Owner.RaiseMark(j.key, floor)
 }
 
 func (j *judge) confirm() error {
@@ -203,7 +203,7 @@ func (j *judge) confirm() error {
 // incoming reports whether the route is on its way to this server, whose loose blobs are then pre-copied ones:
 // a floor rise drops a planned owner's records, and it need not fetch their bytes again.
 func (j *judge) incoming() bool {
-	r := j.Feed.Current().Route(j.route.ID)
+	r := j.Feed.Current().RouteOf(j.key)
 	return r != nil && !r.Windows[0].Owners.Has(j.Self) && (r.Last().Owners.Has(j.Self) ||
 		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Owners.Has(j.Self) }))
 }

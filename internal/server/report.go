@@ -11,6 +11,7 @@ import (
 const (
 	reportEvery   = 250 * time.Millisecond
 	reportTimeout = 400 * time.Millisecond
+	measureEvery  = 2 * time.Second
 	// reportGap lets the progress of a boundary gather into few reports.
 	reportGap = 20 * time.Millisecond
 )
@@ -18,6 +19,7 @@ const (
 // report sends heartbeats and progress to the controller.
 func (s *Server) report(r *running, progressed env.Signal) {
 	var term uint64
+	measured, allLoads := s.Runtime.Elapsed(), true
 	for all := true; s.tasks.Sleep(reportGap); {
 		progress, err := r.owner.Progress(all)
 		if err != nil {
@@ -26,6 +28,11 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			continue
 		}
 		report := &wire.Report{Term: term, Progress: progress, Clock: config.TimeOf(s.Runtime.Now())}
+		allLoads = allLoads || all
+		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
+			report.Loads = r.owner.Loads(now-measured, allLoads)
+			measured, allLoads = now, false
+		}
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
 		reply, err := s.control.Call(&wire.Request{From: r.peers.Sender(), Report: report}, reportTimeout, reportTimeout)
 		if err != nil || reply.Report == nil {

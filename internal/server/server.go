@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/handover"
 	"baton.example/baton/internal/owner"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/reclaim"
 	"baton.example/baton/internal/record"
@@ -36,6 +37,7 @@ type Options struct {
 	Name, Zone string
 	Address    string   // where other servers reach it
 	Endpoint   string   // where S3 clients do
+	Weight     float64  // its share of the data, relative to the other servers'
 	Controls   []string // the control members' addresses
 
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
@@ -86,7 +88,7 @@ func (s *Server) Boot() error {
 	r := &running{changed: handover.NewChanges(s.tasks)}
 	r.peers = peers.New(peers.Options{
 		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
-		Head: s.Store.Head, Local: s.Handle, Behind: s.follower.behind,
+		Head: s.Store.Head, Local: s.Handle, Pacer: pace.New(s.Runtime), Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -3568,8 +3569,8 @@ func (z *ScanVerdict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sender) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Server.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Server")
@@ -3590,6 +3591,7 @@ func (z *Sender) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Log")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.Strain))
 	return
 }
 
@@ -3601,8 +3603,8 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Server.UnmarshalMsg(bts)
@@ -3625,13 +3627,22 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Log")
 		return
 	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Strain")
+			return
+		}
+		z.Strain = pace.Strain(zb0002)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sender) Msgsize() (s int) {
-	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize()
+	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -3744,8 +3755,8 @@ func (z Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Under) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -3766,6 +3777,11 @@ func (z *Under) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Floor")
 		return
 	}
+	o, err = z.Config.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Config")
+		return
+	}
 	return
 }
 
@@ -3777,8 +3793,8 @@ func (z *Under) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Route.UnmarshalMsg(bts)
@@ -3801,13 +3817,18 @@ func (z *Under) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Floor")
 		return
 	}
+	bts, err = z.Config.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Config")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Under) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Window.Msgsize() + z.FixedAt.Msgsize() + z.Floor.Msgsize()
+	s = 1 + z.Route.Msgsize() + z.Window.Msgsize() + z.FixedAt.Msgsize() + z.Floor.Msgsize() + z.Config.Msgsize()
 	return
 }
 

@@ -13,6 +13,13 @@ type Under struct {
 	Window  record.WindowNum
 	FixedAt config.Version
 	Floor   record.WindowNum
+	// Config is the first version that has both the route and the window.
+	Config config.Version
+}
+
+// NewUnder returns the head of a request that begins now, under a window of a route.
+func NewUnder(r *config.Route, w *config.Window) Under {
+	return Under{Route: r.ID, Window: w.Num, FixedAt: w.FixedAt, Floor: r.Floor(), Config: max(r.Born, w.FixedAt)}
 }
 
 // Query asks for one key's entry, which comes back as the only one of Entries.

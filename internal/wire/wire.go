@@ -9,12 +9,14 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:134217728 maps:64"
 //msgp:ignore Handler Network
 //msgp:tuple Sender
+//msgp:replace pace.Strain with:uint8
 
 // Protocol is the version of these messages. Peers exchange it when they connect.
 const Protocol = 1
@@ -49,6 +51,7 @@ type Sender struct {
 	Boot   config.Version
 	Config config.Version
 	Log    record.Position
+	Strain pace.Strain
 }
 
 // Request has exactly one of its pointers set.

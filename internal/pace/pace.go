@@ -1,0 +1,104 @@
+// Package pace decides how hard background copying may work, from the waits that requests are seeing.
+package pace
+
+import (
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/env"
+)
+
+// Strain is how long background work rests for each unit of time that it works.
+type Strain uint8
+
+const (
+	// maxStrain leaves background work a sixteenth of the time, so that repair is never starved.
+	maxStrain Strain = 15
+
+	interval = 100 * time.Millisecond
+	// memory is how long a strain holds without news. A cluster with no requests has none.
+	memory = time.Second
+	// An interval with fewer requests than this is extended, since one slow request says little.
+	leastSamples = 8
+	// slack keeps the noise in very short waits from counting as strain.
+	slack = 500 * time.Microsecond
+)
+
+// Pacer is safe for concurrent use.
+type Pacer struct {
+	rt env.Runtime
+
+	mu      sync.Mutex
+	began   time.Duration
+	sum     time.Duration
+	samples int
+	// calm is the mean wait without background work. It follows the mean down, but up only while the strain is at its
+	// most: the background is then too small to be the cause. So a long copy cannot pass its own effect off as normal.
+	calm       time.Duration
+	own, heard level
+}
+
+type level struct {
+	strain Strain
+	until  time.Duration
+}
+
+func (l level) at(now time.Duration) Strain {
+	if now >= l.until {
+		return 0
+	}
+	return l.strain
+}
+
+// New returns a pacer under no strain.
+func New(rt env.Runtime) *Pacer { return &Pacer{rt: rt} }
+
+// Observe takes the time that one step of a request has waited for other servers.
+func (p *Pacer) Observe(wait time.Duration) {
+	now := p.rt.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sum += wait
+	if p.samples++; p.samples < leastSamples || now-p.began < interval {
+		return
+	}
+	mean, strain := p.sum/time.Duration(p.samples), p.own.at(now)
+	p.began, p.sum, p.samples = now, 0, 0
+	switch {
+	case p.calm == 0:
+		p.calm = mean
+	case mean < p.calm, strain == maxStrain:
+		p.calm += (mean - p.calm) / 32
+	}
+	if mean > p.calm*3/2+slack {
+		strain = min(2*strain+1, maxStrain)
+	} else if strain > 0 {
+		strain--
+	}
+	p.own = level{strain, now + memory}
+}
+
+// Strain returns what this server's own requests are seeing, for other servers to Hear.
+func (p *Pacer) Strain() Strain {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.own.at(p.rt.Elapsed())
+}
+
+// Hear takes the strain of a server that this one copies from. A new server has no requests of its own to go by.
+func (p *Pacer) Hear(s Strain) {
+	now := p.rt.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s >= p.heard.at(now) {
+		p.heard = level{min(s, maxStrain), now + 2*interval}
+	}
+}
+
+// Rest returns how long background work should pause after working for a time. It is at most a second.
+func (p *Pacer) Rest(worked time.Duration) time.Duration {
+	now := p.rt.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(worked*time.Duration(max(p.own.at(now), p.heard.at(now))), memory)
+}
