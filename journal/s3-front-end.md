@@ -62,8 +62,9 @@ and by the time `Read` returns the first chunk is in memory, so admission happen
 The two have separate budgets, so that stalled uploads cannot stop reads. A 5 GB upload with the AWS CLI and its download
 raised the highest peak of six servers from 59 to 66 MiB.
 
-The budgets are first come, first served. One bucket with 128 large slow uploads on a server makes that server refuse every
-other upload over 16 KiB.
+At first the budgets were only first come, first served, so by arithmetic one bucket with 128 large slow uploads would have made a
+server refuse every other upload over 16 KiB. Now a bucket may hold half. That is short of fair queueing: two such buckets
+still fill a budget, and buckets share 256 counters by hash.
 
 ## What the libraries do that had to be undone
 

@@ -52,7 +52,7 @@ func (q *request) openBody(limit int64) (*body, error) {
 		b.chunks = sigv4.NewChunkReader(q, q.payload)
 		b.source = b.chunks
 	}
-	b.share, err = q.uploads.admit(q.r.Context(), b.size)
+	b.share, err = q.uploads.admit(q.r.Context(), q.bucket, b.size)
 	return b, err
 }
 

@@ -129,29 +129,38 @@ func TestAStalledDownloadIsDropped(t *testing.T) {
 	}
 }
 
-func oneBodyAtATime(f *fixture) {
-	f.limits.bodyBytes, f.limits.admission = streamingBytes, 50*time.Millisecond
+func oneStreamPerBucket(f *fixture) {
+	f.limits.bodyBytes, f.limits.admission = 2*streamingBytes, 50*time.Millisecond
 }
 
 func TestUploadsAreAdmittedByBytes(t *testing.T) {
-	f := start(t, oneBodyAtATime)
+	f := start(t, oneStreamPerBucket)
+	f.must(errors.Join(f.backend.CreateBucket("second"), f.backend.CreateBucket("third")))
 	large, medium := strings.Repeat("x", 2*streamingBytes), strings.Repeat("x", freeBytes+1)
-	holder := f.open(f.signed(http.MethodPut, "/files/large", large, "Expect: 100-continue"), len(large))
-	holder.reply() // 100 Continue, so it has been admitted
-	if got := f.do(http.MethodPut, "/files/medium", medium); got.code != "SlowDown" {
-		t.Errorf("got %+v", got)
+	hold := func(path string) *socket {
+		s := f.open(f.signed(http.MethodPut, path, large, "Expect: 100-continue"), len(large))
+		if got := s.reply(); got.status != http.StatusContinue {
+			t.Fatalf("%s was not admitted: %+v", path, got)
+		}
+		return s
+	}
+	first := hold("/files/large")
+	pastItsHalf := f.do(http.MethodPut, "/files/medium", medium)
+	hold("/second/large")
+	if pastAll := f.do(http.MethodPut, "/third/medium", medium); pastItsHalf.code != "SlowDown" || pastAll.code != "SlowDown" {
+		t.Errorf("got %+v and %+v", pastItsHalf, pastAll)
 	}
 	f.put("small", "never waits")
-	_, err := io.WriteString(holder, large)
+	_, err := io.WriteString(first, large)
 	f.must(err)
-	holder.reply()
-	f.put("medium", medium)
+	first.reply()
 	f.holds("large", large)
+	hold("/third/large")
 }
 
 func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 	admitted, release := make(chan struct{}), make(chan struct{})
-	f := start(t, oneBodyAtATime, serving(func(io.Writer) (int64, error) {
+	f := start(t, oneStreamPerBucket, serving(func(io.Writer) (int64, error) {
 		close(admitted)
 		<-release
 		return 0, coord.ErrUnavailable

@@ -71,7 +71,7 @@ func (d *download) plan(r *record.Record) (status int, offset, length int64) {
 func (d *download) pick(r *record.Record) (offset, length int64) {
 	_, offset, length = d.plan(r)
 	d.memory.release()
-	if d.memory, d.refusal = d.downloads.admit(d.r.Context(), length); d.refusal != nil {
+	if d.memory, d.refusal = d.downloads.admit(d.r.Context(), d.bucket, length); d.refusal != nil {
 		return 0, 0
 	}
 	return offset, length
