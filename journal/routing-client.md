@@ -1,0 +1,65 @@
+# The routing client
+
+## The problem
+
+Quorums hide a paused owner, but not a paused coordinator: a request sent to that server waits for as long as it sleeps. With
+plain S3 clients and one server of six paused for 5 s, 611 of 13,229 calls waited over a second. Only the client can fix that,
+by sending the request elsewhere. For a write that is dangerous: the first copy may land later, on top of a newer write.
+
+## Measured
+
+`baton up`, then `baton bench --client C --rate 1000 --buckets 20 --keys 20 --duration 14s`, with SIGSTOP to one server 6 s after
+the command starts and SIGCONT 5 s later. One run each, on a 32-vCPU AMD EPYC VM (one virtio disk, ext4) with a load average
+of 22 to 28 from other work. Waits are in ms, for GETs and PUTs.
+
+| client | p99.9 | max | over 1 s |
+|---|---|---|---|
+| plain | 4,953 | 5,027 | 611 |
+| routing, hedges off (`hedgeBurst = 0`) | 10.4 | 1,267 | 2 |
+| routing | 15.2 | 21.6 | 0 |
+
+Hedging was expected to do most of the work. It does not: choosing the owner with the fewest requests in flight already keeps
+all but two calls off the paused server, because two stuck requests make it the busiest. Hedges rescue those two. With many
+client processes, each would have its own stuck calls, so hedges should matter more there; that was not measured.
+
+Without a fault, the median PUT rose from 2.9 to 4.0 ms, and the servers' CPU for an operation by 6%. That is the reservation.
+The median GET did not improve (1.43 against 1.52 ms): at 4 KB an owner still has to ask a second owner, so it saves a message and no round trip.
+
+## Making attempts take effect once
+
+Only the last option was built.
+
+- **Never resend a write.** Safe, but a killed server then fails calls.
+- **An idempotency key that owners remember.** The record that holds the key is gone once the file is overwritten, which is the very case that matters.
+  A table of keys would have to follow handovers and be forgotten safely.
+- **Reserve only when the first attempt is late.** It would spare the round trip, but the first attempt has by then chosen, or will choose, a version of its own.
+- **Reserve first.** All attempts carry one version, so a late one loses to every later write by the ordinary rule, and owners keep nothing new.
+  The token has an HMAC, since a made-up high version would pin a key.
+
+Its weakness is expiry when the floor rises. An upload longer than the renewal period would expire every time, so after a second
+expiry, or one after a long upload, the write goes unreserved to one server. An attempt whose body was never read to its end cannot
+have landed. Without using that fact, a slow upload that lost its server and then its reservation would be indeterminate.
+
+A losing attempt must have stopped reading before the call returns. Otherwise the caller reuses its buffer, and the loser sends
+those bytes under a valid reservation.
+
+## Slow or silent
+
+A timer cannot tell a long upload from a dead server. A timer on the upload's progress (only reasoned about) fails both ways: a
+paused server's socket buffer absorbs a trickle for a long time, and a healthy server may hold an upload back for 5 s at admission.
+So the client asks another question, whether the server answers anyone, and probes it if not. That also lets a download leave a
+paused server, and brings a server back without risking a real request.
+
+Losing to a hedge counts against a server only if it answered nothing else meanwhile. At 10,000 requests a second with 1% hedged,
+blaming every loser would keep every server avoided.
+
+## Following the config
+
+A watch for each client would put every application process on the control plane's load, and polling costs in proportion to
+idle buckets. A stamp on each response costs three lookups, and only buckets in use are fetched. It names the config version that
+fixed the key's last window. A split needs no stamp of its own: the children have the parent's owners until one gets a window.
+
+## Changing servers without signing again
+
+The signature covers the Host header, and servers do not care what it says. So the client changes where it connects and leaves the
+header alone, which works for presigned URLs and signed chunks too.
