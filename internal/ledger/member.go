@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -13,65 +12,12 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/durable"
 	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
 	"baton.example/baton/internal/wire"
 )
 
-const (
-	pollEvery = 100 * time.Millisecond
-	// leaderlessLimit is how long an epoch may lack a leader, with a majority of members up, before a member gives it up.
-	leaderlessLimit = 3 * time.Second
-)
-
-// Options describe one control member.
-type Options struct {
-	Dir    string
-	Listen string // HOST:PORT; etcd takes the next port
-	// Members are the addresses of all members, and Self is this one's.
-	Members []string
-	Self    string
-	// Witnesses are the peer addresses of some servers. They are how members with empty disks find the config.
-	Witnesses []string
-	Secret    secret.Secret
-	Log       *slog.Logger
-	// Serve starts what runs on the ledger, each time that the member enters an epoch. stop is called as it leaves.
-	Serve func(control.Ledger) (handler wire.Handler, stop func())
-}
-
-func (o *Options) check() error {
-	o.Members = slices.Sorted(slices.Values(o.Members))
-	switch n := len(o.Members); {
-	case n != 3 && n != 5 || len(slices.Compact(slices.Clone(o.Members))) != n:
-		return errors.New("--controls needs 3 or 5 different addresses")
-	case !slices.Contains(o.Members, o.Self):
-		return fmt.Errorf("this member's address %s is not in --controls: set --advertise to its host there", o.Self)
-	case len(o.Witnesses) == 0:
-		return errors.New("--witnesses needs the peer address of at least one server")
-	}
-	for _, member := range o.Members {
-		raft, err := raftAddress(member)
-		if err != nil {
-			return fmt.Errorf("--controls: %w", err)
-		}
-		if slices.Contains(o.Members, raft) {
-			return fmt.Errorf("--controls: %s also uses the next port, so no member can be at %s", member, raft)
-		}
-	}
-	for _, witness := range o.Witnesses {
-		if _, _, err := net.SplitHostPort(witness); err != nil {
-			return fmt.Errorf("--witnesses: %w", err)
-		}
-		if slices.Contains(o.Members, witness) {
-			return fmt.Errorf("--witnesses: %s is a control member, not a server", witness)
-		}
-	}
-	return nil
-}
-
-func majority(members []string) int { return len(members)/2 + 1 }
+const pollEvery = 100 * time.Millisecond
 
 // member is either waiting, or in a stint.
 type member struct {
@@ -255,43 +201,6 @@ func (m *member) setHandler(h wire.Handler) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.handler = h
-}
-
-// watchEpoch returns why the member should leave. Leaving is always safe; staying in a dead epoch blocks the next.
-func (m *member) watchEpoch(s *stint) error {
-	for hopeful := time.Now(); sleep(s.ctx, pollEvery); {
-		s.promote()
-		present, _ := m.poll()
-		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Promised > s.epoch }) {
-			return errors.New("a later epoch has begun")
-		}
-		if s.etcd.Server.Lead() != 0 || len(present) < majority(m.Members) {
-			hopeful = time.Now()
-		} else if time.Since(hopeful) > leaderlessLimit {
-			return errors.New("its quorum is lost")
-		}
-	}
-	return nil
-}
-
-// poll asks every member, this one too, for its status. A member with another list of members counts as absent.
-func (m *member) poll() (present, absent []answer[status]) {
-	for _, a := range askAll(m.Members, func(address string) (status, error) {
-		if address == m.Self {
-			return m.status(nil)
-		}
-		return statusCommand().call(m.net, address, nil)
-	}) {
-		if a.err == nil && !slices.Equal(a.value.Members, m.Members) {
-			a.err = fmt.Errorf("it has other --controls: %v", a.value.Members)
-		}
-		if a.err == nil {
-			present = append(present, a)
-		} else {
-			absent = append(absent, a)
-		}
-	}
-	return present, absent
 }
 
 // sleep reports whether ctx is still alive after d.

@@ -59,7 +59,7 @@ func (m *member) joinOrFound(waiting nonce, impatient bool) error {
 		return m.enter(waiting, t)
 	}
 	switch {
-	case slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Waiting == 0 }):
+	case count(present, isWaiting) < len(present):
 		return errors.New("the other members have no leader")
 	case len(present) < majority(m.Members) || len(absent) > 0 && !impatient:
 		return fmt.Errorf("too few control members answer: %s", describe(absent))

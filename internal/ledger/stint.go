@@ -157,6 +157,12 @@ func (s *stint) publish(revision int64, marks map[string]config.Version) {
 	s.progress, s.changed = p, make(chan struct{})
 }
 
+func (s *stint) current() progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress
+}
+
 // await returns the first progress that is ok, or the last one and why the wait ended.
 func (s *stint) await(ctx context.Context, ok func(progress) bool) (progress, error) {
 	for {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -93,9 +92,9 @@ func (q *inquiry) enough(h history, rebuilding bool, answered int, silent []answ
 		}
 		return nil
 	}
-	// A member that refuses connections is not running. Any other may still be giving servers versions that nobody here has.
+	// A member that is running out of reach may still be giving servers versions that nobody here has.
 	unknown := slices.DeleteFunc(slices.Clone(q.absent), func(a answer[status]) bool {
-		return errors.Is(a.err, syscall.ECONNREFUSED) || q.lost(a.address)
+		return isStopped(a) || q.lost(a.address)
 	})
 	const problem = "the members have lost config, so %s must answer or be declared lost with `baton control recover`; missing: %s"
 	if len(unknown) > 0 {

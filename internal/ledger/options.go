@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"baton.example/baton/internal/control"
+	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/wire"
+)
+
+// Options describe one control member.
+type Options struct {
+	Dir    string
+	Listen string // HOST:PORT; etcd takes the next port
+	// Members are the addresses of all members, and Self is this one's.
+	Members []string
+	Self    string
+	// Witnesses are the peer addresses of some servers. They are how members with empty disks find the config.
+	Witnesses []string
+	Secret    secret.Secret
+	Log       *slog.Logger
+	// Serve starts what runs on the ledger, each time that the member enters an epoch. stop is called as it leaves.
+	Serve func(control.Ledger) (handler wire.Handler, stop func())
+}
+
+func (o *Options) check() error {
+	o.Members = slices.Sorted(slices.Values(o.Members))
+	switch n := len(o.Members); {
+	case n != 3 && n != 5 || len(slices.Compact(slices.Clone(o.Members))) != n:
+		return errors.New("--controls needs 3 or 5 different addresses")
+	case !slices.Contains(o.Members, o.Self):
+		return fmt.Errorf("this member's address %s is not in --controls: set --advertise to its host there", o.Self)
+	case len(o.Witnesses) == 0:
+		return errors.New("--witnesses needs the peer address of at least one server")
+	}
+	for _, member := range o.Members {
+		raft, err := raftAddress(member)
+		if err != nil {
+			return fmt.Errorf("--controls: %w", err)
+		}
+		if slices.Contains(o.Members, raft) {
+			return fmt.Errorf("--controls: %s also uses the next port, so no member can be at %s", member, raft)
+		}
+	}
+	for _, witness := range o.Witnesses {
+		if _, _, err := net.SplitHostPort(witness); err != nil {
+			return fmt.Errorf("--witnesses: %w", err)
+		}
+		if slices.Contains(o.Members, witness) {
+			return fmt.Errorf("--witnesses: %s is a control member, not a server", witness)
+		}
+	}
+	return nil
+}
+
+func majority(members []string) int { return len(members)/2 + 1 }

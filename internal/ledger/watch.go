@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// leaderlessLimit is how long an epoch may lack a leader, with a majority of members up, before a member gives it up.
+const leaderlessLimit = 3 * time.Second
+
+// watchEpoch returns why the member should leave. Leaving is always safe; staying in a dead epoch blocks the next.
+func (m *member) watchEpoch(s *stint) error {
+	for hopeful := time.Now(); sleep(s.ctx, pollEvery); {
+		s.promote()
+		established := s.current().anyReleased // before that, members that wait may yet enter
+		present, absent := m.poll()
+		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Promised > s.epoch }) {
+			return errors.New("a later epoch has begun")
+		}
+		gone := count(present, isWaiting) + count(absent, isStopped)
+		if established && gone >= majority(m.Members) && len(present) >= majority(m.Members) {
+			return errors.New("a majority of members have restarted or stopped")
+		}
+		if s.etcd.Server.Lead() != 0 || len(present) < majority(m.Members) {
+			hopeful = time.Now()
+		} else if time.Since(hopeful) > leaderlessLimit {
+			return errors.New("its quorum is lost")
+		}
+	}
+	return nil
+}
+
+// poll asks every member, this one too, for its status. A member with another list of members counts as absent.
+func (m *member) poll() (present, absent []answer[status]) {
+	for _, a := range askAll(m.Members, func(address string) (status, error) {
+		if address == m.Self {
+			return m.status(nil)
+		}
+		return statusCommand().call(m.net, address, nil)
+	}) {
+		if a.err == nil && !slices.Equal(a.value.Members, m.Members) {
+			a.err = fmt.Errorf("it has other --controls: %v", a.value.Members)
+		}
+		if a.err == nil {
+			present = append(present, a)
+		} else {
+			absent = append(absent, a)
+		}
+	}
+	return present, absent
+}
+
+func isWaiting(member answer[status]) bool { return member.value.Waiting != 0 }
+
+// isStopped tells a process that is not running from one that is paused or cut off.
+func isStopped(member answer[status]) bool { return errors.Is(member.err, syscall.ECONNREFUSED) }
+
+func count(members []answer[status], is func(answer[status]) bool) (n int) {
+	for _, m := range members {
+		if is(m) {
+			n++
+		}
+	}
+	return n
+}
