@@ -23,6 +23,21 @@ type attempt struct {
 	err      error
 	// collected means that the call has received it, and may read response and err.
 	collected bool
+	dropped   bool // the call has ended it early
+}
+
+// succeeded is for a collected attempt.
+func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCode < 300 }
+
+func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.read.Load() < a.upload.size }
+
+// dropIfIncomplete ends an attempt while that is still sure to leave no doubt. Left alone, it could finish
+// sending into the socket buffer of a paused server.
+func (a *attempt) dropIfIncomplete() {
+	if a.incomplete() {
+		a.dropped = true
+		a.end()
+	}
 }
 
 func (a *attempt) age() time.Duration { return time.Duration(a.server.pool.instant() - a.started) }
@@ -52,8 +67,7 @@ func (a *attempt) unsent() bool {
 // Its call must have run, so that an attempt without a response can send no more.
 func (a *attempt) uncertain() bool {
 	if !a.collected || a.err != nil {
-		cutOff := a.upload != nil && a.upload.read.Load() < a.upload.size
-		return !cutOff && (!a.collected || !a.unsent())
+		return !a.incomplete() && (!a.collected || !a.unsent())
 	}
 	switch status := a.response.StatusCode; status {
 	case http.StatusNotImplemented, http.StatusServiceUnavailable, http.StatusInsufficientStorage:
@@ -84,13 +98,13 @@ type upload struct {
 	waited                   atomic.Int64 // nanoseconds spent in the source
 
 	mu      sync.Mutex // held while the source is read
-	stopped bool
+	stopped atomic.Bool
 }
 
 func (u *upload) Read(p []byte) (int, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.stopped {
+	if u.stopped.Load() {
 		return 0, context.Canceled
 	}
 	u.touched.Store(true)
@@ -98,8 +112,11 @@ func (u *upload) Read(p []byte) (int, error) {
 	start := time.Now()
 	n, err := u.source.Read(p)
 	u.waited.Add(int64(time.Since(start)))
-	u.read.Add(int64(n))
 	u.reading.Store(false)
+	if u.stopped.Load() {
+		return 0, context.Canceled // bytes that are held back cannot complete the body
+	}
+	u.read.Add(int64(n))
 	if err != nil && !errors.Is(err, io.EOF) {
 		u.failed.Store(true)
 	}
@@ -117,8 +134,9 @@ func (u *upload) stop() {
 	if u.borrowed {
 		return
 	}
-	_ = u.source.Close()
+	if u.stopped.CompareAndSwap(false, true) {
+		_ = u.source.Close()
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.stopped = true
 }

@@ -12,8 +12,12 @@ import (
 	"baton.example/baton/internal/sigv4"
 )
 
-// maxAttempts covers a route's three owners and two other servers.
-const maxAttempts = 5
+const (
+	// maxAttempts covers a route's three owners and two other servers.
+	maxAttempts = 5
+	// hearingSpan is how long a write's refusal waits for the answers to its other attempts.
+	hearingSpan = 2 * time.Second
+)
 
 var errNoServer = errors.New("baton: no other server is known")
 
@@ -44,6 +48,9 @@ func (k *call) run() (*http.Response, error) {
 		return nil, errNoServer
 	}
 	k.winner = k.race()
+	if k.pending > 0 && isWrite(k.request) && !k.winner.succeeded() {
+		k.hearOut()
+	}
 	k.dismissLosers()
 	if k.winner.err != nil {
 		k.finish()
@@ -65,8 +72,7 @@ func (k *call) race() *attempt {
 		case <-timer.C:
 			timer.Reset(k.onSilence(delay))
 		case a := <-k.results:
-			a.collected = true
-			k.pending--
+			k.collect(a)
 			if a.err == nil && (a.response.StatusCode < 500 || a.response.StatusCode == http.StatusNotImplemented) {
 				if !k.slowByNature(a, delay) {
 					latency.observe(a.age())
@@ -77,8 +83,35 @@ func (k *call) race() *attempt {
 			if k.onFailure(a) {
 				timer.Reset(delay)
 			} else if k.pending == 0 {
-				return a
+				return k.attempts[len(k.attempts)-1] // an earlier one may say only that it was dropped
 			}
+		}
+	}
+}
+
+func (k *call) collect(a *attempt) {
+	a.collected = true
+	k.pending--
+}
+
+// hearOut follows a write's refusal, which speaks for one attempt only. Cancelling another that has sent its
+// whole body would leave the write in doubt for good, while its answer is probably a moment away.
+func (k *call) hearOut() {
+	for _, a := range k.attempts {
+		if !a.collected {
+			a.dropIfIncomplete()
+		}
+	}
+	patience := time.After(hearingSpan)
+	for k.pending > 0 {
+		select {
+		case a := <-k.results:
+			if k.collect(a); a.succeeded() {
+				k.winner = a
+				return
+			}
+		case <-patience:
+			return
 		}
 	}
 }
@@ -86,7 +119,7 @@ func (k *call) race() *attempt {
 // onFailure reports whether it started another attempt.
 func (k *call) onFailure(a *attempt) bool {
 	switch {
-	case k.request.Context().Err() != nil, a.upload != nil && a.upload.failed.Load():
+	case k.request.Context().Err() != nil, a.dropped, a.upload != nil && a.upload.failed.Load():
 		return false // not the server's doing
 	case a.err != nil:
 		a.server.penalize()
@@ -113,6 +146,7 @@ func (k *call) onSilence(delay time.Duration) time.Duration {
 	case gone:
 		if k.launch() {
 			k.client.failovers.Add(1)
+			latest.dropIfIncomplete()
 		}
 	case !k.slowByNature(latest, delay) && k.client.hedging.afford() && k.launch():
 		k.client.hedges.Add(1)

@@ -114,7 +114,7 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 	if k.owners != nil {
 		c.routed.Add(1)
 	}
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if isWrite(r) {
 		return k.write()
 	}
 	k.repeatable = replayable(r)
@@ -161,6 +161,8 @@ func (c *Client) ownCall(ctx context.Context, method, path, query string, header
 	}
 	return k, err
 }
+
+func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
 
 func hasBody(r *http.Request) bool { return r.Body != nil && r.Body != http.NoBody }
 

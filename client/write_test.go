@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
@@ -108,6 +110,47 @@ func TestAnExpiredReservation(t *testing.T) {
 		if err := c.put("k", strings.NewReader("new")); !errors.Is(err, ErrIndeterminate) || len(c.arrived(http.MethodPut)) != 2 {
 			t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
 		}
+	})
+	t.Run("waits for the attempt that a hedge overtook", func(t *testing.T) {
+		c := start(t)
+		var arrivals atomic.Int64
+		refused := make(chan struct{})
+		c.injectFirst(2, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			if arrivals.Add(1) == 1 {
+				c.backend.RaiseFloor()
+				<-refused
+				time.Sleep(50 * time.Millisecond)
+			} else {
+				defer close(refused)
+				c.backend.RaiseFloor()
+			}
+			front.ServeHTTP(w, r)
+		})
+		c.must(c.put("k", strings.NewReader("new")))
+		c.holds("k", "new")
+	})
+	t.Run("does not end a slow upload whose server paused", func(t *testing.T) {
+		c := start(t)
+		var paused atomic.Int64
+		c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			if r.Method == http.MethodPut && paused.CompareAndSwap(0, int64(id)) {
+				c.backend.RaiseFloor()
+			}
+			if paused.Load() == int64(id) {
+				c.pause()
+			}
+			front.ServeHTTP(w, r)
+		})
+		content, opened := strings.Repeat("x", 30), 0
+		open := func() io.Reader {
+			if opened++; opened > 2 {
+				return strings.NewReader(content)
+			}
+			return newTrickle(content)
+		}
+		_, err := c.plainPut(len(content), open(), open)
+		c.must(err)
+		c.holds("k", content)
 	})
 	t.Run("does not end one that was cut off", func(t *testing.T) {
 		c := start(t)

@@ -40,6 +40,12 @@ Its weakness is expiry when the floor rises. An upload longer than the renewal p
 expiry, or one after a long upload, the write goes unreserved to one server. An attempt whose body was never read to its end cannot
 have landed. Without using that fact, a slow upload that lost its server and then its reservation would be indeterminate.
 
+The first version still failed a slow upload in a test on real processes, as indeterminate after a 410. Reading the code gave
+two ways there, and a test now reproduces each. It let the attempt on a paused server run on beside the failover, so that body was
+completed into a socket buffer. And it cancelled pending attempts at the first refusal, which left them in doubt. Now an unfinished
+upload to a silent server is dropped, and a refusal waits up to 2 s for the other answers. One case remains: a server that stops
+in about the last second of an upload whose reservation has also expired.
+
 A losing attempt must have stopped reading before the call returns. Otherwise the caller reuses its buffer, and the loser sends
 those bytes under a valid reservation.
 
