@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/base64"
@@ -16,6 +17,8 @@ const (
 	checksumPrefix     = "X-Amz-Checksum-"
 	checksumModeHeader = checksumPrefix + "Mode"
 	checksumTypeHeader = checksumPrefix + "Type"
+	algorithmHeader    = checksumPrefix + "Algorithm" // minio-go's name for the next
+	sdkAlgorithmHeader = "X-Amz-Sdk-Checksum-Algorithm"
 	fullObject         = "FULL_OBJECT"
 )
 
@@ -61,13 +64,13 @@ func (q *request) parseChecksum() (*checksum, error) {
 			}
 		}
 	}
-	switch named := q.header("X-Amz-Sdk-Checksum-Algorithm"); {
+	switch named := cmp.Or(q.header(sdkAlgorithmHeader), q.header(algorithmHeader)); {
 	case trailer != "" && (c == nil || !c.trailing):
 		return nil, notImplemented("the trailer " + trailer)
 	case trailer != "" && !q.payload.Chunked:
 		return nil, badRequest("InvalidRequest", "x-amz-trailer needs an aws-chunked body.")
 	case named != "" && (c == nil || !strings.EqualFold(named, c.name[len(checksumPrefix):])):
-		return nil, badRequest("InvalidRequest", "x-amz-sdk-checksum-algorithm names a checksum that the request does not give.")
+		return nil, badRequest("InvalidRequest", "The request names a checksum algorithm, but gives no such checksum.")
 	}
 	return c, nil
 }

@@ -33,7 +33,7 @@ type operation struct {
 
 // operations returns every call that is served. The first match wins.
 func operations() []operation {
-	digests := []string{"X-Amz-Decoded-Content-Length", "X-Amz-Trailer", "X-Amz-Sdk-Checksum-Algorithm"}
+	digests := []string{"X-Amz-Decoded-Content-Length", "X-Amz-Trailer", sdkAlgorithmHeader, algorithmHeader}
 	for _, a := range checksumAlgorithms() {
 		digests = append(digests, a.header)
 	}

@@ -40,6 +40,7 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 		{"PUT /files/k", "X-Amz-Checksum-Sha512: " + zeros(64), "new", "NotImplemented"},
 		{"PUT /files/k", "X-Amz-Checksum-Crc32: a+NERQ==|X-Amz-Checksum-Sha1: " + zeros(20), "new", "InvalidRequest"},
 		{"PUT /files/k", "X-Amz-Sdk-Checksum-Algorithm: CRC32", "new", "InvalidRequest"},
+		{"PUT /files/k", "X-Amz-Checksum-Algorithm: CRC32|X-Amz-Checksum-Crc32: a+NERQ==", "bad", "BadDigest"},
 		{"PUT /files/k", chunked + "3", "3\r\nbad\r\n0\r\n" + trailer, "BadDigest"},
 		{"PUT /files/k", chunked + "3", "3\r\nnew\r\n0\r\n\r\n", "MalformedTrailerError"},
 		{"PUT /files/k", chunked + "3", "3\r\nnew\r\n", "IncompleteBody"},
