@@ -3,9 +3,13 @@ package coord
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton.example/baton/internal/record"
 )
+
+// keptLineage is how many conditional writes can overtake a writer before its outcome becomes indeterminate.
+const keptLineage = 16
 
 // errOvertaken means that a later value has won, and does not say whether ours came before it.
 var errOvertaken = errors.New("a later write hides the outcome")
@@ -35,12 +39,13 @@ func (w *writer) round() error {
 		return errBelowPromise
 	}
 	var outcome error
+	succession := append([]record.Version{winner.Origin}, winner.Lineage...)
+	ours := slices.IndexFunc(succession, func(v record.Version) bool { return v.Write == w.id })
 	switch overtaken := w.pinned && winner.Origin.Above(w.first); {
-	case w.pinned && winner.Origin.Write == w.id:
-		w.value.Origin = winner.Origin
-	case w.pinned && winner.Conditional && winner.Replaced == w.id:
-	case overtaken && w.If != nil && winner.Conditional && winner.Replaced == w.value.Replaced:
-		// Only one write can replace a value, so ours never took effect.
+	case w.pinned && ours >= 0:
+		w.value.Origin = succession[ours]
+	case overtaken && w.If != nil && slices.Contains(winner.Lineage, w.value.Lineage[0]):
+		// Every value since the one that we meant to replace is known, and ours is not among them.
 		if outcome = w.If(&winner); outcome == nil {
 			// The rival's value meets the condition too. But our blob may have been dropped as superseded by now,
 			// so it is the client that must try again.
@@ -50,10 +55,10 @@ func (w *writer) round() error {
 		w.sent = true
 		return errOvertaken
 	case w.If == nil:
-		return w.propose(ballot, winner)
+		return w.propose(ballot, succession)
 	default:
 		if outcome = w.If(&winner); outcome == nil {
-			return w.propose(ballot, winner)
+			return w.propose(ballot, succession)
 		}
 	}
 	// The outcome rests on the winner, so that is committed first.
@@ -65,11 +70,11 @@ func (w *writer) round() error {
 	return outcome
 }
 
-// propose commits the write's own value in place of the winner.
-func (w *writer) propose(ballot record.Version, winner record.Record) error {
+// propose commits the write's own value in place of the first of a succession of values.
+func (w *writer) propose(ballot record.Version, succession []record.Version) error {
 	w.value.Version, w.value.Origin = ballot, ballot
 	if w.If != nil {
-		w.value.Conditional, w.value.Replaced = true, winner.Origin.Write
+		w.value.Lineage = succession[:min(len(succession), keptLineage)]
 	}
 	if w.bytes != nil && w.sent {
 		w.bytes.doubt()

@@ -520,8 +520,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -532,8 +532,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Origin")
 		return
 	}
-	o = msgp.AppendBool(o, z.Conditional)
-	o = msgp.AppendUint64(o, uint64(z.Replaced))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
+	for za0001 := range z.Lineage {
+		o, err = z.Lineage[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage", za0001)
+			return
+		}
+	}
 	o = msgp.AppendUint32(o, uint32(z.Stamp))
 	o = msgp.AppendBool(o, z.Live)
 	o = msgp.AppendInt64(o, z.Size)
@@ -544,11 +550,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Inline)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
+	for za0002 := range z.Blobs {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Blobs[za0001].ID)[:])
-		o = msgp.AppendInt64(o, z.Blobs[za0001].Size)
+		o = msgp.AppendBytes(o, (z.Blobs[za0002].ID)[:])
+		o = msgp.AppendInt64(o, z.Blobs[za0002].Size)
 	}
 	return
 }
@@ -561,8 +567,8 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Version.UnmarshalMsg(bts)
@@ -575,19 +581,27 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Origin")
 		return
 	}
-	z.Conditional, bts, err = msgp.ReadBoolBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Conditional")
+		err = msgp.WrapError(err, "Lineage")
 		return
 	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Lineage) >= int(zb0002) {
+		z.Lineage = (z.Lineage)[:zb0002]
+	} else {
+		z.Lineage = make([]Version, zb0002)
+	}
+	for za0001 := range z.Lineage {
+		bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replaced")
+			err = msgp.WrapError(err, "Lineage", za0001)
 			return
 		}
-		z.Replaced = WriteID(zb0002)
 	}
 	{
 		var zb0003 uint32
@@ -644,25 +658,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	} else {
 		z.Blobs = make([]Blob, zb0005)
 	}
-	for za0001 := range z.Blobs {
+	for za0002 := range z.Blobs {
 		var zb0006 uint32
 		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Blobs", za0002)
 			return
 		}
 		if zb0006 != 2 {
 			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 			return
 		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Blobs[za0001].ID)[:])
+		bts, err = msgp.ReadExactBytes(bts, (z.Blobs[za0002].ID)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001, "ID")
+			err = msgp.WrapError(err, "Blobs", za0002, "ID")
 			return
 		}
-		z.Blobs[za0001].Size, bts, err = msgp.ReadInt64Bytes(bts)
+		z.Blobs[za0002].Size, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001, "Size")
+			err = msgp.WrapError(err, "Blobs", za0002, "Size")
 			return
 		}
 	}
@@ -672,7 +686,11 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + z.Meta.Msgsize() + msgp.BytesPrefixSize + len(z.Inline) + msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size))
+	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Lineage {
+		s += z.Lineage[za0001].Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + z.Meta.Msgsize() + msgp.BytesPrefixSize + len(z.Inline) + msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size))
 	return
 }
 

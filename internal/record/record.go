@@ -124,9 +124,9 @@ type Record struct {
 	Version Version
 	// Origin is the version under which the value was first written. A round commits it again under a higher Version.
 	Origin Version
-	// Conditional marks a value that names the one it replaced. Replaced is zero if that was "absent".
-	Conditional bool
-	Replaced    WriteID
+	// Lineage is set only by a conditional write: the Origin of the value that it replaced (zero for "absent"),
+	// then as much of that value's Lineage as is kept. It lets an overtaken writer learn whether it took effect.
+	Lineage []Version
 	// Stamp is the window in which a coordinator committed this copy.
 	Stamp WindowNum
 
