@@ -1,0 +1,63 @@
+package pace
+
+import (
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/env"
+)
+
+type clock struct {
+	env.Runtime
+	now time.Duration
+}
+
+func (c *clock) Elapsed() time.Duration { return c.now }
+
+// run sends a request every millisecond. Each waits base, plus up to harm while the background works.
+func run(c *clock, p *Pacer, d, base, harm time.Duration) (meanWait time.Duration, backgroundShare float64) {
+	n := int(d / time.Millisecond)
+	for range n {
+		c.now += time.Millisecond
+		share := 1 / float64(1+p.Strain())
+		wait := base + time.Duration(share*float64(harm))
+		p.Observe(wait)
+		meanWait, backgroundShare = meanWait+wait, backgroundShare+share
+	}
+	return meanWait / time.Duration(n), backgroundShare / float64(n)
+}
+
+func TestALongCopyStaysPaced(t *testing.T) {
+	c := &clock{}
+	p := New(c)
+	run(c, p, time.Second, 2*time.Millisecond, 0)
+	run(c, p, 10*time.Minute, 2*time.Millisecond, 10*time.Millisecond)
+	if wait, share := run(c, p, time.Minute, 2*time.Millisecond, 10*time.Millisecond); wait > 5*time.Millisecond || share < 0.1 {
+		t.Fatalf("requests wait %v, and the copy has a share of %.2f", wait, share)
+	}
+}
+
+func TestAHeavierLoadBecomesTheNewCalm(t *testing.T) {
+	c := &clock{}
+	p := New(c)
+	run(c, p, time.Second, time.Millisecond, 0)
+	run(c, p, 20*time.Second, 10*time.Millisecond, 0)
+	if p.Strain() != 0 {
+		t.Fatalf("strain %d, though the background does no harm", p.Strain())
+	}
+}
+
+func TestStrainEndsWhenRequestsDo(t *testing.T) {
+	c := &clock{}
+	p, newcomer := New(c), New(c)
+	run(c, p, time.Second, time.Millisecond, 0)
+	run(c, p, time.Second, 50*time.Millisecond, 0)
+	newcomer.Hear(p.Strain())
+	if rest := newcomer.Rest(time.Millisecond); rest != 15*time.Millisecond {
+		t.Fatalf("a server with no requests of its own rests %v", rest)
+	}
+	c.now += 2 * memory
+	if p.Rest(time.Second) != 0 || newcomer.Rest(time.Second) != 0 {
+		t.Fatal("a quiet cluster is still paced")
+	}
+}
