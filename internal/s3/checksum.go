@@ -69,6 +69,7 @@ func (q *request) parseChecksum() (*checksum, error) {
 		return nil, notImplemented("the trailer " + trailer)
 	case trailer != "" && !q.payload.Chunked:
 		return nil, badRequest("InvalidRequest", "x-amz-trailer needs an aws-chunked body.")
+	case c == nil && q.r.ContentLength == 0: // minio-go names an algorithm even with nothing to check
 	case named != "" && (c == nil || !strings.EqualFold(named, c.name[len(checksumPrefix):])):
 		return nil, badRequest("InvalidRequest", "The request names a checksum algorithm, but gives no such checksum.")
 	}

@@ -25,6 +25,7 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 	f.put("k", "old")
 	f.put("well-formed", "3\r\nnew\r\n0\r\n"+trailer, strings.Split(chunked+"3", "|")...)
 	f.holds("well-formed", "new")
+	f.put("empty", "", "X-Amz-Checksum-Algorithm: CRC32C")
 	for _, c := range []struct{ request, headers, body, code string }{
 		{"PUT /files/k", "Content-MD5: " + zeros(16), "new", "BadDigest"},
 		{"PUT /files/k", "Content-MD5: " + zeros(16), "", "BadDigest"},
