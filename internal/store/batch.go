@@ -118,7 +118,7 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 		if v.Delete {
 			t.delete(valueKey(v.Name))
 		} else {
-			t.rows.Set(valueKey(v.Name), v.Data)
+			t.set(valueKey(v.Name), v.Data)
 		}
 	}
 	for i := range op.Entries {

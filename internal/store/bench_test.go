@@ -32,17 +32,24 @@ func benchEntry(n int, body []byte) record.Entry {
 	return e
 }
 
-func cpuTime(b *testing.B) time.Duration {
-	var u syscall.Rusage
+func usage(b *testing.B) (u syscall.Rusage) {
 	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+	return u
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	u := usage(b)
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
+
+// deviceBytes returns how many bytes the process has caused to be written to a disk.
+func deviceBytes(b *testing.B) int64 { return usage(b).Oublock * 512 }
 
 // measure runs op b.N times from a number of callers, and reports the waits and the whole process's CPU time.
 func measure(b *testing.B, callers int, op func(n int) error) {
 	var next atomic.Int64
 	var wg sync.WaitGroup
-	waits, cpu := make([]time.Duration, b.N), cpuTime(b)
+	waits, cpu, written := make([]time.Duration, b.N), cpuTime(b), deviceBytes(b)
 	b.ReportAllocs()
 	b.ResetTimer()
 	for range callers {
@@ -60,6 +67,7 @@ func measure(b *testing.B, callers int, op func(n int) error) {
 	wg.Wait()
 	b.StopTimer()
 	b.ReportMetric(float64((cpuTime(b)-cpu).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64(deviceBytes(b)-written)/float64(b.N), "written-B/op")
 	slices.Sort(waits)
 	b.ReportMetric(float64(waits[b.N/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(waits[b.N*999/1000].Microseconds()), "p99.9-µs")

@@ -100,9 +100,7 @@ func (s *Store) compact(id segmentID) error {
 	}
 	// The segment's own account of its pieces is damaged, but each piece has its checksum in the index.
 	s.log.Error("searching the index for what a damaged segment holds", "segment", id.fileName(), "error", err)
-	err = s.walkPieces(func(p piece) bool {
-		return !s.background.Stopped() && (p.place.segment() != id || m.move(p))
-	})
+	err = s.indexedPieces(id, m.move)
 	if m.wait(); m.err == nil && err == nil && !s.background.Stopped() && !s.isEmpty(id) {
 		return errors.New(id.fileName() + " counts live bytes that nothing points to")
 	}
@@ -136,6 +134,21 @@ func (s *Store) segmentPieces(id segmentID, yield func(piece) bool) error {
 		return true
 	})
 	return errors.Join(err, bad, r.Close())
+}
+
+// indexedPieces yields a segment's live pieces, at the cost of reading the whole index.
+func (s *Store) indexedPieces(id segmentID, yield func(piece) bool) error {
+	for from := []byte(nil); ; {
+		page, next, err := s.piecePage(from)
+		for _, p := range page {
+			if p.place.segment() == id && !yield(p) {
+				return err
+			}
+		}
+		if from = next; from == nil || err != nil || s.background.Stopped() {
+			return err
+		}
+	}
 }
 
 func (w *write) pieces(lane laneID) (all []piece) {

@@ -130,6 +130,27 @@ func TestTheScrubberTurnsRotIntoWants(t *testing.T) {
 	})
 }
 
+func TestTheScrubberGetsThroughFrequentRestarts(t *testing.T) {
+	r := started(t, 1, func(r *rig) { r.tuning.SegmentSize, r.tuning.Scrub = 1<<20, 2*time.Second })
+	var b Batch
+	for n := range 6000 { // six seconds of scrubbing
+		b.Merge = append(b.Merge, inlineEntry(key(n), version(1), 10))
+	}
+	r.must(r.wait(r.Submit(b)))
+	last, err := r.entryRow(key(999))
+	r.must(err)
+	r.must(r.do(r.checkpoint))
+	segment, err := r.disk.Open(last.Body.segment().fileName())
+	r.must(errors.Join(err, segment.WriteAt(last.Body.Pos.Offset(), []byte{0})))
+	for restarts := 0; len(collect(r, r.Wanted)) == 0; restarts++ {
+		if restarts == 10 {
+			t.Fatal("the scrubber never reached the last key")
+		}
+		r.must(r.boot())
+		r.idle(3 * time.Second)
+	}
+}
+
 func TestAMissingSegmentIsCorruption(t *testing.T) {
 	for name, checkpoint := range map[string]time.Duration{"flushed": time.Millisecond, "to be replayed": time.Hour} {
 		r := started(t, 1, func(r *rig) { r.tuning.Checkpoint = checkpoint })

@@ -23,6 +23,7 @@ const (
 	loose    table = 'l' // file key, blob id: a copy of the blobRow
 	marks    table = 'm' // tick: markRow
 	values   table = 'n' // name: data
+	scrubbed table = 'r' // the key from which the scrubber goes on, or nothing
 	state    table = 's' // stateRow
 	litter   table = 't' // file key: litterRow
 	voids    table = 'v' // a number that grows: voidRow

@@ -97,32 +97,26 @@ func (t *txn) discard(p piece) bool {
 	return at == p.place
 }
 
-// walkPieces passes every piece that the index points to to visit, which may block, until that returns false.
-func (s *Store) walkPieces(visit func(piece) bool) error {
-	more, err := walkTable(s, chunks, visit, func(key []byte, at *place) piece {
-		k, id, index := parseChunkKey(key)
-		return piece{k, true, id, index, *at}
-	})
-	if more && err == nil {
-		_, err = walkTable(s, entries, visit, func(key []byte, r *entryRow) piece {
-			k, _ := parseKey(key)
-			return piece{key: k, place: r.Body}
+// piecePage returns some of the pieces that the index points to: inline bodies, and then chunks.
+// from is nil at the start, and then what the last call returned, which is nil at the end.
+func (s *Store) piecePage(from []byte) (page []piece, next []byte, err error) {
+	if len(from) > 0 && table(from[0]) == chunks {
+		next, err = scanPage(s.index, from, chunks.end(), func(key []byte, at *place) {
+			k, id, index := parseChunkKey(key)
+			page = append(page, piece{k, true, id, index, *at})
 		})
+		return page, next, s.checked(err)
 	}
-	return err
-}
-
-func walkTable[R any, P row[R]](s *Store, t table, visit func(piece) bool, parse func([]byte, *R) piece) (more bool, err error) {
-	for from := t.start(); from != nil; {
-		var page []piece
-		if from, err = scanPage[R, P](s.index, from, t.end(), func(key []byte, r *R) { page = append(page, parse(key, r)) }); err != nil {
-			return false, s.checked(err)
-		}
-		for _, p := range page {
-			if p.place.Len > 0 && !visit(p) {
-				return false, nil
-			}
-		}
+	if len(from) == 0 {
+		from = entries.start()
 	}
-	return true, nil
+	next, err = scanPage(s.index, from, entries.end(), func(key []byte, r *entryRow) {
+		if k, _ := parseKey(key); r.Body.Len > 0 {
+			page = append(page, piece{key: k, place: r.Body})
+		}
+	})
+	if next == nil {
+		next = chunks.start()
+	}
+	return page, next, s.checked(err)
 }

@@ -62,7 +62,7 @@ type Tuning struct {
 	Checkpoint time.Duration
 	// Retention is how long the change log keeps a change.
 	Retention time.Duration
-	// Scrub is the shortest time between the starts of two passes of the scrubber.
+	// Scrub is the shortest time between the starts of two passes of the scrubber in one run.
 	Scrub time.Duration
 }
 

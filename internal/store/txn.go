@@ -88,6 +88,10 @@ func (t *txn) put(key []byte, r msgp.Marshaler) {
 	value, err := r.MarshalMsg(t.s.scratch.value[:0])
 	t.check(err)
 	t.s.scratch.value = value
+	t.set(key, value)
+}
+
+func (t *txn) set(key, value []byte) {
 	t.rows.Set(key, value)
 	t.s.owe(debt{rows: 1})
 }

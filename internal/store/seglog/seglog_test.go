@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"baton.example/baton/internal/disk"
@@ -83,6 +84,18 @@ func TestOnlyTheLastGroupCanBeTorn(t *testing.T) {
 		if at < c.Pos.Offset() && !errors.Is(err, disk.ErrCorrupt) || at >= c.Pos.Offset() && (err != nil || !slices.Equal(metas, want)) {
 			t.Errorf("damage at %d gives %q, %v", at, metas, err)
 		}
+	}
+}
+
+func TestTheRestOfATornGroupNeverComesBack(t *testing.T) {
+	torn := segmentOf(t, []*Frame{frameOf("a", strings.Repeat("1", 16*smallGroup)), frameOf("b", "")})
+	torn[HeaderSize] ^= 1
+	o := diskWith(t, torn)
+	w, _, err := replay(o)
+	must(t, err)
+	appendGroup(t, w, frameOf("c", strings.Repeat("2", 16*smallGroup))) // ends where b began
+	if _, metas, err := replay(o); err != nil || !slices.Equal(metas, []string{"c"}) {
+		t.Fatalf("got %q, %v", metas, err)
 	}
 }
 

@@ -10,6 +10,12 @@ import (
 // ErrNoRoom means that Reserve found the device full. Nothing has been lost, and it may be called again.
 var ErrNoRoom = errors.New("no room for the log to grow")
 
+const (
+	smallGroup    = 16 << 10
+	prewriteBytes = 256 << 10
+	page          = 4 << 10
+)
+
 // Options name a log.
 type Options struct {
 	Files disk.FS
@@ -21,11 +27,13 @@ type Options struct {
 
 // Writer appends to a log, for one task. After any error but ErrNoRoom it must not be used again.
 type Writer struct {
-	o         Options
-	file      disk.File
-	salt      salt
-	pos       Pos
-	allocated int64
+	o          Options
+	file       disk.File
+	salt       salt
+	pos        Pos
+	allocated  int64
+	prewritten int64
+	meanGroup  int64 // a moving average, in bytes
 
 	heads   []byte
 	buffers [][]byte
@@ -120,6 +128,7 @@ func (w *Writer) roll(room int64) error {
 		err = w.file.Sync()
 	}
 	err = errors.Join(err, w.Close())
+	next.meanGroup = w.meanGroup
 	*w = *next
 	return err
 }
@@ -140,10 +149,31 @@ func (w *Writer) Append(group []*Frame) error {
 	buffers = append(buffers, heads[listed:])
 	err := w.file.WriteAt(start, buffers...)
 	clear(buffers)
-	if w.heads, w.buffers = heads, buffers; err != nil {
+	w.heads, w.buffers = heads, buffers
+	if w.meanGroup += (w.pos.Offset() - start - w.meanGroup) / 8; err == nil && w.meanGroup <= smallGroup {
+		err = w.prewrite()
+	}
+	if err != nil {
 		return err
 	}
 	return w.file.Sync()
+}
+
+// prewrite fills the blocks ahead with zeros once the log has reached their end. Syncing a block for the first time
+// also updates the file system's own records, which for a small group costs as much as the rest of the sync.
+func (w *Writer) prewrite() error {
+	at := w.pos.Offset()
+	if at < w.prewritten {
+		return nil
+	}
+	// A page at a time, or the kernel would cache them in large units that every later write dirties whole.
+	zeros := make([]byte, page)
+	for w.prewritten = min(at+prewriteBytes, w.allocated); at < w.prewritten; at += page - at%page {
+		if err := w.file.WriteAt(at, zeros[:min(page-at%page, w.prewritten-at)]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close closes the open segment.
