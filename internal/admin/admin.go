@@ -38,6 +38,8 @@ type Move struct {
 	In  time.Duration `json:"in,omitempty"`  // the start, from now by the controller's clock
 	At  time.Time     `json:"at,omitzero"`   // the start, instead of In
 	For time.Duration `json:"for,omitempty"` // makes it a loan, handed back this long after the start
+
+	DryRun bool `json:"dry_run,omitempty"`
 }
 
 // Check reports what is wrong with the order, whatever the cluster looks like.
@@ -53,22 +55,24 @@ func (m *Move) Check() error {
 		return errors.New("--from and --to name the same server")
 	case m.Replace < 0 || m.Replace > len(config.Owners{}):
 		return fmt.Errorf("--replace must be 1, 2 or 3, not %d", m.Replace)
-	case m.In != 0 && !m.At.IsZero():
-		return errors.New("--in cannot be combined with --at")
-	case m.In < 0 || m.In > Horizon:
-		return fmt.Errorf("--in must be between 0s and a year, not %v", m.In)
 	case m.For < 0 || m.For > Horizon:
 		return fmt.Errorf("--for must be between 0s and a year, not %v", m.For)
 	}
-	return nil
+	return m.Order().Check()
 }
 
-// Moved describes the plan that a Move made.
+// Order returns the part that a move shares with other commands.
+func (m *Move) Order() Order { return Order{Token: m.Token, In: m.In, At: m.At, DryRun: m.DryRun} }
+
+// Moved describes a plan.
 type Moved struct {
-	Plan   string    `json:"plan"`
-	Routes int       `json:"routes"`
-	Start  time.Time `json:"start"`
-	End    time.Time `json:"end,omitzero"` // when a loan is handed back
+	Plan   string      `json:"plan"` // empty after a dry run
+	Kind   config.Kind `json:"kind"`
+	Routes int         `json:"routes"`           // that change hands
+	Bytes  int64       `json:"bytes"`            // about how many are copied
+	Splits int         `json:"splits,omitempty"` // routes that are halved
+	Start  time.Time   `json:"start"`
+	End    time.Time   `json:"end,omitzero"` // when a loan is handed back
 	// Skipped counts the routes that were asked for by name and left alone, because To already owns them.
 	Skipped int `json:"skipped,omitempty"`
 }

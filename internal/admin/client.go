@@ -61,9 +61,7 @@ func (c *Client) Move(m Move) (*Moved, error) {
 	if err := m.Check(); err != nil {
 		return nil, err
 	}
-	if m.Token == 0 {
-		m.Token = c.rt.Uint64() | 1
-	}
+	m.Token = c.token(m.Token)
 	return call[Moved](c, CommandMove, m, patience)
 }
 

@@ -21,14 +21,15 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
 		Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		servers: *c.servers.Copy(), names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
-		plans: *c.plans.Copy(),
+		plans: *c.plans.Copy(), Redeploy: c.Redeploy,
 	}}
 	err := cmp.Or(
-		e.set(d.Settings), each(d.Boots, e.boot), each(d.CreateBuckets, e.createBucket),
+		e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
+		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
-		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket))
+		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}
@@ -87,9 +88,9 @@ func (e *editor) set(s *Settings) error {
 }
 
 func (e *editor) boot(b Boot) error {
-	s := Server{Name: b.Name, Zone: b.Zone, Weight: b.Weight, Address: b.Address, Endpoint: b.Endpoint, Boot: e.Version, Log: b.Log}
+	s := Server{Name: b.Name, Zone: b.Zone, Weight: b.Weight, Address: b.Address, Endpoint: b.Endpoint, Build: b.Build, Boot: e.Version, Log: b.Log}
 	if old := e.ServerNamed(b.Name); old != nil {
-		s.ID, s.Lost = old.ID, old.Lost
+		s.ID, s.Lost, s.Leaves = old.ID, old.Lost, old.Leaves
 	} else {
 		last, _, _ := e.servers.Max()
 		s.ID = last + 1

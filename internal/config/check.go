@@ -33,6 +33,7 @@ func (c *Config) check(s *Snapshot) error {
 		require(c.names.Len() == len(s.Buckets) && c.buckets.Len() == len(s.Buckets) &&
 			c.routes.Len() == len(s.Routes) && c.plans.Len() == len(s.Plans), "a name or id is used twice"),
 		each(s.Servers, c.checkServer), each(s.Buckets, c.checkBucket), each(s.Routes, c.checkRoute), each(s.Plans, c.checkPlan),
+		c.checkRedeploy(c.Redeploy),
 		require(refs == len(s.Routes), "a route belongs to no bucket"))
 }
 
@@ -88,5 +89,6 @@ func byStart(a, b Planned) int { return cmp.Compare(a.Start, b.Start) }
 func (c *Config) checkPlan(p *Plan) error {
 	return cmp.Or(
 		require(p.ID != 0 && p.ID <= c.LastPlan, "its id was not given out"),
+		require(p.Server == 0 || c.Server(p.Server) != nil, "no such server"),
 		each(p.Handovers, func(h Handover) error { return cmp.Or(c.checkOwners(h.From), c.checkOwners(h.To)) }))
 }

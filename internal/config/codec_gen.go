@@ -16,9 +16,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Name"
-	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x88, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Zone"
 	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
@@ -29,6 +29,9 @@ func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Endpoint"
 	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
 	o = msgp.AppendString(o, z.Endpoint)
+	// string "Build"
+	o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
+	o = msgp.AppendString(o, z.Build)
 	// string "Weight"
 	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
 	o = msgp.AppendFloat64(o, z.Weight)
@@ -91,6 +94,12 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Endpoint")
 				return
 			}
+		case "Build":
+			z.Build, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Build")
+				return
+			}
 		case "Weight":
 			z.Weight, bts, err = msgp.ReadFloat64Bytes(bts)
 			if err != nil {
@@ -123,7 +132,7 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Boot) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 7 + msgp.Float64Size + 4 + z.Log.Msgsize() + 7 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 7 + msgp.Float64Size + 4 + z.Log.Msgsize() + 7 + msgp.BoolSize
 	return
 }
 
@@ -342,8 +351,8 @@ func (z Cancellation) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -353,56 +362,76 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.CreateBuckets == nil {
+	if z.Leave == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Settle == nil {
+	if z.GiveUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.AllPulled == nil {
+	if z.WriteOff == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Complete == nil {
+	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.ForgetPlans == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.PutPlans == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Unplan == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Plan == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Fix == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Open == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Vouch == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
+	if z.Fix == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
+	if z.Open == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.Vouch == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
+	if z.DeleteBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.Redeploy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -432,156 +461,215 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "CreateBuckets"
-			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
-			for za0002 := range z.CreateBuckets {
-				o, err = z.CreateBuckets[za0002].MarshalMsg(o)
+			// string "Leave"
+			o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x76, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Leave)))
+			for za0002 := range z.Leave {
+				o, err = z.Leave[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0002)
+					err = msgp.WrapError(err, "Leave", za0002)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "Settle"
-			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0003 := range z.Settle {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0003].Route))
-				o, err = z.Settle[za0003].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0003, "Window")
-					return
-				}
+			// string "GiveUp"
+			o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.GiveUp)))
+			for za0003 := range z.GiveUp {
+				o = msgp.AppendUint32(o, uint32(z.GiveUp[za0003]))
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0004 := range z.AllPulled {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0004].Route))
-				o, err = z.AllPulled[za0004].Window.MarshalMsg(o)
+			// string "WriteOff"
+			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
+			for za0004 := range z.WriteOff {
+				// map header, size 2
+				// string "Route"
+				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0004].Route))
+				// string "Window"
+				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
+				o, err = z.WriteOff[za0004].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0004, "Window")
+					err = msgp.WrapError(err, "WriteOff", za0004, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0005 := range z.Complete {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0005].Route))
-				o, err = z.Complete[za0005].Window.MarshalMsg(o)
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
+			for za0005 := range z.Split {
+				o = msgp.AppendUint64(o, uint64(z.Split[za0005]))
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "CreateBuckets"
+			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
+			for za0006 := range z.CreateBuckets {
+				o, err = z.CreateBuckets[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0005, "Window")
+					err = msgp.WrapError(err, "CreateBuckets", za0006)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0006 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0006]))
-			}
-		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0007 := range z.PutPlans {
-				o, err = z.PutPlans[za0007].MarshalMsg(o)
+			// string "Settle"
+			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
+			for za0007 := range z.Settle {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0007].Route))
+				o, err = z.Settle[za0007].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0007)
+					err = msgp.WrapError(err, "Settle", za0007, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0008 := range z.Unplan {
-				o, err = z.Unplan[za0008].MarshalMsg(o)
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0008 := range z.AllPulled {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0008].Route))
+				o, err = z.AllPulled[za0008].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0008)
+					err = msgp.WrapError(err, "AllPulled", za0008, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0009 := range z.Plan {
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0009 := range z.Complete {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0009].Route))
-				o, err = z.Plan[za0009].Planned.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0009].Route))
+				o, err = z.Complete[za0009].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0009, "Planned")
+					err = msgp.WrapError(err, "Complete", za0009, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0010 := range z.Fix {
-				o, err = z.Fix[za0010].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0010)
-					return
-				}
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0010 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0010]))
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0011 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0011].Route))
-				o, err = z.Open[za0011].Window.MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0011 := range z.PutPlans {
+				o, err = z.PutPlans[za0011].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0011, "Window")
+					err = msgp.WrapError(err, "PutPlans", za0011)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0012 := range z.Vouch {
-				o, err = z.Vouch[za0012].MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0012 := range z.Unplan {
+				o, err = z.Unplan[za0012].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0012)
+					err = msgp.WrapError(err, "Unplan", za0012)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0013 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0013].Route))
+				o, err = z.Plan[za0013].Planned.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0013, "Planned")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0014 := range z.Fix {
+				o, err = z.Fix[za0014].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0014)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0015 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0015].Route))
+				o, err = z.Open[za0015].Window.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0015, "Window")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0016 := range z.Vouch {
+				o, err = z.Vouch[za0016].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0016)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "DeleteBuckets"
 			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0013 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0013].MarshalMsg(o)
+			for za0017 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0017].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0013)
+					err = msgp.WrapError(err, "DeleteBuckets", za0017)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Redeploy"
+			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
+			if z.Redeploy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Redeploy.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Redeploy")
 					return
 				}
 			}
@@ -652,378 +740,532 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "CreateBuckets":
+		case "Leave":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
+				err = msgp.WrapError(err, "Leave")
 				return
 			}
 			if zb0003 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateBuckets) >= int(zb0003) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0003]
+			if cap(z.Leave) >= int(zb0003) {
+				z.Leave = (z.Leave)[:zb0003]
 			} else {
-				z.CreateBuckets = make([]NewBucket, zb0003)
+				z.Leave = make([]Leaving, zb0003)
 			}
-			for za0002 := range z.CreateBuckets {
-				bts, err = z.CreateBuckets[za0002].UnmarshalMsg(bts)
+			for za0002 := range z.Leave {
+				bts, err = z.Leave[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0002)
+					err = msgp.WrapError(err, "Leave", za0002)
 					return
 				}
 			}
-		case "Settle":
+		case "GiveUp":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settle")
+				err = msgp.WrapError(err, "GiveUp")
 				return
 			}
 			if zb0004 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0004) {
-				z.Settle = (z.Settle)[:zb0004]
+			if cap(z.GiveUp) >= int(zb0004) {
+				z.GiveUp = (z.GiveUp)[:zb0004]
 			} else {
-				z.Settle = make([]Progress, zb0004)
+				z.GiveUp = make([]ServerID, zb0004)
 			}
-			for za0003 := range z.Settle {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0003)
-					return
-				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-					return
-				}
+			for za0003 := range z.GiveUp {
 				{
-					var zb0006 uint64
-					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0003, "Route")
+						err = msgp.WrapError(err, "GiveUp", za0003)
 						return
 					}
-					z.Settle[za0003].Route = RouteID(zb0006)
-				}
-				bts, err = z.Settle[za0003].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0003, "Window")
-					return
+					z.GiveUp[za0003] = ServerID(zb0005)
 				}
 			}
-		case "AllPulled":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "WriteOff":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AllPulled")
+				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
-			if zb0007 > zf88ce922limitArrays {
+			if zb0006 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0007) {
-				z.AllPulled = (z.AllPulled)[:zb0007]
+			if cap(z.WriteOff) >= int(zb0006) {
+				z.WriteOff = (z.WriteOff)[:zb0006]
 			} else {
-				z.AllPulled = make([]Progress, zb0007)
+				z.WriteOff = make([]WriteOff, zb0006)
 			}
-			for za0004 := range z.AllPulled {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0004 := range z.WriteOff {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0004)
+					err = msgp.WrapError(err, "WriteOff", za0004)
 					return
 				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+				if zb0007 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
 					return
 				}
-				{
-					var zb0009 uint64
-					zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0004, "Route")
+						err = msgp.WrapError(err, "WriteOff", za0004)
 						return
 					}
-					z.AllPulled[za0004].Route = RouteID(zb0009)
-				}
-				bts, err = z.AllPulled[za0004].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0004, "Window")
-					return
+					switch msgp.UnsafeString(field) {
+					case "Route":
+						{
+							var zb0008 uint64
+							zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "WriteOff", za0004, "Route")
+								return
+							}
+							z.WriteOff[za0004].Route = RouteID(zb0008)
+						}
+					case "Window":
+						bts, err = z.WriteOff[za0004].Window.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WriteOff", za0004, "Window")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WriteOff", za0004)
+							return
+						}
+					}
 				}
 			}
-		case "Complete":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Split":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Complete")
+				err = msgp.WrapError(err, "Split")
 				return
 			}
-			if zb0010 > zf88ce922limitArrays {
+			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0010) {
-				z.Complete = (z.Complete)[:zb0010]
+			if cap(z.Split) >= int(zb0009) {
+				z.Split = (z.Split)[:zb0009]
 			} else {
-				z.Complete = make([]Progress, zb0010)
+				z.Split = make([]RouteID, zb0009)
 			}
-			for za0005 := range z.Complete {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0005)
-					return
-				}
-				if zb0011 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0011}
-					return
-				}
+			for za0005 := range z.Split {
 				{
-					var zb0012 uint64
-					zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0010 uint64
+					zb0010, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0005, "Route")
+						err = msgp.WrapError(err, "Split", za0005)
 						return
 					}
-					z.Complete[za0005].Route = RouteID(zb0012)
-				}
-				bts, err = z.Complete[za0005].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0005, "Window")
-					return
+					z.Split[za0005] = RouteID(zb0010)
 				}
 			}
-		case "ForgetPlans":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "CreateBuckets":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
+				err = msgp.WrapError(err, "CreateBuckets")
 				return
 			}
-			if zb0013 > zf88ce922limitArrays {
+			if zb0011 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0013) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0013]
+			if cap(z.CreateBuckets) >= int(zb0011) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0011]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0013)
+				z.CreateBuckets = make([]NewBucket, zb0011)
 			}
-			for za0006 := range z.ForgetPlans {
+			for za0006 := range z.CreateBuckets {
+				bts, err = z.CreateBuckets[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateBuckets", za0006)
+					return
+				}
+			}
+		case "Settle":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settle")
+				return
+			}
+			if zb0012 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settle) >= int(zb0012) {
+				z.Settle = (z.Settle)[:zb0012]
+			} else {
+				z.Settle = make([]Progress, zb0012)
+			}
+			for za0007 := range z.Settle {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0007)
+					return
+				}
+				if zb0013 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0013}
+					return
+				}
 				{
 					var zb0014 uint64
 					zb0014, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0006)
+						err = msgp.WrapError(err, "Settle", za0007, "Route")
 						return
 					}
-					z.ForgetPlans[za0006] = PlanID(zb0014)
+					z.Settle[za0007].Route = RouteID(zb0014)
+				}
+				bts, err = z.Settle[za0007].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0007, "Window")
+					return
 				}
 			}
-		case "PutPlans":
+		case "AllPulled":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
 			if zb0015 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0015) {
-				z.PutPlans = (z.PutPlans)[:zb0015]
+			if cap(z.AllPulled) >= int(zb0015) {
+				z.AllPulled = (z.AllPulled)[:zb0015]
 			} else {
-				z.PutPlans = make([]Plan, zb0015)
+				z.AllPulled = make([]Progress, zb0015)
 			}
-			for za0007 := range z.PutPlans {
-				bts, err = z.PutPlans[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.AllPulled {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0007)
+					err = msgp.WrapError(err, "AllPulled", za0008)
 					return
 				}
-			}
-		case "Unplan":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
-				return
-			}
-			if zb0016 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Unplan) >= int(zb0016) {
-				z.Unplan = (z.Unplan)[:zb0016]
-			} else {
-				z.Unplan = make([]Unplanning, zb0016)
-			}
-			for za0008 := range z.Unplan {
-				bts, err = z.Unplan[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0008)
-					return
-				}
-			}
-		case "Plan":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Plan")
-				return
-			}
-			if zb0017 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Plan) >= int(zb0017) {
-				z.Plan = (z.Plan)[:zb0017]
-			} else {
-				z.Plan = make([]Planning, zb0017)
-			}
-			for za0009 := range z.Plan {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0009)
-					return
-				}
-				if zb0018 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0018}
+				if zb0016 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0016}
 					return
 				}
 				{
-					var zb0019 uint64
-					zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0017 uint64
+					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0009, "Route")
+						err = msgp.WrapError(err, "AllPulled", za0008, "Route")
 						return
 					}
-					z.Plan[za0009].Route = RouteID(zb0019)
+					z.AllPulled[za0008].Route = RouteID(zb0017)
 				}
-				bts, err = z.Plan[za0009].Planned.UnmarshalMsg(bts)
+				bts, err = z.AllPulled[za0008].Window.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0009, "Planned")
+					err = msgp.WrapError(err, "AllPulled", za0008, "Window")
 					return
 				}
 			}
-		case "Fix":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Complete":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fix")
+				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0020 > zf88ce922limitArrays {
+			if zb0018 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0020) {
-				z.Fix = (z.Fix)[:zb0020]
+			if cap(z.Complete) >= int(zb0018) {
+				z.Complete = (z.Complete)[:zb0018]
 			} else {
-				z.Fix = make([]Fix, zb0020)
+				z.Complete = make([]Progress, zb0018)
 			}
-			for za0010 := range z.Fix {
-				bts, err = z.Fix[za0010].UnmarshalMsg(bts)
+			for za0009 := range z.Complete {
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0010)
+					err = msgp.WrapError(err, "Complete", za0009)
+					return
+				}
+				if zb0019 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0019}
+					return
+				}
+				{
+					var zb0020 uint64
+					zb0020, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Complete", za0009, "Route")
+						return
+					}
+					z.Complete[za0009].Route = RouteID(zb0020)
+				}
+				bts, err = z.Complete[za0009].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Complete", za0009, "Window")
 					return
 				}
 			}
-		case "Open":
+		case "ForgetPlans":
 			var zb0021 uint32
 			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Open")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0021 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0021) {
-				z.Open = (z.Open)[:zb0021]
+			if cap(z.ForgetPlans) >= int(zb0021) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0021]
 			} else {
-				z.Open = make([]Progress, zb0021)
+				z.ForgetPlans = make([]PlanID, zb0021)
 			}
-			for za0011 := range z.Open {
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Open", za0011)
-					return
-				}
-				if zb0022 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0022}
-					return
-				}
+			for za0010 := range z.ForgetPlans {
 				{
-					var zb0023 uint64
-					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0022 uint64
+					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0011, "Route")
+						err = msgp.WrapError(err, "ForgetPlans", za0010)
 						return
 					}
-					z.Open[za0011].Route = RouteID(zb0023)
+					z.ForgetPlans[za0010] = PlanID(zb0022)
 				}
-				bts, err = z.Open[za0011].Window.UnmarshalMsg(bts)
+			}
+		case "PutPlans":
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0023 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0023) {
+				z.PutPlans = (z.PutPlans)[:zb0023]
+			} else {
+				z.PutPlans = make([]Plan, zb0023)
+			}
+			for za0011 := range z.PutPlans {
+				bts, err = z.PutPlans[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0011, "Window")
+					err = msgp.WrapError(err, "PutPlans", za0011)
 					return
 				}
 			}
-		case "Vouch":
+		case "Unplan":
 			var zb0024 uint32
 			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Vouch")
+				err = msgp.WrapError(err, "Unplan")
 				return
 			}
 			if zb0024 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0024) {
-				z.Vouch = (z.Vouch)[:zb0024]
+			if cap(z.Unplan) >= int(zb0024) {
+				z.Unplan = (z.Unplan)[:zb0024]
 			} else {
-				z.Vouch = make([]Vouching, zb0024)
+				z.Unplan = make([]Unplanning, zb0024)
 			}
-			for za0012 := range z.Vouch {
-				bts, err = z.Vouch[za0012].UnmarshalMsg(bts)
+			for za0012 := range z.Unplan {
+				bts, err = z.Unplan[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0012)
+					err = msgp.WrapError(err, "Unplan", za0012)
 					return
 				}
 			}
-		case "DeleteBuckets":
+		case "Plan":
 			var zb0025 uint32
 			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DeleteBuckets")
+				err = msgp.WrapError(err, "Plan")
 				return
 			}
 			if zb0025 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0025) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0025]
+			if cap(z.Plan) >= int(zb0025) {
+				z.Plan = (z.Plan)[:zb0025]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0025)
+				z.Plan = make([]Planning, zb0025)
 			}
-			for za0013 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0013].UnmarshalMsg(bts)
+			for za0013 := range z.Plan {
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0013)
+					err = msgp.WrapError(err, "Plan", za0013)
+					return
+				}
+				if zb0026 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0026}
+					return
+				}
+				{
+					var zb0027 uint64
+					zb0027, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Plan", za0013, "Route")
+						return
+					}
+					z.Plan[za0013].Route = RouteID(zb0027)
+				}
+				bts, err = z.Plan[za0013].Planned.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0013, "Planned")
+					return
+				}
+			}
+		case "Fix":
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fix")
+				return
+			}
+			if zb0028 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Fix) >= int(zb0028) {
+				z.Fix = (z.Fix)[:zb0028]
+			} else {
+				z.Fix = make([]Fix, zb0028)
+			}
+			for za0014 := range z.Fix {
+				bts, err = z.Fix[za0014].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0014)
+					return
+				}
+			}
+		case "Open":
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Open")
+				return
+			}
+			if zb0029 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Open) >= int(zb0029) {
+				z.Open = (z.Open)[:zb0029]
+			} else {
+				z.Open = make([]Progress, zb0029)
+			}
+			for za0015 := range z.Open {
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0015)
+					return
+				}
+				if zb0030 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0030}
+					return
+				}
+				{
+					var zb0031 uint64
+					zb0031, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Open", za0015, "Route")
+						return
+					}
+					z.Open[za0015].Route = RouteID(zb0031)
+				}
+				bts, err = z.Open[za0015].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0015, "Window")
+					return
+				}
+			}
+		case "Vouch":
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouch")
+				return
+			}
+			if zb0032 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Vouch) >= int(zb0032) {
+				z.Vouch = (z.Vouch)[:zb0032]
+			} else {
+				z.Vouch = make([]Vouching, zb0032)
+			}
+			for za0016 := range z.Vouch {
+				bts, err = z.Vouch[za0016].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0016)
+					return
+				}
+			}
+		case "DeleteBuckets":
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteBuckets")
+				return
+			}
+			if zb0033 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DeleteBuckets) >= int(zb0033) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0033]
+			} else {
+				z.DeleteBuckets = make([]record.BucketID, zb0033)
+			}
+			for za0017 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0017].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0017)
+					return
+				}
+			}
+		case "Redeploy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Redeploy = nil
+			} else {
+				if z.Redeploy == nil {
+					z.Redeploy = new(Redeploy)
+				}
+				bts, err = z.Redeploy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Redeploy")
 					return
 				}
 			}
@@ -1041,7 +1283,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 1 + 9
+	s = 3 + 9
 	if z.Settings == nil {
 		s += msgp.NilSize
 	} else {
@@ -1051,49 +1293,63 @@ func (z *Delta) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += z.Boots[za0001].Msgsize()
 	}
-	s += 14 + msgp.ArrayHeaderSize
-	for za0002 := range z.CreateBuckets {
-		s += z.CreateBuckets[za0002].Msgsize()
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Leave {
+		s += z.Leave[za0002].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.GiveUp) * (msgp.Uint32Size)) + 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.WriteOff {
+		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0004].Window.Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize + (len(z.Split) * (msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
+	for za0006 := range z.CreateBuckets {
+		s += z.CreateBuckets[za0006].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0003 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0003].Window.Msgsize()
+	for za0007 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0007].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0004 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0004].Window.Msgsize()
+	for za0008 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0008].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0005 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0005].Window.Msgsize()
+	for za0009 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0009].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0007 := range z.PutPlans {
-		s += z.PutPlans[za0007].Msgsize()
+	for za0011 := range z.PutPlans {
+		s += z.PutPlans[za0011].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0008 := range z.Unplan {
-		s += z.Unplan[za0008].Msgsize()
+	for za0012 := range z.Unplan {
+		s += z.Unplan[za0012].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0009 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0009].Planned.Msgsize()
+	for za0013 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0013].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0010 := range z.Fix {
-		s += z.Fix[za0010].Msgsize()
+	for za0014 := range z.Fix {
+		s += z.Fix[za0014].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0011 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0011].Window.Msgsize()
+	for za0015 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0015].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0012 := range z.Vouch {
-		s += z.Vouch[za0012].Msgsize()
+	for za0016 := range z.Vouch {
+		s += z.Vouch[za0016].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0013 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0013].Msgsize()
+	for za0017 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0017].Msgsize()
+	}
+	s += 9
+	if z.Redeploy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Redeploy.Msgsize()
 	}
 	return
 }
@@ -1196,7 +1452,11 @@ func (z *Handover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, uint64(z.Route))
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0001 := range z.From {
 		o = msgp.AppendUint32(o, uint32(z.From[za0001]))
@@ -1220,55 +1480,51 @@ func (z *Handover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Route")
-			return
-		}
-		z.Route = RouteID(zb0002)
+	bts, err = z.Span.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
 		return
 	}
-	if zb0003 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0003}
+	if zb0002 != uint32(3) {
+		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0002}
 		return
 	}
 	for za0001 := range z.From {
 		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "From", za0001)
 				return
 			}
-			z.From[za0001] = ServerID(zb0004)
+			z.From[za0001] = ServerID(zb0003)
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
 		return
 	}
-	if zb0005 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0005}
+	if zb0004 != uint32(3) {
+		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
 		return
 	}
 	for za0002 := range z.To {
 		{
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "To", za0002)
 				return
 			}
-			z.To[za0002] = ServerID(zb0006)
+			z.To[za0002] = ServerID(zb0005)
 		}
 	}
 	o = bts
@@ -1277,7 +1533,7 @@ func (z *Handover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handover) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size))
+	s = 1 + z.Span.Msgsize() + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size))
 	return
 }
 
@@ -1302,6 +1558,107 @@ func (z *Hash) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hash) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Kind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Kind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Kind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Kind) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Leaving) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Server"
+	o = append(o, 0x82, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	// string "At"
+	o = append(o, 0xa2, 0x41, 0x74)
+	o = msgp.AppendInt64(o, int64(z.At))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Leaving) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Server":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Server")
+					return
+				}
+				z.Server = ServerID(zb0002)
+			}
+		case "At":
+			{
+				var zb0003 int64
+				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "At")
+					return
+				}
+				z.At = Time(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Leaving) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 3 + msgp.Int64Size
 	return
 }
 
@@ -1448,10 +1805,13 @@ func (z *Owners) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 13
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8d, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.ID))
+	// string "Kind"
+	o = append(o, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+	o = msgp.AppendString(o, string(z.Kind))
 	// string "Token"
 	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o = msgp.AppendUint64(o, z.Token)
@@ -1488,6 +1848,22 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Bytes"
+	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Bytes)
+	// string "Server"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	// string "Bucket"
+	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	// string "Splits"
+	o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
+	o = msgp.AppendInt(o, z.Splits)
 	return
 }
 
@@ -1523,6 +1899,16 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ID = PlanID(zb0002)
 			}
+		case "Kind":
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Kind")
+					return
+				}
+				z.Kind = Kind(zb0003)
+			}
 		case "Token":
 			z.Token, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1531,23 +1917,23 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Start":
 			{
-				var zb0003 int64
-				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0004 int64
+				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Start")
 					return
 				}
-				z.Start = Time(zb0003)
+				z.Start = Time(zb0004)
 			}
 		case "End":
 			{
-				var zb0004 int64
-				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0005 int64
+				zb0005, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "End")
 					return
 				}
-				z.End = Time(zb0004)
+				z.End = Time(zb0005)
 			}
 		case "Routes":
 			z.Routes, bts, err = msgp.ReadIntBytes(bts)
@@ -1556,20 +1942,20 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Handovers":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Handovers")
 				return
 			}
-			if zb0005 > zf88ce922limitArrays {
+			if zb0006 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handovers) >= int(zb0005) {
-				z.Handovers = (z.Handovers)[:zb0005]
+			if cap(z.Handovers) >= int(zb0006) {
+				z.Handovers = (z.Handovers)[:zb0006]
 			} else {
-				z.Handovers = make([]Handover, zb0005)
+				z.Handovers = make([]Handover, zb0006)
 			}
 			for za0001 := range z.Handovers {
 				bts, err = z.Handovers[za0001].UnmarshalMsg(bts)
@@ -1601,6 +1987,34 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		case "Server":
+			{
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Server")
+					return
+				}
+				z.Server = ServerID(zb0007)
+			}
+		case "Bucket":
+			bts, err = z.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "Splits":
+			z.Splits, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Splits")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1615,7 +2029,7 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Plan) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 4 + msgp.Int64Size + 7 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(string(z.Kind)) + 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 4 + msgp.Int64Size + 7 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Handovers {
 		s += z.Handovers[za0001].Msgsize()
 	}
@@ -1625,6 +2039,7 @@ func (z *Plan) Msgsize() (s int) {
 	} else {
 		s += z.Cancelled.Msgsize()
 	}
+	s += 6 + msgp.Int64Size + 7 + msgp.Uint32Size + 7 + z.Bucket.Msgsize() + 7 + msgp.IntSize
 	return
 }
 
@@ -1840,6 +2255,117 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Window.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Redeploy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Driver"
+	o = append(o, 0x84, 0xa6, 0x44, 0x72, 0x69, 0x76, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Driver)
+	// string "Operator"
+	o = append(o, 0xa8, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
+	o = msgp.AppendString(o, z.Operator)
+	// string "Turns"
+	o = append(o, 0xa5, 0x54, 0x75, 0x72, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Turns)))
+	for za0001 := range z.Turns {
+		o, err = z.Turns[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns", za0001)
+			return
+		}
+	}
+	// string "Ended"
+	o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Ended)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Redeploy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Driver":
+			z.Driver, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Driver")
+				return
+			}
+		case "Operator":
+			z.Operator, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Operator")
+				return
+			}
+		case "Turns":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turns")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Turns) >= int(zb0002) {
+				z.Turns = (z.Turns)[:zb0002]
+			} else {
+				z.Turns = make([]Turn, zb0002)
+			}
+			for za0001 := range z.Turns {
+				bts, err = z.Turns[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Turns", za0001)
+					return
+				}
+			}
+		case "Ended":
+			z.Ended, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ended")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Redeploy) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 9 + msgp.StringPrefixSize + len(z.Operator) + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Turns {
+		s += z.Turns[za0001].Msgsize()
+	}
+	s += 6 + msgp.BoolSize
 	return
 }
 
@@ -2155,9 +2681,9 @@ func (z RouteRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -2174,6 +2700,9 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Endpoint"
 	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
 	o = msgp.AppendString(o, z.Endpoint)
+	// string "Build"
+	o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
+	o = msgp.AppendString(o, z.Build)
 	// string "Boot"
 	o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Boot))
@@ -2187,6 +2716,9 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Log")
 		return
 	}
+	// string "Leaves"
+	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x76, 0x65, 0x73)
+	o = msgp.AppendInt64(o, int64(z.Leaves))
 	return
 }
 
@@ -2252,6 +2784,12 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Endpoint")
 				return
 			}
+		case "Build":
+			z.Build, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Build")
+				return
+			}
 		case "Boot":
 			{
 				var zb0003 uint64
@@ -2278,6 +2816,16 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Log")
 				return
 			}
+		case "Leaves":
+			{
+				var zb0005 int64
+				zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leaves")
+					return
+				}
+				z.Leaves = Time(zb0005)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2292,7 +2840,7 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Server) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize()
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size
 	return
 }
 
@@ -2327,9 +2875,9 @@ func (z ServerID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 7
 	// string "LookBack"
-	o = append(o, 0x84, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
+	o = append(o, 0x87, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
 	o = msgp.AppendDuration(o, z.LookBack)
 	// string "RenewEvery"
 	o = append(o, 0xaa, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x45, 0x76, 0x65, 0x72, 0x79)
@@ -2340,6 +2888,15 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ReplaceAfter"
 	o = append(o, 0xac, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendDuration(o, z.ReplaceAfter)
+	// string "ReplaceRoutes"
+	o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.ReplaceRoutes)
+	// string "SplitBytes"
+	o = append(o, 0xaa, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.SplitBytes)
+	// string "SplitOps"
+	o = append(o, 0xa8, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x4f, 0x70, 0x73)
+	o = msgp.AppendInt64(o, z.SplitOps)
 	return
 }
 
@@ -2389,6 +2946,24 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReplaceAfter")
 				return
 			}
+		case "ReplaceRoutes":
+			z.ReplaceRoutes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplaceRoutes")
+				return
+			}
+		case "SplitBytes":
+			z.SplitBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SplitBytes")
+				return
+			}
+		case "SplitOps":
+			z.SplitOps, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SplitOps")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2403,16 +2978,16 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "Version"
-	o = append(o, 0x8a, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8b, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
@@ -2491,6 +3066,17 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Plans", za0005)
 				return
 			}
+		}
+	}
+	// string "Redeploy"
+	o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
+	if z.Redeploy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Redeploy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Redeploy")
+			return
 		}
 	}
 	return
@@ -2702,6 +3288,23 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Redeploy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Redeploy = nil
+			} else {
+				if z.Redeploy == nil {
+					z.Redeploy = new(Redeploy)
+				}
+				bts, err = z.Redeploy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Redeploy")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2748,6 +3351,40 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Plans[za0005].Msgsize()
 		}
 	}
+	s += 9
+	if z.Redeploy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Redeploy.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Stage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Stage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Stage) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -2776,6 +3413,92 @@ func (z *Time) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Time) Msgsize() (s int) {
 	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Turn) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Server"
+	o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	// string "Stage"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint8(o, uint8(z.Stage))
+	// string "Stopped"
+	o = append(o, 0xa7, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Stopped))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Server":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Server")
+					return
+				}
+				z.Server = ServerID(zb0002)
+			}
+		case "Stage":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stage")
+					return
+				}
+				z.Stage = Stage(zb0003)
+			}
+		case "Stopped":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stopped")
+					return
+				}
+				z.Stopped = Version(zb0004)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Turn) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 6 + msgp.Uint8Size + 8 + msgp.Uint64Size
 	return
 }
 
@@ -3043,8 +3766,8 @@ func (z Vouching) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Num.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Num")
@@ -3059,6 +3782,10 @@ func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Loan)
 	o = msgp.AppendBool(o, z.Closed)
 	o = msgp.AppendBool(o, z.Periodic)
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0002 := range z.WrittenOff {
+		o = msgp.AppendBool(o, z.WrittenOff[za0002])
+	}
 	return
 }
 
@@ -3070,8 +3797,8 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Num.UnmarshalMsg(bts)
@@ -3133,12 +3860,102 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Periodic")
 		return
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WrittenOff")
+		return
+	}
+	if zb0006 != uint32(3) {
+		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0006}
+		return
+	}
+	for za0002 := range z.WrittenOff {
+		z.WrittenOff[za0002], bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WrittenOff", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Window) Msgsize() (s int) {
-	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WriteOff) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Route"
+	o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.Route))
+	// string "Window"
+	o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
+	o, err = z.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriteOff) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Route":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Route")
+					return
+				}
+				z.Route = RouteID(zb0002)
+			}
+		case "Window":
+			bts, err = z.Window.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Window")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WriteOff) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 7 + z.Window.Msgsize()
 	return
 }

@@ -42,6 +42,7 @@ type Server struct {
 	Weight   float64 // its share of the data, relative to the other servers'; 0 counts as 1
 	Address  string  // for other servers
 	Endpoint string  // for S3 clients
+	Build    string  // names the program of its latest boot
 
 	// Boot is the version that registered its latest boot. It counts only for windows fixed later, unless vouched for.
 	Boot Version
@@ -49,6 +50,8 @@ type Server struct {
 	Lost Version
 	// Log is where its change log stood at Boot.
 	Log record.Position
+	// Leaves is when its routes start to move off it for good, or 0. While it is set, the server is given no route.
+	Leaves Time
 }
 
 // Bucket is a named key space. Its routes are sorted, and together cover every hash.
@@ -70,6 +73,7 @@ type Config struct {
 	Version  Version
 	Hash     Hash
 	Settings Settings
+	Redeploy *Redeploy // nil before the first
 	// Every bucket, route and plan id up to these has been given out.
 	LastPlan   PlanID
 	LastBucket record.BucketID
@@ -110,13 +114,10 @@ func (c *Config) RouteOf(k record.Key) *Route {
 	if b == nil {
 		return nil
 	}
-	i := len(b.Routes) - 1
-	if i > 0 {
-		for h := record.Hash(k.Name); b.Routes[i].From > h; {
-			i--
-		}
+	if len(b.Routes) == 1 {
+		return c.Route(b.Routes[0].ID)
 	}
-	return c.Route(b.Routes[i].ID)
+	return c.Route(b.Routes[b.find(record.Hash(k.Name))].ID)
 }
 
 // Servers yields the servers in order of id.

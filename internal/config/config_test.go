@@ -17,7 +17,7 @@ func history() []Delta {
 		{Settings: &settings, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}, {Name: "s4"}}},
 		{CreateBuckets: []NewBucket{{"a", 10, first}, {"b", 10, first}, {"c", 10, first}}},
 		{
-			PutPlans: []Plan{{ID: 1, Handovers: []Handover{{1, first, second}}}, {ID: 2}},
+			PutPlans: []Plan{{ID: 1, Handovers: []Handover{{record.Span{Bucket: 1, To: 1<<64 - 1}, first, second}}}, {ID: 2}},
 			Plan:     []Planning{{1, Planned{Plan: 1, Start: 20, Owners: second}}, {1, Planned{Plan: 1, Start: 90, Owners: first}}},
 		},
 		{Unplan: []Unplanning{{1, 1, 20}}, Fix: []Fix{{Route: 1, Start: 20, Owners: second}, {Route: 2, Start: 5, Owners: first}}},

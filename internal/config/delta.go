@@ -10,6 +10,10 @@ import (
 type Delta struct {
 	Settings      *Settings         `msg:",omitempty"`
 	Boots         []Boot            `msg:",omitempty"`
+	Leave         []Leaving         `msg:",omitempty"`
+	GiveUp        []ServerID        `msg:",omitempty"`
+	WriteOff      []WriteOff        `msg:",omitempty"`
+	Split         []RouteID         `msg:",omitempty"`
 	CreateBuckets []NewBucket       `msg:",omitempty"`
 	Settle        []Progress        `msg:",omitempty"`
 	AllPulled     []Progress        `msg:",omitempty"`
@@ -22,14 +26,28 @@ type Delta struct {
 	Open          []Progress        `msg:",omitempty"`
 	Vouch         []Vouching        `msg:",omitempty"`
 	DeleteBuckets []record.BucketID `msg:",omitempty"`
+	Redeploy      *Redeploy         `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.
 type Boot struct {
 	Name, Zone, Address, Endpoint string
+	Build                         string
 	Weight                        float64
 	Log                           record.Position
 	Intact                        bool // it passed the disk check
+}
+
+// Leaving sets a server's Leaves.
+type Leaving struct {
+	Server ServerID
+	At     Time
+}
+
+// WriteOff lets a window do without those of its owners whose disks are lost, which must be two or all three.
+type WriteOff struct {
+	Route  RouteID
+	Window record.WindowNum
 }
 
 // NewBucket creates a bucket of one route, whose first window is complete from the start.

@@ -25,6 +25,7 @@ type Snapshot struct {
 	Buckets    []*Bucket
 	Routes     []*Route
 	Plans      []*Plan
+	Redeploy   *Redeploy
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -54,7 +55,7 @@ func (d *Delta) Encode() []byte { return encode(d) }
 func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
-		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()),
+		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 	})
 }
 
@@ -69,7 +70,7 @@ func Decode(b []byte) (*Config, error) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
 	c := &Config{
-		Version: s.Version, Hash: s.Hash, Settings: s.Settings,
+		Version: s.Version, Hash: s.Hash, Settings: s.Settings, Redeploy: s.Redeploy,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan,
 	}
 	for _, v := range s.Servers {

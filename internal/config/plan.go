@@ -5,6 +5,8 @@ import (
 	"iter"
 	"strconv"
 	"strings"
+
+	"baton.example/baton/internal/record"
 )
 
 //msgp:tuple Handover
@@ -25,10 +27,22 @@ func ParsePlanID(text string) (PlanID, error) {
 	return PlanID(n), nil
 }
 
+// Kind is the command that made a plan.
+type Kind string
+
+// The kinds of plan.
+const (
+	Move      Kind = "move"
+	Split     Kind = "split"
+	Drain     Kind = "drain"
+	Rebalance Kind = "rebalance"
+)
+
 // Plan remembers an operator's order, so that it can be recognized if it is repeated, and undone after it is fixed.
 // Only the controller reads it: servers go by each route's Planned.
 type Plan struct {
 	ID        PlanID
+	Kind      Kind
 	Token     uint64 // drawn by whoever gave the order
 	Start     Time
 	End       Time // when a loan is handed back, or 0
@@ -36,11 +50,16 @@ type Plan struct {
 	Handovers []Handover // dropped when it is cancelled
 	Skipped   int
 	Cancelled *Cancellation
+
+	Bytes  int64           // about how many it copies
+	Server ServerID        // that a drain empties
+	Bucket record.BucketID // that is still to be split, or 0
+	Splits int             // how many routes a split halves
 }
 
-// Handover is what a plan does to one route: To[i] takes the place of From[i].
+// Handover is what a plan does to a route, and to any that it splits into: To[i] takes the place of From[i].
 type Handover struct {
-	Route    RouteID
+	Span     record.Span
 	From, To Owners
 }
 

@@ -20,7 +20,7 @@ type Owners [3]ServerID
 // Has reports whether id is one of the owners.
 func (o Owners) Has(id ServerID) bool { return o[0] == id || o[1] == id || o[2] == id }
 
-// Window is a fixed window. It never changes, and it ends where its successor starts.
+// Window is a fixed window. Only a write-off ever changes it, and it ends where its successor starts.
 type Window struct {
 	Num     record.WindowNum
 	Start   Time
@@ -32,19 +32,30 @@ type Window struct {
 	Closed bool
 	// Periodic marks a renewal that was due by time alone. The window before it was complete.
 	Periodic bool
+	// WrittenOff marks, by place, the owners that an operator has chosen to do without. They never count for it again.
+	WrittenOff [3]bool
 }
 
 // Quorum returns how many of the window's owners a query or pull must hear from.
-func (w *Window) Quorum() int { return Quorum }
+func (w *Window) Quorum() int {
+	left := 0
+	for _, off := range w.WrittenOff {
+		if !off {
+			left++
+		}
+	}
+	return min(left, Quorum)
+}
 
 // Counts reports whether a server that counts since the given version is one of the window's voters (rule 8).
 func (w *Window) Counts(id ServerID, since Version) bool {
-	return w.Owners.Has(id) && w.FixedAt > since
+	place := slices.Index(w.Owners[:], id)
+	return place >= 0 && !w.WrittenOff[place] && w.FixedAt > since
 }
 
 // Planned is a window that may still be changed or cancelled. Its owners pre-copy, and nobody serves it.
 type Planned struct {
-	Plan   PlanID
+	Plan   PlanID // 0 if the controller planned it by itself
 	Start  Time
 	Owners Owners
 	Loan   bool

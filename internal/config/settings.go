@@ -2,48 +2,97 @@ package config
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 )
 
 //msgp:ignore Overrides
 
-// Settings are the cluster's spans of time. None of them is trusted for safety.
+// Settings say when the cluster acts. None of them is trusted for safety.
 type Settings struct {
 	LookBack     time.Duration // the fixed span of a pull
 	RenewEvery   time.Duration // how often a route gets a new window, and so a new floor
 	Grace        time.Duration // the wait before anything is forgotten
 	ReplaceAfter time.Duration // the wait before a dead server's routes are moved
+
+	// Zero turns each of these off.
+	ReplaceRoutes int64 // how many routes may be on their way off dead servers at once
+	SplitBytes    int64 // the size at which a route splits
+	SplitOps      int64 // the requests a second, at one owner, at which a route splits
 }
 
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() Settings {
-	return Settings{LookBack: 5 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute}
+	return Settings{
+		LookBack: 5 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute,
+		ReplaceRoutes: 256, SplitBytes: 64 << 30, SplitOps: 5000,
+	}
 }
 
-const maxSetting = 10 * 366 * 24 * time.Hour
+// unit is how operators write one kind of value.
+type unit struct {
+	example string
+	most    int64
+	parse   func(string) (int64, error)
+	format  func(int64) string
+}
+
+func durations() unit {
+	return unit{
+		"a duration such as 10s or 5m", int64(10 * 366 * 24 * time.Hour),
+		func(s string) (int64, error) { d, err := time.ParseDuration(s); return int64(d), err },
+		func(n int64) string { return time.Duration(n).String() },
+	}
+}
+
+func counts() unit {
+	return unit{
+		"a whole number", math.MaxInt32,
+		func(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) },
+		func(n int64) string { return strconv.FormatInt(n, 10) },
+	}
+}
+
+func sizes() unit {
+	return unit{
+		"a size such as 64GiB", 1 << 60,
+		func(s string) (int64, error) {
+			n, err := humanize.ParseBytes(s)
+			return int64(min(n, math.MaxInt64)), err
+		},
+		func(n int64) string { return strings.ReplaceAll(humanize.IBytes(uint64(n)), " ", "") },
+	}
+}
 
 // setting is one field of a Settings, under the name that operators use.
 type setting struct {
 	name  string
-	value *time.Duration
-	least time.Duration
+	value *int64
+	least int64
+	unit
 }
 
 func (s *Settings) fields() []setting {
 	return []setting{
-		{"look-back", &s.LookBack, 0},
-		{"renew-every", &s.RenewEvery, 100 * time.Millisecond},
-		{"grace", &s.Grace, 0},
-		{"replace-after", &s.ReplaceAfter, 0},
+		{"look-back", (*int64)(&s.LookBack), 0, durations()},
+		{"renew-every", (*int64)(&s.RenewEvery), int64(100 * time.Millisecond), durations()},
+		{"grace", (*int64)(&s.Grace), 0, durations()},
+		{"replace-after", (*int64)(&s.ReplaceAfter), 0, durations()},
+		{"replace-routes", &s.ReplaceRoutes, 0, counts()},
+		{"split-bytes", &s.SplitBytes, 0, sizes()},
+		{"split-ops", &s.SplitOps, 0, counts()},
 	}
 }
 
 func (s Settings) check() error {
 	for _, f := range s.fields() {
-		if *f.value < f.least || *f.value > maxSetting {
-			return fmt.Errorf("%s must be between %v and ten years, not %v", f.name, f.least, *f.value)
+		if *f.value < f.least || *f.value > f.most {
+			return fmt.Errorf("%s must be between %s and %s, not %s", f.name, f.format(f.least), f.format(f.most), f.format(*f.value))
 		}
 	}
 	return nil
@@ -53,29 +102,31 @@ func (s Settings) check() error {
 func (s Settings) Named() map[string]string {
 	named := map[string]string{}
 	for _, f := range s.fields() {
-		named[f.name] = f.value.String()
+		named[f.name] = f.format(*f.value)
 	}
 	return named
 }
 
 // Overrides are the settings that an operator gave, by name.
-type Overrides map[string]time.Duration
+type Overrides map[string]int64
 
 // ParseOverrides reads the arguments of --set, each NAME=VALUE. The last value of a name holds.
 func ParseOverrides(assignments []string) (Overrides, error) {
+	fields := new(Settings).fields()
 	var names []string
-	for _, f := range new(Settings).fields() {
+	for _, f := range fields {
 		names = append(names, f.name)
 	}
 	o := Overrides{}
 	for _, a := range assignments {
 		name, text, _ := strings.Cut(a, "=")
-		if !slices.Contains(names, name) {
+		i := slices.Index(names, name)
+		if i < 0 {
 			return nil, fmt.Errorf("--set %q: want NAME=VALUE, where NAME is one of %s", a, strings.Join(names, ", "))
 		}
-		value, err := time.ParseDuration(text)
+		value, err := fields[i].parse(text)
 		if err != nil {
-			return nil, fmt.Errorf("--set %q: want a duration such as 10s or 5m", a)
+			return nil, fmt.Errorf("--set %q: want %s", a, fields[i].example)
 		}
 		o[name] = value
 	}

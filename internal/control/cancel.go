@@ -25,15 +25,22 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 	}
 	outcome := config.Cancellation{Start: d.now + config.Time(fixAhead)}
 	for _, h := range plan.Handovers {
-		if r := d.config.Route(h.Route); r != nil {
+		for _, r := range d.config.RoutesIn(h.Span) {
 			d.undo(r, plan, h, &outcome)
 		}
 	}
-	if outcome.Unplanned+outcome.HandedBack == 0 {
+	if plan.Bucket != 0 {
+		outcome.Unplanned = plan.Splits
+	}
+	switch {
+	case outcome.Unplanned+outcome.HandedBack > 0:
+	case plan.Kind == config.Split:
+		return nil, fmt.Errorf("plan %v has split its routes, which cannot be merged again", id)
+	default:
 		return nil, fmt.Errorf("nothing is left of plan %v: its routes have since been handed back, moved on or deleted", id)
 	}
 	cancelled := *plan
-	cancelled.Handovers, cancelled.Cancelled = nil, &outcome
+	cancelled.Handovers, cancelled.Bucket, cancelled.Cancelled = nil, 0, &outcome
 	d.delta.PutPlans = append(d.delta.PutPlans, cancelled)
 	return describeCancelled(&cancelled), nil
 }

@@ -37,6 +37,11 @@ func (d *draft) informed() bool {
 	return d.elapsed-d.term.began >= silence || !slices.Contains(d.health[1:], unknown)
 }
 
+// untouched reports whether the draft is free for a decision that may concern any route.
+func (d *draft) untouched() bool {
+	return len(d.claimed)+len(d.delta.PutPlans)+len(d.delta.Boots)+len(d.delta.Leave)+len(d.delta.GiveUp) == 0 && d.informed()
+}
+
 // decide puts the requests to the draft, and returns those that it has a reply for and those that must wait.
 func (d *draft) decide(requests []*request) (decided, deferred []*request) {
 	for _, r := range requests {

@@ -76,6 +76,8 @@ func (m *Member) command(t *term, command string, payload []byte) *wire.Reply {
 	switch command {
 	case admin.CommandMove:
 		return order(t, payload, (*draft).move)
+	case admin.CommandSplit:
+		return order(t, payload, (*draft).split)
 	case admin.CommandCancel:
 		return order(t, payload, (*draft).cancel)
 	case admin.CommandStatus:
@@ -97,7 +99,7 @@ func order[Args, Result any](t *term, payload []byte, run func(*draft, *Args) (*
 		return wire.Fail(err)
 	}
 	return t.requests.submit(func(d *draft) *wire.Reply {
-		if len(d.claimed) > 0 || len(d.delta.PutPlans) > 0 || !d.informed() {
+		if !d.untouched() {
 			return nil
 		}
 		return result(run(d, &args))

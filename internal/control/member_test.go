@@ -45,7 +45,7 @@ func TestOverridesTakeEffectAndStay(t *testing.T) {
 		c.members[0].Stop()
 		want := first
 		want.Grace = time.Hour
-		for _, overrides := range []config.Overrides{{"grace": time.Hour}, nil} {
+		for _, overrides := range []config.Overrides{{"grace": int64(time.Hour)}, nil} {
 			m := c.start(c.ledgers[0], Options{Overrides: overrides})
 			time.Sleep(time.Second)
 			equal(c, "settings", m.Config().Settings, want)

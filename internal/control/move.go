@@ -2,89 +2,45 @@ package control
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
 )
 
-const (
-	// The config keeps the latest plans, and all that are pending, within these bounds.
-	maxPlans     = 256
-	maxHandovers = 500_000
-	// maxPlanned bounds the planned windows of one route.
-	maxPlanned = 16
-)
-
-// move plans one boundary. Every check comes before the first change to the draft.
+// move plans one boundary.
 func (d *draft) move(m *admin.Move) (*admin.Moved, error) {
 	if err := m.Check(); err != nil {
 		return nil, err
 	}
-	if m.Token == 0 {
-		return nil, errors.New("a move needs a token")
-	}
-	for p := range d.config.Plans() {
-		if p.Token == m.Token {
-			return describe(p), nil
+	return d.makePlan(m.Order(), func(plan *config.Plan) error {
+		from, errFrom := d.serverNamed(m.From)
+		to, errTo := d.serverNamed(m.To)
+		if err := cmp.Or(errFrom, errTo); err != nil {
+			return err
 		}
-	}
-	start, errStart := d.startOf(m)
-	from, errFrom := d.serverNamed(m.From)
-	to, errTo := d.serverNamed(m.To)
-	if err := cmp.Or(errStart, errFrom, errTo); err != nil {
-		return nil, err
-	}
-	routes, skipped, err := d.choose(m, start, from, to)
-	if err != nil {
-		return nil, err
-	}
-	replace := max(m.Replace, 1)
-	if need, have := len(config.Owners{})+replace, len(d.placement().all); have < need {
-		return nil, fmt.Errorf("replacing %d of a route's owners needs %d servers, and the cluster has %d", replace, need, have)
-	}
-	if err := d.makeRoomForPlan(len(routes)); err != nil {
-		return nil, err
-	}
-
-	plan := config.Plan{ID: d.config.LastPlan + 1, Token: m.Token, Start: start, Routes: len(routes), Skipped: skipped}
-	if m.For > 0 {
-		plan.End = start + config.Time(m.For)
-	}
-	for _, r := range routes {
-		h := config.Handover{Route: r.ID, From: ownersAt(r, start)}
-		h.To = d.placement().forMove(h.From, replace, from, to)
-		steps := append(stepsOf(r), step{config.Planned{Plan: plan.ID, Start: start, Owners: h.To}, h.From})
-		if plan.End != 0 {
-			steps = append(steps, step{config.Planned{Plan: plan.ID, Start: plan.End, Owners: h.From, Back: true}, h.To})
+		if to != 0 && d.config.Server(to).Leaves != 0 {
+			return fmt.Errorf("%s is drained, and takes no routes: see drain --undo", m.To)
 		}
-		d.reschedule(r, steps)
-		plan.Handovers = append(plan.Handovers, h)
-	}
-	d.delta.PutPlans = append(d.delta.PutPlans, plan)
-	return describe(&plan), nil
-}
-
-func describe(p *config.Plan) *admin.Moved {
-	moved := &admin.Moved{Plan: p.ID.String(), Routes: p.Routes, Start: p.Start.Std(), Skipped: p.Skipped}
-	if p.End != 0 {
-		moved.End = p.End.Std()
-	}
-	return moved
-}
-
-func (d *draft) startOf(m *admin.Move) (config.Time, error) {
-	if m.At.IsZero() {
-		return d.now + config.Time(m.In), nil
-	}
-	now := d.now.Std()
-	if in := m.At.Sub(now); in < -fixAhead || in > admin.Horizon {
-		return 0, fmt.Errorf("--at %s is not within the coming year: it is now %s", m.At.Format(time.RFC3339), now.Format(time.RFC3339))
-	}
-	return config.TimeOf(m.At), nil
+		routes, skipped, err := d.choose(m, plan.Start, from, to)
+		if err != nil {
+			return err
+		}
+		replace := max(m.Replace, 1)
+		if need, have := len(config.Owners{})+replace, len(d.placement().all); have < need {
+			return fmt.Errorf("replacing %d of a route's owners needs %d servers, and the cluster has %d", replace, need, have)
+		}
+		plan.Kind, plan.Skipped = config.Move, skipped
+		if m.For > 0 {
+			plan.End = plan.Start + config.Time(m.For)
+		}
+		for _, r := range routes {
+			owners := ownersAt(r, plan.Start)
+			d.handOver(plan, r, d.placement().forMove(owners, replace, from, to))
+		}
+		return nil
+	})
 }
 
 // serverNamed returns 0 for the empty name.
@@ -151,24 +107,4 @@ func routesNamed(c *config.Config, bucket string) ([]*config.Route, error) {
 		return nil, fmt.Errorf("there is no bucket %q", bucket)
 	}
 	return routesOf(c, b), nil
-}
-
-// makeRoomForPlan forgets the oldest plans that are not pending, until one more of that many routes fits.
-func (d *draft) makeRoomForPlan(routes int) error {
-	plans, handovers := 1, routes
-	for p := range d.config.Plans() {
-		plans, handovers = plans+1, handovers+len(p.Handovers)
-	}
-	fits := func() bool { return plans <= maxPlans && handovers <= maxHandovers }
-	var forget []config.PlanID
-	for p := range d.config.Plans() {
-		if !fits() && d.term.pending[p.ID] == 0 {
-			forget, plans, handovers = append(forget, p.ID), plans-1, handovers-len(p.Handovers)
-		}
-	}
-	if !fits() {
-		return fmt.Errorf("at most %d plans, of %d routes in all, may be pending: wait for some, or cancel them", maxPlans, maxHandovers)
-	}
-	d.delta.ForgetPlans = forget
-	return nil
 }

@@ -31,6 +31,11 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		}
 	}
 	for p := range c.Plans() {
+		if p.Bucket != 0 {
+			pending[p.ID] = p.Splits
+			s.Awaited.Settled += p.Splits
+			s.Awaited.Complete += p.Splits
+		}
 		s.Plans = append(s.Plans, admin.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
 	// Shorter names first puts s2 before s10.

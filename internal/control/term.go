@@ -34,6 +34,7 @@ type term struct {
 	servers       []serverState   // indexed by id
 	routes        map[config.RouteID]routeState
 	pending       map[config.PlanID]int // planned windows
+	splits        []config.PlanID       // the plans whose split is still to come
 	copysets      *copysets             // nil until needed, and again when the servers change
 	renewals      pacer
 
@@ -119,6 +120,12 @@ func (t *term) observe(next *config.Config, changed []config.RouteID) {
 			t.routes[id] = routeState{last: r.Last().Num, seen: now}
 		}
 	}
+	t.splits = t.splits[:0]
+	for p := range next.Plans() {
+		if p.Bucket != 0 {
+			t.splits = append(t.splits, p.ID)
+		}
+	}
 	t.config = next
 }
 
@@ -189,6 +196,9 @@ func (t *term) round() {
 	d := t.newDraft()
 	decided, deferred := d.decide(t.requests.take())
 	t.requests.putBack(deferred)
+	if d.untouched() {
+		d.splitAsPlanned()
+	}
 	reviewed := d.reviewDirty()
 
 	err := d.commit(len(decided) > 0)

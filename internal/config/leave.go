@@ -1,0 +1,41 @@
+package config
+
+import (
+	"errors"
+	"slices"
+)
+
+func (e *editor) editServer(id ServerID, edit func(*Server)) error {
+	old := e.Server(id)
+	if old == nil {
+		return errors.New("no such server")
+	}
+	s := *old
+	edit(&s)
+	e.servers.Set(id, &s)
+	return nil
+}
+
+func (e *editor) leave(l Leaving) error {
+	return e.editServer(l.Server, func(s *Server) { s.Leaves = l.At })
+}
+
+// giveUp is a boot that failed the disk check, of a process that does not exist. So whatever disk the server comes
+// back with, no vouch makes it count for a window fixed until now.
+func (e *editor) giveUp(id ServerID) error {
+	return e.editServer(id, func(s *Server) { s.Boot, s.Lost = e.Version, e.Version })
+}
+
+func (e *editor) writeOff(w WriteOff) error {
+	return e.editRoute(w.Route, func(r *Route) error {
+		if w.Window < r.Settled || w.Window > r.Last().Num {
+			return errors.New("requests do not consult that window")
+		}
+		r.Windows = slices.Clone(r.Windows)
+		window := r.Window(w.Window)
+		for place, id := range window.Owners {
+			window.WrittenOff[place] = !window.Counts(id, e.Server(id).Lost)
+		}
+		return require(window.Quorum() < Quorum, "two of its owners can still count")
+	})
+}

@@ -1,0 +1,109 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+)
+
+const (
+	// The config keeps the latest plans, and all that are pending, within these bounds.
+	maxPlans     = 256
+	maxHandovers = 500_000
+	// maxPlanned bounds the planned windows of one route.
+	maxPlanned = 16
+)
+
+// makePlan takes an operator's order. fill completes the plan and leaves the delta alone, so an order that is refused
+// or only tried changes nothing.
+func (d *draft) makePlan(o admin.Order, fill func(*config.Plan) error) (*admin.Moved, error) {
+	if err := o.Check(); err != nil {
+		return nil, err
+	}
+	if o.Token == 0 {
+		return nil, errors.New("an order needs a token")
+	}
+	for p := range d.config.Plans() {
+		if p.Token == o.Token {
+			return describe(p), nil
+		}
+	}
+	start, err := d.startOf(o)
+	if err != nil {
+		return nil, err
+	}
+	plan := config.Plan{ID: d.config.LastPlan + 1, Token: o.Token, Start: start}
+	if err = fill(&plan); err == nil && !o.DryRun {
+		err = d.makeRoomForPlan(len(plan.Handovers))
+	}
+	if err != nil || o.DryRun {
+		d.placer = nil // it has counted choices that will not be made
+		plan.ID = 0
+		return describe(&plan), err
+	}
+	for _, h := range plan.Handovers {
+		d.schedule(d.config.RoutesIn(h.Span)[0], &plan, h)
+	}
+	d.delta.PutPlans = append(d.delta.PutPlans, plan)
+	return describe(&plan), nil
+}
+
+// handOver adds to a plan that r passes to the given owners at its start.
+func (d *draft) handOver(plan *config.Plan, r *config.Route, to config.Owners) {
+	plan.Handovers = append(plan.Handovers, config.Handover{Span: r.Span, From: ownersAt(r, plan.Start), To: to})
+	plan.Routes++
+}
+
+// schedule plans the windows of one of a plan's handovers.
+func (d *draft) schedule(r *config.Route, plan *config.Plan, h config.Handover) {
+	steps := append(stepsOf(r), step{config.Planned{Plan: plan.ID, Start: plan.Start, Owners: h.To}, h.From})
+	if plan.End != 0 {
+		steps = append(steps, step{config.Planned{Plan: plan.ID, Start: plan.End, Owners: h.From, Back: true}, h.To})
+	}
+	d.reschedule(r, steps)
+}
+
+func describe(p *config.Plan) *admin.Moved {
+	moved := &admin.Moved{Kind: p.Kind, Routes: p.Routes, Bytes: p.Bytes, Splits: p.Splits, Start: p.Start.Std(), Skipped: p.Skipped}
+	if p.ID != 0 {
+		moved.Plan = p.ID.String()
+	}
+	if p.End != 0 {
+		moved.End = p.End.Std()
+	}
+	return moved
+}
+
+func (d *draft) startOf(o admin.Order) (config.Time, error) {
+	if o.At.IsZero() {
+		return d.now + config.Time(o.In), nil
+	}
+	now := d.now.Std()
+	if in := o.At.Sub(now); in < -fixAhead || in > admin.Horizon {
+		return 0, fmt.Errorf("--at %s is not within the coming year: it is now %s", o.At.Format(time.RFC3339), now.Format(time.RFC3339))
+	}
+	return config.TimeOf(o.At), nil
+}
+
+// makeRoomForPlan forgets the oldest plans that are not pending, until one more of that many routes fits.
+func (d *draft) makeRoomForPlan(routes int) error {
+	plans, handovers := 1, routes
+	for p := range d.config.Plans() {
+		plans, handovers = plans+1, handovers+len(p.Handovers)
+	}
+	fits := func() bool { return plans <= maxPlans && handovers <= maxHandovers }
+	var forget []config.PlanID
+	for p := range d.config.Plans() {
+		if !fits() && d.term.pending[p.ID] == 0 && p.Bucket == 0 {
+			forget, plans, handovers = append(forget, p.ID), plans-1, handovers-len(p.Handovers)
+		}
+	}
+	if !fits() {
+		return fmt.Errorf("at most %d plans, of %d routes in all, may be pending: wait for some, or cancel them", maxPlans, maxHandovers)
+	}
+	d.delta.ForgetPlans = forget
+	return nil
+}
