@@ -43,8 +43,8 @@ func (m *member) seek() *stint {
 			logged = err.Error()
 			m.Log.Warn("waiting to enter the control plane", "reason", logged)
 		}
-		// An attempt can decode the whole config, so it gets at most half of the time.
-		sleep(m.ctx, max(pollEvery, time.Since(attempt)))
+		// An attempt can decode the whole config, so a slow one is followed by a longer rest.
+		sleep(m.ctx, min(max(pollEvery, time.Since(attempt)), time.Second))
 	}
 }
 
