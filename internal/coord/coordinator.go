@@ -19,6 +19,7 @@ const (
 	patience = 20 * time.Second
 	// configWait is how long to wait for a config that some other process is known to have.
 	configWait = time.Second
+	maxBackOff = time.Second
 )
 
 // Options are the parts of a booted server that a Coordinator needs.
@@ -157,6 +158,7 @@ func (o *op) run(pass func() error) error {
 		if err := o.route(); err != nil {
 			return err
 		}
+		began := o.Runtime.Elapsed()
 		err := pass()
 		switch {
 		case errors.Is(err, errBelowMark):
@@ -164,7 +166,7 @@ func (o *op) run(pass func() error) error {
 				return err // neither the floor nor the servers to ask will change
 			}
 		case errors.Is(err, errBelowPromise), errors.Is(err, peers.ErrNoHolder):
-			o.backOff()
+			o.backOff(o.Runtime.Elapsed() - began)
 		case !errors.Is(err, errAgain):
 			return err
 		}
@@ -175,7 +177,9 @@ func (o *op) run(pass func() error) error {
 }
 
 // backOff waits for a random and growing time, so that rival rounds do not keep displacing each other.
-func (o *op) backOff() {
+// A round wins only if it is left alone for as long as it takes, so the unit is the time that the lost pass took.
+func (o *op) backOff(took time.Duration) {
 	o.setbacks = min(o.setbacks+1, 7)
-	env.Sleep(o.Runtime, env.Jitter(o.Runtime, time.Millisecond<<o.setbacks))
+	limit := min(max(took, time.Millisecond)<<o.setbacks, maxBackOff)
+	env.Sleep(o.Runtime, time.Duration(o.Runtime.Uint64()%uint64(limit)))
 }

@@ -10,20 +10,34 @@ import (
 type reader struct {
 	*op
 	inline inline
-	// contested counts the passes that saw a promise above the winner.
-	contested int
+	// rival is the last promise seen above the winner. The reader leaves its round alone until yieldUntil.
+	rival      record.Version
+	yield      time.Duration
+	yieldUntil time.Duration
 }
 
-// waitsForRound is how many passes a reader leaves to a round under way before it runs one of its own.
-const waitsForRound = 2
+// firstYield is how long a reader waits for a round under way. It doubles with each new round that the reader sees,
+// so that readers stay out of a contest between writers.
+const firstYield = 20 * time.Millisecond
+
+// stalled reports whether a promise above the winner has stood for so long that the reader must run a round itself.
+func (r *reader) stalled(promise record.Version) bool {
+	now := r.Runtime.Elapsed()
+	if promise != r.rival {
+		r.rival, r.yield = promise, min(max(2*r.yield, firstYield), maxBackOff)
+		r.yieldUntil = now + r.yield
+	}
+	return now >= r.yieldUntil
+}
 
 // pass returns the winner once it is confirmed, committing it first if it has to.
 func (r *reader) pass() (record.Record, error) {
 	q := question{inline: r.inline, confirm: true}
-	if r.contested > waitsForRound {
-		q = question{inline: fromAll, ballot: r.choose(r.newWriteID(), 0)}
-	}
 	t, err := r.query(q)
+	if err == nil && t.contested() && r.stalled(t.promise) {
+		q = question{inline: fromAll, ballot: r.choose(r.newWriteID(), 0)}
+		t, err = r.query(q)
+	}
 	if err != nil {
 		return record.Record{}, err
 	}
@@ -35,7 +49,6 @@ func (r *reader) pass() (record.Record, error) {
 		}
 		winner.Version = q.ballot
 	case t.contested():
-		r.contested++
 		return winner, errBelowPromise
 	default:
 		confirmed = t.confirmed(r.window)

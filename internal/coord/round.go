@@ -29,6 +29,8 @@ func (w *writer) beforeRounds(t *tally) error {
 // round is one round of Paxos on the key: a query that leaves a promise, then a commit under that ballot.
 // Conditional writes go this way, and so does a plain write that has met a higher promise.
 func (w *writer) round() error {
+	// While nothing has been sent, a lost round is followed by a plain query, which the rival's value usually ends.
+	w.rounds = w.pinned
 	ballot := w.choose(w.id, w.attempt)
 	t, err := w.query(question{inline: fromAll, ballot: ballot})
 	if err != nil {
@@ -72,7 +74,7 @@ func (w *writer) round() error {
 
 // propose commits the write's own value in place of the first of a succession of values.
 func (w *writer) propose(ballot record.Version, succession []record.Version) error {
-	w.value.Version, w.value.Origin = ballot, ballot
+	w.value.Version, w.value.Origin, w.rounds = ballot, ballot, true
 	if w.If != nil {
 		w.value.Lineage = succession[:min(len(succession), keptLineage)]
 	}
