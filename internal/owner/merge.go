@@ -58,10 +58,25 @@ func (o *Owner) current(u wire.Under) *holding {
 func (o *Owner) Merge(u wire.Under, entries []record.Entry) *store.Ticket {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.current(u) == nil {
+	h := o.current(u)
+	if h == nil {
 		return nil
 	}
-	return o.Store.Submit(store.Batch{Merge: entries})
+	// What this server may already have forgotten is left out, or owners that sweep at different moments would keep
+	// handing it back to each other.
+	kept := make([]record.Entry, 0, len(entries))
+	for _, e := range entries {
+		if !e.Record.Live && e.Record.Stamp < h.Mark {
+			e.Record = record.Record{}
+		}
+		if e.Promise.Window < h.Mark {
+			e.Promise = record.Version{}
+		}
+		if !e.Record.Version.IsZero() || !e.Promise.IsZero() {
+			kept = append(kept, e)
+		}
+	}
+	return o.Store.Submit(store.Batch{Merge: kept})
 }
 
 // Advance moves a cursor, once all that it stands for is synced here. It reports false if the scan must be discarded.
