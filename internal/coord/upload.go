@@ -21,6 +21,8 @@ type upload struct {
 	// lastIn is where last is durable too. If sending is not nil, last is on its way to sendingTo.
 	lastIn, sendingTo place
 	sending           *phase
+	// wholeIn is where two owners are known to have every chunk. Each chunk's own two may be a different pair.
+	wholeIn place
 	// visited are the servers that were sent chunks. After a floor rise, the config no longer names them all.
 	visited []config.ServerID
 }
@@ -105,5 +107,17 @@ func (u *upload) finish() error {
 	return nil
 }
 
-// doubt makes the next finish stage the blob again.
-func (u *upload) doubt() { u.durableIn, u.lastIn = place{}, place{} }
+// seal returns once two owners of the window each have the whole blob.
+func (u *upload) seal() error {
+	if err := u.finish(); err != nil || u.blob.Chunks() == 1 || u.wholeIn == u.place() {
+		return err
+	}
+	if err := u.hold([]record.Blob{u.blob}, u.visited); err != nil {
+		return err
+	}
+	u.wholeIn = u.place()
+	return nil
+}
+
+// doubt makes the next seal stage the blob again.
+func (u *upload) doubt() { u.durableIn, u.lastIn, u.wholeIn = place{}, place{}, place{} }

@@ -117,7 +117,7 @@ func (w *writer) pass() error {
 // commit sends the value, once its bytes are safe.
 func (w *writer) commit() error {
 	if w.bytes != nil {
-		if err := w.bytes.finish(); err != nil {
+		if err := w.bytes.seal(); err != nil {
 			return err
 		}
 	}
