@@ -16,6 +16,7 @@ import (
 	"baton.example/baton/internal/feed"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/wire"
 )
 
 // Options are the parts of a booted server that an Owner needs.
@@ -39,6 +40,9 @@ type Owner struct {
 	held       btree.Map[config.RouteID, *holding]
 	buckets    map[record.BucketID][]*holding // the same holdings
 	unreported btree.Set[config.RouteID]
+
+	stagingMu sync.Mutex
+	staging   map[wire.Stage]*store.Ticket // the chunks on their way to the disk
 }
 
 // Open loads the routes' states. A floor that has risen is applied when its route is next looked at, for any reason.
@@ -47,7 +51,7 @@ func Open(opts Options) (*Owner, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading routes: %w", err)
 	}
-	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}}
+	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}, staging: map[wire.Stage]*store.Ticket{}}
 	loaded := opts.Store.Submit(store.Batch{})
 	for _, v := range values {
 		s, err := decodeState(v)

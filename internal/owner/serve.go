@@ -78,8 +78,20 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 }
 
 // Stage syncs a chunk. Bytes are harmless until a record names them, so no fence, mark or restart stands in the way.
+// A repeat waits for the write that is under way: a disk that is slow enough to cause retries must not get more to do.
 func (o *Owner) Stage(s *wire.Stage, data []byte) *wire.Reply {
-	if err := o.Store.Stage(s.Chunk.Key, s.Chunk.Blob, s.Chunk.Index, s.Tag, data).Wait(); err != nil {
+	o.stagingMu.Lock()
+	ticket := o.staging[*s]
+	if ticket == nil || ticket.Done() {
+		ticket = o.Store.Stage(s.Chunk.Key, s.Chunk.Blob, s.Chunk.Index, s.Tag, data)
+		o.staging[*s] = ticket
+	}
+	o.stagingMu.Unlock()
+	err := ticket.Wait()
+	o.stagingMu.Lock()
+	delete(o.staging, *s)
+	o.stagingMu.Unlock()
+	if err != nil {
 		return Failure(err)
 	}
 	return &wire.Reply{}
