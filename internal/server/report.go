@@ -36,7 +36,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
 		reply, err := s.control.Call(&wire.Request{From: r.peers.Sender(), Report: report}, reportTimeout, reportTimeout)
 		if err != nil || reply.Report == nil {
-			all = true
+			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy
 		} else if all, term = reply.Report.Term != term, reply.Report.Term; all {
 			continue
 		}
