@@ -18,6 +18,10 @@ import (
 const (
 	filesBucket   = "files"
 	scratchBucket = "scratch" // it is emptied, deleted and created again
+
+	// maxUndecided bounds the unanswered writes of a key that has conditional ones. The history checker's work grows
+	// exponentially with them, and a history that it cannot decide is a failure.
+	maxUndecided = 10
 )
 
 // key is a name that clients use.
@@ -85,7 +89,7 @@ func (s *sim) request() {
 	case n == nil:
 	case s.Chance(s.pList):
 		s.list(n, k.Bucket, world.Pick(s.World, "", "", "a/"), "", world.Pick(s.World, 1, 2, 100))
-	case s.Chance(s.pRead) || s.writes <= 0:
+	case s.Chance(s.pRead) || !s.mayWrite(k):
 		s.get(n, k, ignore)
 	default:
 		s.writes--
@@ -99,6 +103,13 @@ func (s *sim) request() {
 			s.abandon(n, c)
 		}
 	}
+}
+
+func (s *sim) mayWrite(k *key) bool {
+	undecided := count(s.calls, func(c *call) bool {
+		return c.key == k && c.Outcome == history.Unknown && (c.Kind == history.Put || c.Kind == history.Delete)
+	})
+	return s.writes > 0 && (s.pConditional == 0 || undecided < maxUndecided)
 }
 
 func (s *sim) newCall(k *key, kind history.Kind) *call {

@@ -139,7 +139,7 @@ func (s *sim) abandon(n *node, c *call) {
 }
 
 func (s *sim) writeElsewhere(avoid *node, k *key, remove bool, done then) {
-	if n := s.coordinator(avoid); n != nil && s.storming {
+	if n := s.coordinator(avoid); n != nil && s.storming && s.mayWrite(k) {
 		s.write(n, s.newWrite(k, remove, false), done)
 	}
 }
