@@ -38,6 +38,7 @@ type Options struct {
 	Address    string   // where other servers reach it
 	Endpoint   string   // where S3 clients do
 	Weight     float64  // its share of the data, relative to the other servers'
+	Build      string   // names the program, for operators
 	Controls   []string // the control members' addresses
 
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
@@ -169,6 +170,8 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.owner.List(req.List)
 	case req.Hold != nil:
 		return r.handover.Hold(req.Hold)
+	case req.Cover != nil:
+		return r.handover.Cover(req.Cover)
 	case req.Scan != nil:
 		return r.owner.Scan(req.Scan)
 	case req.Collect != nil:

@@ -431,6 +431,234 @@ func (z *Commit) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Cover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Routes"
+	o = append(o, 0x82, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0001 := range z.Routes {
+		o, err = z.Routes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001)
+			return
+		}
+	}
+	// string "Logs"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
+	for za0002 := range z.Logs {
+		o, err = z.Logs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Routes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routes")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Routes) >= int(zb0002) {
+				z.Routes = (z.Routes)[:zb0002]
+			} else {
+				z.Routes = make([]Under, zb0002)
+			}
+			for za0001 := range z.Routes {
+				bts, err = z.Routes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Routes", za0001)
+					return
+				}
+			}
+		case "Logs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Logs")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Logs) >= int(zb0003) {
+				z.Logs = (z.Logs)[:zb0003]
+			} else {
+				z.Logs = make([]Sender, zb0003)
+			}
+			for za0002 := range z.Logs {
+				bts, err = z.Logs[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Logs", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cover) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Routes {
+		s += z.Routes[za0001].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Logs {
+		s += z.Logs[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CoverReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Routes"
+	o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0001 := range z.Routes {
+		o = msgp.AppendUint8(o, uint8(z.Routes[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CoverReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Routes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routes")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Routes) >= int(zb0002) {
+				z.Routes = (z.Routes)[:zb0002]
+			} else {
+				z.Routes = make([]Coverage, zb0002)
+			}
+			for za0001 := range z.Routes {
+				{
+					var zb0003 uint8
+					zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Routes", za0001)
+						return
+					}
+					z.Routes[za0001] = Coverage(zb0003)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CoverReply) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (msgp.Uint8Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Coverage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Coverage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Coverage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Coverage) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1198,8 +1426,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -1244,6 +1472,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Cover == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1395,6 +1627,21 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "HasBlobs"
 				o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendBool(o, z.Locate.HasBlobs)
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Cover"
+			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
+			if z.Cover == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Routes"
+				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Cover.Routes)))
+				for za0003 := range z.Cover.Routes {
+					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0003]))
+				}
 			}
 		}
 	}
@@ -1737,6 +1984,71 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Cover":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Cover = nil
+			} else {
+				if z.Cover == nil {
+					z.Cover = new(CoverReply)
+				}
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cover")
+					return
+				}
+				if zb0010 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Cover")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Routes":
+						var zb0011 uint32
+						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cover", "Routes")
+							return
+						}
+						if zb0011 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Cover.Routes) >= int(zb0011) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0011]
+						} else {
+							z.Cover.Routes = make([]Coverage, zb0011)
+						}
+						for za0003 := range z.Cover.Routes {
+							{
+								var zb0012 uint8
+								zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Cover", "Routes", za0003)
+									return
+								}
+								z.Cover.Routes[za0003] = Coverage(zb0012)
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Cover")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1788,6 +2100,12 @@ func (z *Reply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 8 + z.Locate.Version.Msgsize() + 9 + msgp.BoolSize
+	}
+	s += 6
+	if z.Cover == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.ArrayHeaderSize + (len(z.Cover.Routes) * (msgp.Uint8Size))
 	}
 	return
 }
@@ -2074,8 +2392,8 @@ func (z ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -2117,33 +2435,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Watch == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Register == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Report == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Bucket == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Latest == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Admin == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2305,6 +2627,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Cover"
+			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
+			if z.Cover == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Cover.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Cover")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2330,7 +2665,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2346,7 +2681,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2369,7 +2704,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2382,7 +2717,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2395,7 +2730,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2406,7 +2741,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2664,6 +2999,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Locate.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Locate")
+					return
+				}
+			}
+		case "Cover":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Cover = nil
+			} else {
+				if z.Cover == nil {
+					z.Cover = new(Cover)
+				}
+				bts, err = z.Cover.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cover")
 					return
 				}
 			}
@@ -3006,6 +3358,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Locate.Msgsize()
+	}
+	s += 6
+	if z.Cover == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cover.Msgsize()
 	}
 	s += 6
 	if z.Watch == nil {

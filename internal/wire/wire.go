@@ -70,6 +70,7 @@ type Request struct {
 	Collect *Collect `msg:",omitempty"`
 	Ping    *Ping    `msg:",omitempty"`
 	Locate  *Locate  `msg:",omitempty"`
+	Cover   *Cover   `msg:",omitempty"`
 
 	// To a server or a control member.
 	Watch   *Watch   `msg:",omitempty"`
@@ -88,7 +89,7 @@ type Request struct {
 
 // Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
 func (r *Request) Bulk() bool {
-	return r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Watch != nil || r.Admin != nil
+	return r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
 }
 
 // Status is how a request, or one route of a scan, was taken.
@@ -130,6 +131,7 @@ type Reply struct {
 	Witness *Sender      `msg:",omitempty"`
 	Report  *ReportReply `msg:",omitempty"`
 	Locate  *LocateReply `msg:",omitempty"`
+	Cover   *CoverReply  `msg:",omitempty"`
 
 	Payload []byte `msg:"-"`
 }
