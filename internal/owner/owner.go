@@ -42,7 +42,7 @@ type Owner struct {
 	unreported btree.Set[config.RouteID]
 
 	stagingMu sync.Mutex
-	staging   map[wire.Stage]*store.Ticket // the chunks on their way to the disk
+	staging   map[wire.Chunk]*store.Ticket // the chunks on their way to the disk
 }
 
 // Open loads the routes' states. A floor that has risen is applied when its route is next looked at, for any reason.
@@ -51,7 +51,7 @@ func Open(opts Options) (*Owner, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading routes: %w", err)
 	}
-	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}, staging: map[wire.Stage]*store.Ticket{}}
+	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}, staging: map[wire.Chunk]*store.Ticket{}}
 	loaded := opts.Store.Submit(store.Batch{})
 	for _, v := range values {
 		s, err := decodeState(v)

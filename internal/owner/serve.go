@@ -77,26 +77,6 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 	return a.reply()
 }
 
-// Stage syncs a chunk. Bytes are harmless until a record names them, so no fence, mark or restart stands in the way.
-// A repeat waits for the write that is under way: a disk that is slow enough to cause retries must not get more to do.
-func (o *Owner) Stage(s *wire.Stage, data []byte) *wire.Reply {
-	o.stagingMu.Lock()
-	ticket := o.staging[*s]
-	if ticket == nil || ticket.Done() {
-		ticket = o.Store.Stage(s.Chunk.Key, s.Chunk.Blob, s.Chunk.Index, s.Tag, data)
-		o.staging[*s] = ticket
-	}
-	o.stagingMu.Unlock()
-	err := ticket.Wait()
-	o.stagingMu.Lock()
-	delete(o.staging, *s)
-	o.stagingMu.Unlock()
-	if err != nil {
-		return Failure(err)
-	}
-	return &wire.Reply{}
-}
-
 // Fetch answers with a chunk.
 func (o *Owner) Fetch(f *wire.Fetch) *wire.Reply {
 	data, tag, err := o.Store.ReadChunk(f.Chunk.Key, f.Chunk.Blob, f.Chunk.Index)
