@@ -26,6 +26,7 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "baton",
 		Short:         "A blob store that speaks S3 and hands buckets from server to server on a schedule",
+		Version:       build(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -33,5 +34,6 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(benchCommand(), demoCommand())
 	root.AddCommand(operatorCommands()...)
 	root.AddCommand(serverCommand())
+	root.AddCommand(redeployCommand())
 	return root
 }

@@ -52,13 +52,9 @@ func recoverCommand() *cobra.Command {
 
 // clusterFlag adds --cluster to cmd, and returns the function that opens the cluster that it names.
 func clusterFlag(cmd *cobra.Command) func() (*local.Cluster, *rpc.Client, error) {
-	file := cmd.Flags().String("cluster", "", "the cluster.json `FILE` (default $BATON_CLUSTER)")
+	cmd.Flags().String("cluster", "", "the cluster.json `FILE` (default $BATON_CLUSTER)")
 	return func() (*local.Cluster, *rpc.Client, error) {
-		path := cmp.Or(*file, os.Getenv("BATON_CLUSTER"))
-		if path == "" {
-			return nil, nil, errors.New("name the cluster with --cluster FILE or BATON_CLUSTER")
-		}
-		cluster, err := local.Load(path)
+		cluster, err := loadCluster(cmd)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -68,4 +64,13 @@ func clusterFlag(cmd *cobra.Command) func() (*local.Cluster, *rpc.Client, error)
 		}
 		return cluster, rpc.NewClient(key.TLS()), nil
 	}
+}
+
+// loadCluster reads the file that clusterFlag names.
+func loadCluster(cmd *cobra.Command) (*local.Cluster, error) {
+	path := cmp.Or(cmd.Flag("cluster").Value.String(), os.Getenv("BATON_CLUSTER"))
+	if path == "" {
+		return nil, errors.New("name the cluster with --cluster FILE or BATON_CLUSTER")
+	}
+	return local.Load(path)
 }

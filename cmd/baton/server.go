@@ -117,7 +117,7 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	network := rpc.NewClient(key.TLS())
 	defer network.Close()
 	node := server.New(server.Options{
-		Runtime: rt, Network: network, Store: st, Log: log,
+		Runtime: rt, Network: network, Store: st, Log: log, Build: build(),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: "http://" + endpoint, Controls: f.controls,
 	})
 	// This port opens before the boot: a control plane that has lost its disks needs the stored config to start.

@@ -33,10 +33,10 @@ func showStatus(w io.Writer, s *admin.Status) {
 	fmt.Fprintf(w, "Routes:\t%d: %d complete, %d settled, %d open, %d fixed; %d with a plan pending\n",
 		r.Total, r.Complete, r.Settled, r.Open, r.Fixed, r.Planned)
 
-	fmt.Fprintln(w, "\nSERVER\tZONE\tHEALTH\tROUTES\tUSED\tFREE\tCLOCK\tENDPOINT")
+	fmt.Fprintln(w, "\nSERVER\tZONE\tHEALTH\tROUTES\tUSED\tFREE\tCLOCK\tENDPOINT\tBUILD")
 	for _, v := range s.Servers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%+.1fs\t%s\n", v.Name, v.Zone, v.Health, v.Routes,
-			humanize.IBytes(uint64(v.Used)), humanize.IBytes(uint64(v.Free)), v.ClockOffset.Round(100*time.Millisecond).Seconds(), v.Endpoint)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%+.1fs\t%s\t%s\n", v.Name, v.Zone, v.Health, v.Routes,
+			humanize.IBytes(uint64(v.Used)), humanize.IBytes(uint64(v.Free)), v.ClockOffset.Round(100*time.Millisecond).Seconds(), v.Endpoint, v.Build)
 	}
 	if len(s.Plans) > 0 {
 		fmt.Fprintln(w, "\nPLAN\tROUTES\tSTART\tHAND-BACK\tSTATE")

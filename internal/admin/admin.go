@@ -141,6 +141,7 @@ type Server struct {
 	Zone     string          `json:"zone"`
 	Address  string          `json:"address"`
 	Endpoint string          `json:"endpoint"`
+	Build    string          `json:"build"`
 	Health   Health          `json:"health"`
 	Routes   int             `json:"routes"` // whose last fixed window it owns
 

@@ -15,7 +15,12 @@ import (
 type PlanID uint64
 
 // String is the form that operators see.
-func (id PlanID) String() string { return "p" + strconv.FormatUint(uint64(id), 10) }
+func (id PlanID) String() string {
+	if id == RedeployPlan {
+		return "redeploy"
+	}
+	return "p" + strconv.FormatUint(uint64(id), 10)
+}
 
 // ParsePlanID reverses String.
 func ParsePlanID(text string) (PlanID, error) {

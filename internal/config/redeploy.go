@@ -3,7 +3,7 @@ package config
 import "cmp"
 
 // RedeployPlan is the plan of a redeploy's hand-backs. It has no Plan, so it cannot be cancelled or forgotten.
-const RedeployPlan PlanID = 0
+const RedeployPlan PlanID = 1<<64 - 1
 
 // Redeploy is the latest rolling restart. It holds all that is needed to resume it, and only the controller reads it.
 type Redeploy struct {
@@ -31,7 +31,7 @@ const (
 	Lent           // its routes are lent out, and it is given no others
 	Stopping       // that, and it may be stopped
 	Restarted
-	Skipped // it was down and owned nothing
+	Skipped // it owned nothing, and was down or drained
 )
 
 // Resting reports whether the server is to be kept out of new windows.

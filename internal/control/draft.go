@@ -39,7 +39,8 @@ func (d *draft) informed() bool {
 
 // untouched reports whether the draft is free for a decision that may concern any route.
 func (d *draft) untouched() bool {
-	return len(d.claimed)+len(d.delta.PutPlans)+len(d.delta.Boots)+len(d.delta.Leave)+len(d.delta.GiveUp) == 0 && d.informed()
+	return len(d.claimed)+len(d.delta.PutPlans)+len(d.delta.Boots)+len(d.delta.Leave)+len(d.delta.GiveUp) == 0 &&
+		d.delta.Redeploy == nil && d.informed()
 }
 
 // decide puts the requests to the draft, and returns those that it has a reply for and those that must wait.

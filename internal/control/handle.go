@@ -78,6 +78,8 @@ func (m *Member) command(t *term, command string, payload []byte) *wire.Reply {
 		return order(t, payload, (*draft).move)
 	case admin.CommandSplit:
 		return order(t, payload, (*draft).split)
+	case admin.CommandRedeploy:
+		return order(t, payload, (*draft).redeploy)
 	case admin.CommandCancel:
 		return order(t, payload, (*draft).cancel)
 	case admin.CommandStatus:

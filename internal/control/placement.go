@@ -28,7 +28,7 @@ func (d *draft) placement() *placer {
 		if t.copysets == nil {
 			t.copysets = newCopysets(d.config)
 		}
-		d.placer = newPlacer(t.copysets, d.health, d.config.Version)
+		d.placer = newPlacer(t.copysets, d.placeable(), d.config.Version)
 		for id := range t.servers {
 			d.placer.load[id] = t.servers[id].load
 		}

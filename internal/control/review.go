@@ -53,7 +53,7 @@ func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
 		return false
 	}
 	for i, p := range r.Planned {
-		if !d.reached(r, p.Start-config.Time(fixAhead)) {
+		if !d.reached(r, p.Start-config.Time(fixAhead)) || d.heldForRedeploy(r, p) {
 			return false
 		}
 		if d.health.up(p.Owners) >= config.Quorum {

@@ -16,7 +16,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	for server := range c.Servers() {
 		b, _ := m.roster.last(server)
 		s.Servers = append(s.Servers, admin.Server{
-			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint,
+			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Health: judged.describe(server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
 		})
 	}

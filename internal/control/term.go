@@ -37,6 +37,7 @@ type term struct {
 	splits        []config.PlanID       // the plans whose split is still to come
 	copysets      *copysets             // nil until needed, and again when the servers change
 	renewals      pacer
+	driver        driverState // of the redeploy
 
 	// A route is reviewed when it is dirty: it has changed, or a server of its has, or there is news, or a time has come.
 	dirty     routeSet

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+)
+
+func redeployCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "redeploy --exec CMD",
+		Short: "Restart every server, batch by batch, while its routes are lent out",
+		Long: `Restart every server, batch by batch, while its routes are lent out. Run it again to resume after an interruption.
+
+CMD runs under sh, once for each server, when that server is safe to stop. It must stop the server and start it again.
+It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and BATON_ENDPOINT.`,
+		Example: `  baton redeploy --exec 'ssh "$BATON_HOST" sudo systemctl restart baton-server'`,
+		Args:    cobra.NoArgs,
+	}
+	var order admin.Redeploy
+	flags := cmd.Flags()
+	script := flags.String("exec", "", "the shell command `CMD` that restarts one server")
+	abort := flags.Bool("abort", false, "end an interrupted redeploy, and hand its loans back")
+	flags.IntVar(&order.Batch, "batch", 0, "restart at most `N` servers at once (default a tenth of them)")
+	flags.DurationVar(&order.Timeout, "timeout", 10*time.Minute, "fail if a batch takes this long to be safe to stop, or to be back")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		switch {
+		case *abort == (strings.TrimSpace(*script) != ""):
+			return errors.New("give either --exec CMD, the command that restarts one server, or --abort")
+		case flags.Changed("batch") && order.Batch < 1:
+			return errors.New("--batch must be at least 1")
+		case order.Timeout <= 0:
+			return errors.New("--timeout must be more than 0s")
+		}
+		return nil
+	}
+	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Redeployed, error) {
+		if *abort {
+			return client.AbortRedeploy(cmd.Context())
+		}
+		cluster, err := loadCluster(cmd)
+		if err != nil {
+			return nil, err
+		}
+		host, err := os.Hostname()
+		if err != nil {
+			return nil, err
+		}
+		shell := restartShell{script: *script, lockFile: cluster.SecretFile}
+		order.Restart, order.Orphans, order.Operator = shell.restart, shell.running, fmt.Sprintf("process %d on %s", os.Getpid(), host)
+		order.Progress = redeployProgress()
+		return client.Redeploy(cmd.Context(), order)
+	}, showRedeployed)
+}
+
+// redeployProgress draws a bar on a terminal. Elsewhere it writes a line for each wait that lasts, and each restart.
+func redeployProgress() func(*admin.RedeployState) {
+	var bar *progressbar.ProgressBar
+	var said, waiting string
+	var since time.Time
+	return func(s *admin.RedeployState) {
+		done := s.Count(config.Restarted, config.Skipped)
+		line := "waiting for " + s.Waiting
+		if s.Ended || s.Waiting == "" {
+			line = ""
+		}
+		if term.IsTerminal(int(os.Stderr.Fd())) {
+			if bar == nil {
+				bar = progressbar.NewOptions(len(s.Turns), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionShowCount(),
+					progressbar.OptionShowDescriptionAtLineEnd(), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
+			}
+			bar.Describe(line)
+			_ = bar.Set(done) // a terminal that cannot be written to is no reason to stop
+			return
+		}
+		if line != waiting {
+			waiting, since = line, time.Now()
+		}
+		if line != "" && line != said && (s.Count(config.Stopping) > 0 || time.Since(since) >= time.Second) {
+			said = line
+			fmt.Fprintf(os.Stderr, "%d of %d servers done; %s\n", done, len(s.Turns), line)
+		}
+	}
+}
+
+func showRedeployed(w io.Writer, r *admin.Redeployed) {
+	fmt.Fprintf(w, "Restarted %d of %d servers.\n", len(r.Restarted), len(r.Restarted)+len(r.Left))
+	for _, s := range r.Restarted {
+		fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Build)
+	}
+	if len(r.Left) > 0 {
+		fmt.Fprintf(w, "Not restarted: %s\n", strings.Join(r.Left, " "))
+	}
+}

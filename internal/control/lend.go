@@ -1,0 +1,150 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
+)
+
+// chooseBatch picks waiting servers of which no two share a route, and which leave every route a borrower.
+// A server is passed over while a route whose bytes it may hold is on loan: that route has no two other holders to spare.
+func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
+	size = min(cmp.Or(size, max(1, len(r.Turns)/batchShare)), r.serversUp()-len(config.Owners{}))
+	if size < 1 {
+		r.waitFor("a fourth server to be up, so that it can borrow")
+		return nil
+	}
+	busy := map[config.ServerID]bool{}
+	for route := range r.config.Routes() {
+		if route.Last().Loan {
+			for _, id := range config.OwnersOf(route.Windows) {
+				busy[id] = true
+			}
+		}
+	}
+	for _, id := range r.at(config.Waiting) {
+		if busy[id] || len(batch) == size {
+			continue
+		}
+		batch = append(batch, id)
+		for route := range r.term.servers[id].routes {
+			for _, peer := range r.config.Route(route).Last().Owners {
+				busy[peer] = true
+			}
+		}
+	}
+	r.waitFor("loans to be handed back")
+	return batch
+}
+
+// prepare lends out whatever the batch still owns, and clears it to stop once every route can do without it:
+// no request consults it, and two owners have proven that they hold every record and blob.
+func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
+	proven := make(map[config.RouteID]record.WindowNum, len(proofs))
+	for _, p := range proofs {
+		proven[p.Route] = p.Window
+	}
+	var owned []*config.Route
+	consulted := 0
+	for route := range r.config.Routes() {
+		leaving := among(batch, route.Windows)
+		switch {
+		case len(leaving) == 0:
+		case len(among(batch, route.Windows[len(route.Windows)-1:])) > 0:
+			owned = append(owned, route)
+		case len(among(batch, route.Consulted(route.Last().Num))) > 0:
+			consulted++
+		case !r.stillProves(route, proven[route.ID], batch):
+			r.ask(route, leaving)
+		}
+	}
+	switch {
+	case len(owned) > 0:
+		r.waitFor("the routes of %s to be lent out", r.names(batch))
+		r.lendAll(owned, batch)
+	case consulted > 0:
+		r.waitFor("requests on %d routes to stop consulting %s", consulted, r.names(batch))
+	case len(r.state.Unproven) > 0:
+		r.waitFor("two other servers to hold all that %s has of %d routes, such as bucket %q", r.names(batch),
+			len(r.state.Unproven), r.config.Bucket(r.config.Route(r.state.Unproven[0].Under.Route).Span.Bucket).Name)
+	default:
+		r.set(batch, config.Stopping)
+	}
+}
+
+// among returns those of the servers that own any of the windows.
+func among(servers []config.ServerID, windows []config.Window) (owners []config.ServerID) {
+	for _, id := range servers {
+		if slices.ContainsFunc(windows, func(w config.Window) bool { return w.Owners.Has(id) }) {
+			owners = append(owners, id)
+		}
+	}
+	return owners
+}
+
+// stillProves reports whether a proof about window n holds: its owners keep what they had until a restart or a floor
+// rise, and nothing has since been written to the batch.
+func (r *rollout) stillProves(route *config.Route, n record.WindowNum, batch []config.ServerID) bool {
+	w := route.Window(n)
+	return w != nil && n <= route.Settled && len(among(batch, route.Windows[n-route.Floor():])) == 0 &&
+		!slices.ContainsFunc(w.Owners[:], func(id config.ServerID) bool { return r.health[id] != up || bootedSince(r.config, id, w) })
+}
+
+func (r *rollout) ask(route *config.Route, leaving []config.ServerID) {
+	w := route.Window(route.Settled)
+	r.state.Unproven = append(r.state.Unproven, admin.Claim{Under: wire.NewUnder(route, w), Owners: w.Owners, Leaving: leaving})
+	if r.state.Addresses == nil {
+		r.state.Addresses = map[config.ServerID]string{}
+	}
+	for _, id := range slices.Concat(w.Owners[:], leaving) {
+		r.state.Addresses[id] = r.config.Server(id).Address
+	}
+}
+
+func (r *rollout) lendAll(routes []*config.Route, batch []config.ServerID) {
+	// A route can lend one owner at a time. A batch that has come to need more makes way for one that is chosen afresh.
+	if slices.ContainsFunc(routes, func(route *config.Route) bool { return route.Last().Loan }) {
+		r.set(batch, config.Waiting)
+		return
+	}
+	for _, route := range routes {
+		if last := route.Last(); !last.Closed && last.Num-route.Settled < maxUnsettled-1 {
+			r.lend(route, among(batch, []config.Window{*last})[0])
+		}
+	}
+}
+
+// lend fixes a loan and opens it at once. It needs no pre-copy, since the two owners that stay can settle it.
+//
+// The hand-back goes before the route's other plans, and is due already. So other orders see the owners that the route
+// will really have, and their windows wait behind it, where the hand-back cannot undo them.
+func (r *rollout) lend(route *config.Route, lender config.ServerID) {
+	last, p := route.Last(), r.placement()
+	owners := p.forMove(last.Owners, 1, lender, 0)
+	if slices.ContainsFunc(owners[:], func(id config.ServerID) bool { return !last.Owners.Has(id) && p.health[id] != up }) {
+		return // nobody can borrow it yet
+	}
+	back := config.Planned{Plan: config.RedeployPlan, Start: r.now - config.Time(2*fixAhead), Owners: last.Owners, Back: true}
+	if len(route.Planned) > 0 {
+		back.Start = min(back.Start, route.Planned[0].Start-1)
+	}
+	r.delta.Fix = append(r.delta.Fix, config.Fix{Route: route.ID, Start: r.now, Owners: owners, Loan: true})
+	r.delta.Plan = append(r.delta.Plan, config.Planning{Route: route.ID, Planned: back})
+	r.open(route, last.Num+1)
+	r.claimed[route.ID] = struct{}{}
+}
+
+// handedBack reports whether every hand-back has been fixed and has settled.
+func (r *rollout) handedBack() bool {
+	r.waitFor("the last loans to be handed back")
+	for route := range r.config.Routes() {
+		if route.Window(route.Settled).Loan && !route.Last().Loan {
+			return false
+		}
+	}
+	return r.term.pending[config.RedeployPlan] == 0
+}
