@@ -20,7 +20,8 @@ var (
 	ErrFull           = errors.New("the servers that own this key are out of disk space")
 	ErrUnavailable    = errors.New("too few servers answered")
 	ErrAbandoned      = errors.New("the client has gone")
-	// ErrReservationExpired means that the floor has passed the reservation. Other attempts may have taken effect.
+	// ErrReservationExpired means that the floor, or a conditional write, has passed the reservation.
+	// Other attempts may have taken effect.
 	ErrReservationExpired = errors.New("the reservation has expired")
 	ErrIndeterminate      = errors.New("the write may or may not have taken effect")
 )

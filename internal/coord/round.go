@@ -53,8 +53,9 @@ func (w *writer) round() error {
 			// so it is the client that must try again.
 			outcome = fmt.Errorf("%w: another conditional write came first", ErrUnavailable)
 		}
+	case overtaken && !w.sent && w.Reserved != nil:
+		return ErrReservationExpired
 	case overtaken:
-		w.sent = true
 		return errOvertaken
 	case w.If == nil:
 		return w.propose(ballot, succession)
