@@ -1,26 +1,34 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/sim/world"
 )
 
-// operate orders a move. Unless it is hasty it waits for the last to complete, so that floors rise too.
+// maxRoutes stops splits while most routes still have a key.
+const maxRoutes = 4
+
+// operate gives an order. Unless it is hasty, a move waits for the last to complete, so that floors rise too.
 func (s *sim) operate() {
-	r := s.route()
-	if r == nil || len(r.Planned) > 1 || r.Floor() < r.Last().Num && !r.Last().Periodic && !s.Chance(s.pHasty) {
-		return
-	}
 	// A window is fixed a few seconds ahead, so only a later start leaves time to pre-copy as a plan, or to cancel it.
-	s.move(world.Pick(s.World, 0, 0, s.UpTo(time.Second), s.Between(0, s.length/2)))
+	in := world.Pick(s.World, 0, 0, s.UpTo(time.Second), s.Between(0, s.length/2))
+	switch r := s.route(); {
+	case r == nil:
+	case s.Chance(s.pSplit) && len(slices.Collect(s.config.Routes())) < maxRoutes:
+		split := admin.Split{Order: admin.Order{In: in}, Bucket: world.Pick(s.World, s.buckets()...)}
+		s.order(func(c *admin.Client) (*admin.Moved, error) { return c.Split(split) })
+	case len(r.Planned) <= 1 && (r.Floor() == r.Last().Num || r.Last().Periodic || s.Chance(s.pHasty)):
+		s.move(in)
+	}
 }
 
 func (s *sim) move(in time.Duration) {
-	m := admin.Move{Bucket: world.Pick(s.World, s.buckets()...), Replace: 1 + s.IntN(min(3, s.servers-3)), In: in}
-	if s.Chance(0.3) {
-		m.Bucket, m.Routes = "", len(s.buckets())
+	m := admin.Move{Bucket: world.Pick(s.World, s.buckets()...), Replace: 1 + s.IntN(min(3, s.servers-3))}
+	if m.In = in; s.Chance(0.3) {
+		m.Bucket, m.Routes = "", 1+s.IntN(len(s.buckets()))
 	}
 	if s.Chance(0.5) {
 		m.To = world.Pick(s.World, s.nodes...).name
@@ -28,10 +36,15 @@ func (s *sim) move(in time.Duration) {
 	if s.Chance(s.pLoan) {
 		m.For = ms + s.UpTo(5*time.Second)
 	}
+	s.order(func(c *admin.Client) (*admin.Moved, error) { return c.Move(m) })
+}
+
+// order makes a plan, and sometimes undoes it soon after. The controller may refuse either.
+func (s *sim) order(plan func(*admin.Client) (*admin.Moved, error)) {
 	client := admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames())
 	s.outside.Go(func() {
-		moved, err := client.Move(m)
-		s.Logf("operator: move %+v: %+v, error %v", m, moved, err)
+		moved, err := plan(client)
+		s.Logf("operator: plan %+v, error %v", moved, err)
 		if err != nil || !s.Chance(s.pUndo) {
 			return
 		}

@@ -36,8 +36,8 @@ type profile struct {
 	pBlob, pLarge, pSlowUpload, pAbandon, pBoundary float64
 
 	// The operator.
-	churn                time.Duration
-	pHasty, pLoan, pUndo float64
+	churn                        time.Duration
+	pHasty, pLoan, pUndo, pSplit float64
 
 	// The network and the scheduler.
 	pLoss, pSlow, pRepeat, pStall      float64
@@ -80,7 +80,7 @@ func drawProfile(w *world.World) profile {
 		pAbandon: chance(0, 0, 0.3), pBoundary: chance(0, 0.5, 0.75),
 
 		churn:  span(400*ms, 1500*ms, 4*time.Second),
-		pHasty: chance(0.05, 0.3, 1), pLoan: chance(0, 0, 0.3), pUndo: chance(0, 0.1, 0.4),
+		pHasty: chance(0.05, 0.3, 1), pLoan: chance(0, 0, 0.3), pUndo: chance(0, 0.1, 0.4), pSplit: chance(0, 0, 0.3),
 
 		pLoss: chance(0, 0, 0.02, 0.1), pSlow: chance(0, 0.01, 0.05, 0.15), pRepeat: chance(0, 0.02, 0.2), pStall: chance(0, 0.001, 0.01),
 		pShun: chance(0, 0.7, 0.95), pLone: chance(0, 0.2, 0.6), pPartial: chance(0, 0.3, 0.9), pNoRepair: chance(0, 0.9, 1),

@@ -49,6 +49,10 @@ const (
 	floorRose      Mark = "floor rose in a storm"
 	hastyWindow    Mark = "window fixed before the last had settled"
 	disjointOwners Mark = "all three owners replaced"
+	routeSplit     Mark = "route split"
+	splitUnsettled Mark = "route split before its last window had settled"
+	splitOnLoan    Mark = "route split during a loan"
+	splitWhileDown Mark = "route split while an owner was down"
 	loanFixed      Mark = "loan"
 	cancelledPlan  Mark = "plan cancelled"
 	handedBack     Mark = "plan handed back"
@@ -80,7 +84,7 @@ func Expected() []Mark {
 		redirected, belowMark, belowImplied, belowPromise, writeBack, holdRestaged, partialScan, pagedScan, collected,
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
-		bucketDeleted, bucketRemade, vouch, twoControllers,
+		bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
 		powerLoss, everythingRestarted, diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,
 	}
 }
@@ -104,6 +108,14 @@ func (s *sim) countDelta(before *config.Config, d *config.Delta) {
 	s.reachIf(vouch, len(d.Vouch) > 0)
 	s.reachIf(bucketDeleted, len(d.DeleteBuckets) > 0)
 	s.reachIf(bucketRemade, len(d.CreateBuckets) > 0 && int(s.config.LastBucket) > len(s.buckets()))
+	for _, id := range d.Split {
+		if r := before.Route(id); r != nil {
+			s.reach(routeSplit)
+			s.reachIf(splitUnsettled, r.Settled < r.Last().Num)
+			s.reachIf(splitOnLoan, r.Last().Loan)
+			s.reachIf(splitWhileDown, slices.ContainsFunc(r.Last().Owners[:], func(id config.ServerID) bool { return !s.node(id).up() }))
+		}
+	}
 	for _, f := range d.Fix {
 		if r := before.Route(f.Route); r != nil {
 			s.reachIf(hastyWindow, r.Settled < r.Last().Num)

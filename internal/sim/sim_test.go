@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -20,6 +21,7 @@ import (
 type options struct {
 	first, seeds, replay uint64
 	failures             int
+	checks               string
 }
 
 // flags are the test binary's command line.
@@ -29,6 +31,7 @@ func TestMain(m *testing.M) {
 	flag.Uint64Var(&flags.first, "first", 1, "the first seed of TestSeeds")
 	flag.Uint64Var(&flags.seeds, "seeds", 400, "how many seeds TestSeeds runs")
 	flag.IntVar(&flags.failures, "failures", 1, "how many failing seeds end TestSeeds")
+	flag.StringVar(&flags.checks, "checks", "", "if set, TestSeeds heeds only these checks, such as value,bytes")
 	flag.Uint64Var(&flags.replay, "seed", 0, "the seed that TestReplay traces")
 	// A run allocates fast and keeps little, so by default most of the time goes on collecting a tiny heap.
 	debug.SetGCPercent(800)
@@ -53,7 +56,10 @@ func (b *batch) add(seed uint64, r sim.Result) bool {
 	for mark := range r.Reached {
 		b.reached[mark]++
 	}
-	if r.Err != nil {
+	heeded := flags.checks == "" || slices.ContainsFunc(strings.Split(flags.checks, ","), func(check string) bool {
+		return errors.Is(r.Err, sim.Check(check))
+	})
+	if r.Err != nil && heeded {
 		b.failed = append(b.failed, fmt.Sprintf("seed %d: %v", seed, r.Err))
 	}
 	return len(b.failed) < flags.failures

@@ -1,0 +1,121 @@
+//go:build mutants
+
+package sim_test
+
+import "slices"
+
+const (
+	safety   = "history,synced,value,bytes"
+	liveness = "stuck,untidy"
+
+	// Budgets, in seeds.
+	common = 2_000
+	rare   = 20_000
+)
+
+func mutants() []mutant {
+	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants())
+}
+
+func one(file, old, new string) []edit { return []edit{{file, old, new}} }
+
+// handoverMutants break rules 1, 2 and 5.
+func handoverMutants() []mutant {
+	noFence := one("owner/admit.go", "case u.Window < v.fence():", "case false:")
+	queryNewOnly := one("coord/query.go", "windows := o.chain.Consulted(o.window.Num)", "windows := []config.Window{*o.window}")
+	previousOnly := one("handover/duty.go", "r.Consulted(w.Num)\n", "r.Windows[max(r.Settled, w.Num-1)-r.Floor():w.Num-r.Floor()+1]\n")
+	fixedSpan := one("owner/scan.go", "c := r.Cursor\n",
+		"c := r.Cursor\nif req.LookBack { c = wire.Cursor{Log: record.Position{Epoch: head.Epoch, Seq: lookBack}} }\n")
+	return []mutant{
+		// Route by time, and pull a fixed span from the previous window's owners. Pre-copy and three owners stay,
+		// and the span is an hour, so that it is not simply too short.
+		{"the-brief-taken-literally", safety, common, slices.Concat(noFence, queryNewOnly, previousOnly, fixedSpan,
+			one("owner/scan.go", "s.owner.Feed.Current().Settings.LookBack", "3600e9"))},
+		{"no-fence", safety, common, noFence},
+		{"volatile-fence", safety, rare, one("owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
+		{"only-pulls-fence", safety, rare, one("owner/admit.go", "how != follow &&", "how == pull &&")},
+		{"fence-overtakes-commit", safety, rare, one("owner/admit.go", "a.synced = o.Store.Submit(*b)",
+			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(store.Batch{Values: []store.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
+				"a.synced = o.Store.Submit(*b)")},
+		{"query-new-only", safety, common, queryNewOnly},
+		{"pull-from-one", safety, common, one("handover/duty.go", "if config.Covered(d.windows,", "if len(d.heard) > 0 || config.Covered(d.windows,")},
+		{"pull-previous-only", safety, rare, previousOnly},
+		{"continuing-skips-pull", safety, common, one("handover/duty.go", "if config.Covered(d.windows,",
+			"if len(d.windows) > 1 && d.windows[len(d.windows)-2].Owners.Has(h.self) || config.Covered(d.windows,")},
+		{"fixed-span-only", safety, common, fixedSpan},
+		{"settle-on-one", safety, common, one("control/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
+		{"replace-in-place", safety, common, slices.Concat(
+			one("config/apply.go", "r.Windows = append(slices.Clip(r.Windows), Window{",
+				"if r.Last().Num > max(r.Settled, r.Opened) { r.Windows = r.Windows[:len(r.Windows)-1] }\n"+
+					"r.Windows = append(slices.Clip(r.Windows), Window{"),
+			one("owner/admit.go", " || window.FixedAt != u.FixedAt", ""))},
+		{"split-forgets-the-fence", safety, rare, one("owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
+	}
+}
+
+// requestMutants break rules 3 and 4, conditional writes, listings and bucket deletion.
+func requestMutants() []mutant {
+	return []mutant{
+		{"no-fsync", safety, common, one("store/seglog/writer.go", "\treturn w.file.Sync()", "return nil")},
+		{"acknowledge-unsynced", safety, common, one("owner/admit.go", "return a, a.synced.Wait()", "return a, nil")},
+		{"record-before-bytes", safety, common, one("coord/upload.go", "err := sending.quorum(", "err := func(...any) error { return nil }(sending, ")},
+		{"no-restage", safety, rare, one("coord/upload.go", "if u.lastIn != here {", "if u.lastIn == (place{}) {")},
+		{"no-write-back", safety, common, one("coord/read.go", "if confirmed {", "if confirmed || q.ballot.IsZero() {")},
+		{"write-back-record-only", safety, rare, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
+		{"confirmed-by-any-window", safety, rare, one("coord/read.go", "confirmed = t.confirmed(r.window)",
+			"for _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }")},
+		{"new-version-on-redirect", safety, rare, one("coord/write.go", "case !w.pinned:", "case !w.pinned || w.Reserved == nil:")},
+		{"no-window-in-version", safety, rare, one("coord/query.go", "Window: o.window.Num, Counter:", "Window: 1, Counter:")},
+		{"no-promise", safety, common, one("owner/serve.go", "q.Ballot.IsZero() ||", "true ||")},
+		{"promises-not-pulled", safety, rare, one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
+		{"read-ignores-promise", safety, rare, one("coord/query.go", "return t.promise.Above(t.winner.Version)", "return false")},
+		{"fail-without-commit", safety, rare, one("coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
+		{"abandoned-write-goes-on", "abandoned", common, one("coord/write.go", "w.Abandoned != nil &&", "false &&")},
+		{"list-past-a-truncated-answer", safety, rare, one("coord/list.go", "into.whole || next < into.next", "into.whole || next > into.next")},
+		{"delete-bucket-unfenced", safety, rare, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif ")},
+	}
+}
+
+// forgettingMutants break rule 7.
+func forgettingMutants() []mutant {
+	return []mutant{
+		{"no-floor-check", safety, rare, one("owner/admit.go", "case u.Floor < v.mark():", "case false:")},
+		{"floor-refreshed", safety, rare, one("coord/coordinator.go", "if !o.pinned {", "if true {")},
+		{"leftovers-kept", safety, common, one("owner/floor.go", "Void: []record.Span{h.Span}, ", "")},
+		{"cursor-survives-drop", safety, common, one("owner/floor.go", "o.remove(h)\n",
+			"if r != nil {\nh.Floor, h.Mark = r.Floor(), r.Floor()\no.Store.Submit(store.Batch{Void: []record.Span{h.Span}})\no.save(h)\nreturn true\n}\no.remove(h)\n")},
+		{"owner-keeps-records", safety, rare, one("owner/floor.go", "r.Floor() == h.Finished:", "r.Windows[0].Owners.Has(o.Self):")},
+		{"purge-by-version", safety, rare, slices.Concat(
+			one("store/litter.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
+			one("store/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
+		{"sweep-ignores-tag", safety, common, one("reclaim/reclaim.go", "b.Tag >= floor || ", "")},
+		{"sweep-unconfirmed", safety, rare, one("reclaim/reclaim.go", "if j.mine.Stamp >= floor {", "if false {")},
+		{"superseded-by-a-lone-record", safety, common, one("reclaim/reclaim.go", "if !named && j.confirmed.Origin.Above(b.NamedBy) {", "if named || true {")},
+		{"drop-by-version", safety, rare, slices.Concat(
+			one("reclaim/reclaim.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
+			one("reclaim/reclaim.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
+		{"no-retag", safety, rare, slices.Concat(
+			one("store/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
+			one("store/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
+		{"complete-no-merge", safety, rare, one("handover/duty.go", "== len(d.windows[0].Owners)-1", ">= 1")},
+		{"complete-no-bytes", safety, common, one("handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
+		{"no-barrier", safety, rare, slices.Concat(
+			one("handover/duty.go", "r.AllPulled == w.Num && ", ""))},
+		{"forgotten-merged-back", liveness, rare, one("owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
+	}
+}
+
+// restartMutants break rule 8.
+func restartMutants() []mutant {
+	return []mutant{
+		{"restart-counts-at-once", safety, common, slices.Concat(
+			one("owner/admit.go", "= v.config.Since(v.route, o.Self),", "= 0,"),
+			one("owner/admit.go", "return v.pulled == 0 &&", "return false &&"))},
+		{"vouch-blindly", safety, common, one("config/apply.go", "s.Lost = e.Version", "")},
+		{"no-witnesses", "restart", common, one("server/boot.go", "intact = false", "")},
+		{"serve-before-pull", safety, rare, one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
+		{"cursor-survives-rollback", safety, rare, one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
+		{"no-vouch", liveness, common, one("control/review.go", "d.vouch(r, settled)", "")},
+		{"no-renew", liveness, common, one("control/review.go", "d.renewAfterRestart(r)", "false")},
+	}
+}
