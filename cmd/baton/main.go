@@ -30,7 +30,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(upCommand(), controlCommand())
+	root.AddCommand(upCommand(), initCommand(), controlCommand())
 	root.AddCommand(benchCommand(), demoCommand())
 	root.AddCommand(operatorCommands()...)
 	root.AddCommand(serverCommand())

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -21,11 +22,12 @@ import (
 //
 //	length of the rest: uint32 | CRC32C of the rest: uint32 | kind | body
 //
-// The first is the header. Deltas and promises follow in the order in which they were made.
+// The first is the header and the second names the members. Deltas and promises follow in the order in which they were made.
 const (
 	archiveFormat = 1
 
 	headerRecord  = 'h' // format: uint8 | cluster: 8 bytes | epoch: uint64 | base: uint64 | snapshot
+	membersRecord = 'm' // addresses, with blanks between
 	deltaRecord   = 'd' // the next delta
 	promiseRecord = 'p' // epoch: uint64
 
@@ -92,6 +94,8 @@ func parseArchive(b []byte, cluster clusterID) (c contents, err error) {
 		record, rest, ok := nextRecord(b)
 		switch b = rest; {
 		case !ok && len(rest) == 0: // the last write was cut short
+		case ok && record[0] == membersRecord:
+			c.Members = strings.Fields(string(record[1:]))
 		case ok && record[0] == deltaRecord:
 			c.Deltas = append(c.Deltas, record[1:])
 		case ok && record[0] == promiseRecord && len(record) == 1+8:
@@ -204,6 +208,7 @@ func (a *archive) extend(records []byte) error {
 
 func (a *archive) rewrite(c contents) (err error) {
 	b := appendRecord(nil, headerRecord, []byte{archiveFormat}, a.cluster[:], number(c.Epoch), number(c.Base), c.Snapshot)
+	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
 	b = appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
 	if err := durable.WriteFile(a.path, b); err != nil {
 		return err

@@ -17,15 +17,16 @@ func sampleArchive(tb testing.TB) (file []byte, want contents, headerBytes int) 
 	a := must(openArchive(path, clusterID{1}, slog.New(slog.DiscardHandler), func(err error) { tb.Error(err) }))
 	defer a.close()
 	must(0, errors.Join(
-		a.promise(3), a.replace(history{Epoch: 3, Deltas: [][]byte{[]byte("one"), []byte("two")}}),
+		a.promise(3), a.replace(history{Epoch: 3, Members: []string{"a:1", "b:1"}, Deltas: [][]byte{[]byte("one"), []byte("two")}}),
 		a.append([][]byte{[]byte("three")}), a.compact(2, []byte("snapshot")), a.compact(1, []byte("stale")), a.compact(9, []byte("early")),
 		a.append([][]byte{[]byte("four"), []byte("five")}), a.promise(4)))
-	want = contents{history{3, 2, []byte("snapshot"), [][]byte{[]byte("three"), []byte("four"), []byte("five")}}, 4}
+	want = contents{history{3, []string{"a:1", "b:1"}, 2, []byte("snapshot"), [][]byte{[]byte("three"), []byte("four"), []byte("five")}}, 4}
 	return must(os.ReadFile(path)), want, recordPrefix + 1 + headerPrefix + len(want.Snapshot)
 }
 
 func isPrefix(c, of contents) bool {
 	return c.Epoch == of.Epoch && c.Base == of.Base && bytes.Equal(c.Snapshot, of.Snapshot) && c.promised <= of.promised &&
+		(c.Members == nil || slices.Equal(c.Members, of.Members)) &&
 		len(c.Deltas) <= len(of.Deltas) && slices.EqualFunc(c.Deltas, of.Deltas[:len(c.Deltas)], bytes.Equal)
 }
 

@@ -120,10 +120,11 @@ func (p *plane) start(members ...int) {
 	for _, i := range members {
 		m := p.members[i]
 		ctx, cancel := context.WithCancel(context.Background())
+		addresses := p.addresses()
 		var running sync.WaitGroup
 		running.Go(func() {
 			err := Run(ctx, Options{
-				Dir: m.dir, Listen: m.address, Self: m.address, Members: p.addresses(), Witnesses: []string{p.servers[0].address},
+				Dir: m.dir, Listen: m.address, Self: m.address, Members: addresses, Witnesses: []string{p.servers[0].address},
 				Secret: p.secret, Log: slog.New(slog.NewTextHandler(p.t.Output(), nil)).With("member", i),
 				Serve: func(l control.Ledger) (wire.Handler, func()) {
 					m.set(l)

@@ -12,7 +12,8 @@ type epoch uint64
 
 // history is a config as a snapshot and the deltas that follow it. Its slices are only ever appended to.
 type history struct {
-	Epoch    epoch // in which it was last written; 0 for the history of an empty directory
+	Epoch    epoch    // in which it was last written; 0 for the history of an empty directory
+	Members  []string // of that epoch
 	Base     config.Version
 	Snapshot []byte // of Base; empty if that is 0
 	Deltas   [][]byte

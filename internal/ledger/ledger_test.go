@@ -128,14 +128,30 @@ func TestFiveMembersOutliveTwo(t *testing.T) {
 	p.expectConfig(0, 1, 2, 3, 4)
 }
 
-func TestMembersChangeAcrossARestart(t *testing.T) {
+// Three of five members are a quorum of the old list, while two are already a majority of the new.
+func TestMembersChangeOnlyOnceTheOldOnesHaveStopped(t *testing.T) {
 	p := runningPlane(t, 5)
 	all := p.members
-	p.stop(0, 1, 2, 3, 4)
-	p.wipe(3, 4)
-	p.members = all[:3]
-	p.start(0, 1, 2)
+	defer func() { p.members = all }()
+	p.stop(0, 1)
 	p.append(3)
+	p.expectConfig(2)
+	p.members = all[:3]
+	p.start(0, 1)
+	p.eventually("refusing", func() error {
+		if s, err := statusCommand().call(p.client, all[0].address, nil); !strings.Contains(s.Problem, "disagree") {
+			return fmt.Errorf("%+v: %w", s, err)
+		}
+		return nil
+	})
+	p.stop(2)
+	p.start(2)
+	p.expectRefusal("former members must be stopped")
+	all[3].stop()
+	all[4].stop()
+	p.expectConfig(0, 1, 2)
+	p.append(3)
+
 	p.stop(0, 1, 2)
 	p.members = all
 	p.start(0, 1, 2, 3, 4)

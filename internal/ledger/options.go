@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/secret"
@@ -27,24 +28,37 @@ type Options struct {
 	Serve func(control.Ledger) (handler wire.Handler, stop func())
 }
 
-func (o *Options) check() error {
-	o.Members = slices.Sorted(slices.Values(o.Members))
-	switch n := len(o.Members); {
-	case n != 3 && n != 5 || len(slices.Compact(slices.Clone(o.Members))) != n:
+// CheckMembers reports whether the addresses can be those of a control plane.
+func CheckMembers(members []string) error {
+	if n := len(members); n != 3 && n != 5 || len(slices.Compact(slices.Sorted(slices.Values(members)))) != n {
 		return errors.New("--controls needs 3 or 5 different addresses")
-	case !slices.Contains(o.Members, o.Self):
-		return fmt.Errorf("this member's address %s is not in --controls: set --advertise to its host there", o.Self)
-	case len(o.Witnesses) == 0:
-		return errors.New("--witnesses needs the peer address of at least one server")
 	}
-	for _, member := range o.Members {
+	for _, member := range members {
 		raft, err := raftAddress(member)
 		if err != nil {
 			return fmt.Errorf("--controls: %w", err)
 		}
-		if slices.Contains(o.Members, raft) {
+		if strings.ContainsAny(member, " \t\r\n=") || strings.HasPrefix(member, ":") {
+			return fmt.Errorf("--controls: %q is not HOST:PORT", member)
+		}
+		if slices.Contains(members, raft) {
 			return fmt.Errorf("--controls: %s also uses the next port, so no member can be at %s", member, raft)
 		}
+	}
+	return nil
+}
+
+func (o *Options) check() error {
+	o.Members = slices.Sorted(slices.Values(o.Members))
+	switch err := CheckMembers(o.Members); {
+	case err != nil:
+		return err
+	case o.Dir == "":
+		return errors.New("--dir must not be empty")
+	case !slices.Contains(o.Members, o.Self):
+		return fmt.Errorf("this member's address %s is not in --controls: set --advertise to its host there", o.Self)
+	case len(o.Witnesses) == 0:
+		return errors.New("--witnesses needs the peer address of at least one server")
 	}
 	for _, witness := range o.Witnesses {
 		if _, _, err := net.SplitHostPort(witness); err != nil {

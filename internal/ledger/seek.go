@@ -61,6 +61,8 @@ func (m *member) joinOrFound(waiting nonce, impatient bool) error {
 	switch {
 	case count(present, isWaiting) < len(present):
 		return errors.New("the other members have no leader")
+	case count(absent, hasOtherMembers) > 0: // they may be running a control plane of their own
+		return fmt.Errorf("the members disagree on who they are: %s", describe(absent))
 	case len(present) < majority(m.Members) || len(absent) > 0 && !impatient:
 		return fmt.Errorf("too few control members answer: %s", describe(absent))
 	case present[0].address != m.Self:
@@ -79,10 +81,11 @@ func (m *member) found(present, absent []answer[status]) error {
 			return err
 		}
 	}
-	h, err := (&inquiry{net: m.net, log: m.Log, witnesses: m.Witnesses, present: present, absent: absent}).confirm(h)
+	h, err := (&inquiry{net: m.net, log: m.Log, members: m.Members, witnesses: m.Witnesses, present: present, absent: absent}).confirm(h)
 	if err != nil {
 		return err
 	}
+	h.Members = m.Members
 	for _, p := range present {
 		h.Epoch = max(h.Epoch, p.value.Promised+1)
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -33,6 +32,8 @@ func (m *member) watchEpoch(s *stint) error {
 	return nil
 }
 
+var errOtherMembers = errors.New("it runs with other --controls")
+
 // poll asks every member, this one too, for its status. A member with another list of members counts as absent.
 func (m *member) poll() (present, absent []answer[status]) {
 	for _, a := range askAll(m.Members, func(address string) (status, error) {
@@ -42,7 +43,7 @@ func (m *member) poll() (present, absent []answer[status]) {
 		return statusCommand().call(m.net, address, nil)
 	}) {
 		if a.err == nil && !slices.Equal(a.value.Members, m.Members) {
-			a.err = fmt.Errorf("it has other --controls: %v", a.value.Members)
+			a.err = errOtherMembers
 		}
 		if a.err == nil {
 			present = append(present, a)
@@ -57,6 +58,8 @@ func isWaiting(member answer[status]) bool { return member.value.Waiting != 0 }
 
 // isStopped tells a process that is not running from one that is paused or cut off.
 func isStopped(member answer[status]) bool { return errors.Is(member.err, syscall.ECONNREFUSED) }
+
+func hasOtherMembers(member answer[status]) bool { return errors.Is(member.err, errOtherMembers) }
 
 func count(members []answer[status], is func(answer[status]) bool) (n int) {
 	for _, m := range members {

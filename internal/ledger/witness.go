@@ -23,13 +23,13 @@ const (
 // inquiry asks the servers whether a history may begin the next epoch.
 //
 // If a majority of members still have archives and no server contradicts the best one, half of the servers suffice.
-// Otherwise disks have been lost or rolled back, the servers' best copy is taken, and only hearing from everyone
-// proves that none has a better one.
+// Otherwise disks have been lost or rolled back, or the members are new. Then the best copy anywhere is taken, and
+// only hearing from everyone proves that there is no better one.
 type inquiry struct {
-	net             wire.Network
-	log             *slog.Logger
-	witnesses       []string
-	present, absent []answer[status]
+	net                wire.Network
+	log                *slog.Logger
+	members, witnesses []string
+	present, absent    []answer[status]
 }
 
 // confirm returns h, or what must take its place, or what the members must wait for.
@@ -40,7 +40,10 @@ func (q *inquiry) confirm(h history) (history, error) {
 			archives++
 		}
 	}
-	rebuilding := archives <= (len(q.present)+len(q.absent))/2
+	rebuilding := archives < majority(q.members) || !slices.Equal(h.Members, q.members)
+	if err := q.checkDeparted(h.Members); err != nil {
+		return h, err
+	}
 
 	// A copy taken from a server can name more servers, which may have better copies still.
 	for from := h.version(); ; rebuilding = true {
@@ -70,10 +73,23 @@ func (q *inquiry) confirm(h history) (history, error) {
 			return h, fmt.Errorf("a server has config version %d, and the witnesses have only %d: add it to --witnesses", heard, h.version())
 		}
 		if rebuilding && h.version() > 0 {
-			q.log.Warn("the members had lost config, and every server has been asked for it", "had", from, "config", h.version())
+			q.log.Warn("the members were new or had lost config, so every server has been asked for it", "had", from, "config", h.version())
 		}
 		return h, nil
 	}
+}
+
+// checkDeparted makes sure that the members of the last epoch who have no part in the next one have stopped.
+func (q *inquiry) checkDeparted(former []string) error {
+	departed := slices.DeleteFunc(slices.Clone(former), func(m string) bool { return slices.Contains(q.members, m) || q.lost(m) })
+	running := slices.DeleteFunc(askAll(departed, func(address string) (status, error) {
+		s, err := statusCommand().call(q.net, address, nil)
+		return s, cmp.Or(err, errOtherMembers)
+	}), isStopped)
+	if len(running) > 0 {
+		return fmt.Errorf("former members must be stopped, or declared lost with `baton control recover`: %s", describe(running))
+	}
+	return nil
 }
 
 func (q *inquiry) enough(h history, rebuilding bool, answered int, silent []answer[config.Version]) error {
@@ -96,7 +112,7 @@ func (q *inquiry) enough(h history, rebuilding bool, answered int, silent []answ
 	unknown := slices.DeleteFunc(slices.Clone(q.absent), func(a answer[status]) bool {
 		return isStopped(a) || q.lost(a.address)
 	})
-	const problem = "the members have lost config, so %s must answer or be declared lost with `baton control recover`; missing: %s"
+	const problem = "the members are new or have lost config, so %s must answer or be declared lost with `baton control recover`; missing: %s"
 	if len(unknown) > 0 {
 		return fmt.Errorf(problem, "every control member", describe(unknown))
 	}

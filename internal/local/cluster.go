@@ -1,4 +1,4 @@
-// Package local runs a whole cluster as child processes on one machine.
+// Package local runs a whole cluster as child processes on one machine, and keeps the file that describes any cluster.
 package local
 
 import (
@@ -20,16 +20,16 @@ type Cluster struct {
 	AccessKey  string    `json:"access_key"`
 	SecretKey  string    `json:"secret_key"`
 	SecretFile string    `json:"secret_file"`
-	Servers    []Process `json:"servers"`
+	Servers    []Process `json:"servers,omitempty"`
 	Controls   []Process `json:"controls"`
 }
 
 // Process is a server or a control member.
 type Process struct {
-	Name     string   `json:"name"`
+	Name     string   `json:"name,omitempty"`
 	Zone     string   `json:"zone,omitempty"`
 	Endpoint string   `json:"endpoint,omitempty"` // a server's S3 URL
-	Address  string   `json:"address"`            // its peer port
+	Address  string   `json:"address,omitempty"`  // its peer port
 	PID      int      `json:"pid,omitempty"`
 	Dir      string   `json:"dir,omitempty"`
 	Log      string   `json:"log,omitempty"`

@@ -11,9 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"baton.example/baton/internal/durable"
-	"baton.example/baton/internal/secret"
 )
 
 // The defaults for a new cluster.
@@ -94,18 +91,9 @@ func (o Options) resolve() (*layout, error) {
 // prepare fills Dir with all that the commands need, and describes the processes.
 func (l *layout) prepare(o Options) (*Cluster, error) {
 	c := l.describe(o)
-	if _, err := os.Stat(layoutPath(o.Dir)); errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Stat(c.SecretFile); errors.Is(err, fs.ErrNotExist) {
-			if err := durable.WriteFile(c.SecretFile, secret.Generate().Reveal()); err != nil {
-				return nil, err
-			}
-		}
-	}
-	s, err := secret.Load(c.SecretFile)
-	if err != nil {
+	if err := c.takeSecret(c.SecretFile, !exists(layoutPath(o.Dir))); err != nil {
 		return nil, err
 	}
-	c.AccessKey, c.SecretKey = s.S3Credentials()
 	if err := os.MkdirAll(filepath.Join(o.Dir, "logs"), 0o700); err != nil {
 		return nil, err
 	}
@@ -113,7 +101,7 @@ func (l *layout) prepare(o Options) (*Cluster, error) {
 }
 
 func (l *layout) describe(o Options) *Cluster {
-	c := &Cluster{Format: format, SecretFile: filepath.Join(o.Dir, "secret")}
+	c := &Cluster{Format: format, SecretFile: filepath.Join(o.Dir, secretName)}
 	process := func(name string, port int) Process {
 		return Process{Name: name, Address: loopback(port), Dir: filepath.Join(o.Dir, name), Log: filepath.Join(o.Dir, "logs", name+".log")}
 	}

@@ -135,3 +135,22 @@ func TestLoadTakesATypedFile(t *testing.T) {
 		t.Errorf("%+v", c)
 	}
 }
+
+func TestInitAgainKeepsTheSecret(t *testing.T) {
+	dir := t.TempDir()
+	initialize := func(controls ...string) (*Cluster, error) {
+		_, file, err := Init(dir, controls, []string{"http://s1:9000"})
+		if err != nil {
+			return nil, err
+		}
+		return Load(file)
+	}
+	first, second := must(initialize("a:1")), must(initialize("b:1"))
+	if first.SecretKey != second.SecretKey || second.ControlAddresses()[0] != "b:1" {
+		t.Errorf("%v became %v, or the credentials changed", first.Controls, second.Controls)
+	}
+	must(0, os.Remove(first.SecretFile))
+	if _, err := initialize("b:1"); err == nil {
+		t.Error("an existing cluster got a new secret")
+	}
+}

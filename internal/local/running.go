@@ -23,15 +23,17 @@ const (
 )
 
 // Running is a cluster whose processes are children of this one. Its methods are safe for concurrent use,
-// but Restart changes a PID in Cluster: read that with the method.
+// but Restart changes a PID in Cluster (read that with the method), and AddServer changes its Servers.
 type Running struct {
 	*Cluster
 	// File is the path of cluster.json.
 	File string
 
-	claim io.Closer
+	options Options
+	claim   io.Closer
 
 	mu       sync.Mutex
+	layout   *layout
 	children map[string]*child // nil once stopped
 	died     func(error)
 }
@@ -48,18 +50,19 @@ func Start(ctx context.Context, o Options) (_ *Running, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Running{File: filepath.Join(o.Dir, "cluster.json"), children: map[string]*child{}}
+	r := &Running{File: clusterPath(o.Dir), options: o, layout: l, children: map[string]*child{}}
 	if r.claim, err = durable.Claim(o.Dir); err != nil {
 		return nil, err
 	}
-	if err := r.launch(ctx, o, l); err != nil {
+	if err := r.launch(ctx); err != nil {
 		r.Stop()
 		return nil, err
 	}
 	return r, nil
 }
 
-func (r *Running) launch(ctx context.Context, o Options, l *layout) (err error) {
+func (r *Running) launch(ctx context.Context) (err error) {
+	o, l := r.options, r.layout
 	if err := checkFree(l.Port, PortsFor(l.Servers)); err != nil {
 		return err
 	}
@@ -95,6 +98,40 @@ func (r *Running) launch(ctx context.Context, o Options, l *layout) (err error) 
 	return writeJSON(r.File, r.Cluster)
 }
 
+// AddServer starts one more server, on the two ports after the cluster's, and returns its name once it is serving.
+func (r *Running) AddServer(ctx context.Context) (string, error) {
+	name, err := r.grow()
+	if err != nil {
+		return "", err
+	}
+	return name, r.AwaitReady(ctx, name)
+}
+
+func (r *Running) grow() (string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.children == nil {
+		return "", errors.New("the cluster has stopped")
+	}
+	l := r.layout
+	if err := checkFree(l.Port+PortsFor(l.Servers), 2); err != nil {
+		return "", err
+	}
+	l.Servers++
+	r.Servers = append(r.Servers, l.describe(r.options).Servers[l.Servers-1])
+	p := &r.Servers[l.Servers-1]
+	if r.options.Adjust != nil {
+		r.options.Adjust(p)
+	}
+	if err := writeJSON(layoutPath(r.options.Dir), l); err != nil {
+		return "", err
+	}
+	if err := r.start(p); err != nil {
+		return "", err
+	}
+	return p.Name, writeJSON(r.File, r.Cluster)
+}
+
 // start needs mu.
 func (r *Running) start(p *Process) error {
 	c, err := startChild(*p, func(err error) {
@@ -127,7 +164,9 @@ func (r *Running) AwaitReady(ctx context.Context, server string) error {
 	if err != nil {
 		return err
 	}
-	p := r.Process(server)
+	r.mu.Lock()
+	p := *r.Process(server)
+	r.mu.Unlock()
 	if p.Endpoint == "" {
 		return fmt.Errorf("%s is not a server", server)
 	}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -19,6 +20,17 @@ const (
 	tick = 200 * time.Millisecond
 )
 
+// oldestProtocol is the oldest that this build speaks. For a rolling upgrade it must reach back to the build before.
+// Messages are maps whose unknown fields are skipped, so a new field needs nothing more than a safe zero value.
+const oldestProtocol = max(1, wire.Protocol-1)
+
+// protocols is a range of wire.Protocol. Two builds can talk if their ranges meet.
+type protocols struct{ oldest, newest uint32 }
+
+func (p protocols) hello() []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(magic), p.oldest), p.newest)
+}
+
 // link is one connection. It ends by closing its socket: closing the TLS stream can block.
 type link struct {
 	socket *socket
@@ -32,7 +44,7 @@ func newLink(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *
 
 func (l *link) close() { _ = l.socket.Close() }
 
-// greet authenticates the peer and checks that it speaks this protocol.
+// greet authenticates the peer and checks that they have a protocol in common.
 func (l *link) greet() error {
 	if err := l.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
@@ -43,18 +55,22 @@ func (l *link) greet() error {
 		}
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	hello := binary.BigEndian.AppendUint32([]byte(magic), wire.Protocol)
+	ours := protocols{oldestProtocol, wire.Protocol}
+	hello := ours.hello()
 	if _, err := l.stream.Write(hello); err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(l.stream, hello); err != nil {
 		return err
 	}
-	if string(hello[:len(magic)]) != magic {
+	rest, ok := bytes.CutPrefix(hello, []byte(magic))
+	if !ok {
 		return errors.New("it is not the peer port of a Baton process")
 	}
-	if theirs := binary.BigEndian.Uint32(hello[len(magic):]); theirs != wire.Protocol {
-		return fmt.Errorf("it speaks protocol %d, and this build speaks %d", theirs, wire.Protocol)
+	theirs := protocols{binary.BigEndian.Uint32(rest), binary.BigEndian.Uint32(rest[4:])}
+	if theirs.newest < ours.oldest || ours.newest < theirs.oldest {
+		return fmt.Errorf("it speaks protocols %d to %d, and this build %d to %d: upgrade the older one through the builds in between",
+			theirs.oldest, theirs.newest, ours.oldest, ours.newest)
 	}
 	return l.socket.SetDeadline(time.Time{})
 }

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -241,16 +240,25 @@ func TestOtherClusterIsRefused(t *testing.T) {
 	}
 }
 
-func TestOtherProtocolIsRefused(t *testing.T) {
-	r, l := newRig(t, echo), listen()
-	defer l.Close()
-	r.address = l.Addr().String()
-	go func() {
-		conn := tls.Server(must(l.Accept()), r.config)
-		must(conn.Write(binary.BigEndian.AppendUint32([]byte(magic), wire.Protocol+1)))
-		_, _ = io.Copy(io.Discard, conn)
-	}()
-	if _, err := r.call(ping(), patience); err == nil || !strings.Contains(err.Error(), "speaks protocol") {
-		t.Error(err)
+func TestProtocolRangesMustMeet(t *testing.T) {
+	for theirs, compatible := range map[protocols]bool{
+		{wire.Protocol, wire.Protocol + 1}: true, {0, oldestProtocol}: true,
+		{wire.Protocol + 1, wire.Protocol + 2}: false, {0, oldestProtocol - 1}: false,
+	} {
+		r, l := newRig(t, echo), listen()
+		r.address = l.Addr().String()
+		go func() {
+			defer l.Close()
+			conn := tls.Server(must(l.Accept()), r.config)
+			must(conn.Write(theirs.hello()))
+			must(io.ReadFull(conn, theirs.hello()))
+			if f, err := (&frameReader{from: conn}).next(); err == nil {
+				must(conn.Write(must(appendFrame(nil, f.id, &wire.Reply{}, 0))))
+			}
+			_, _ = io.Copy(io.Discard, conn)
+		}()
+		if _, err := r.call(ping(), patience); compatible != (err == nil) || err != nil && !strings.Contains(err.Error(), "speaks protocols") {
+			t.Errorf("with %v: %v", theirs, err)
+		}
 	}
 }
