@@ -18,7 +18,7 @@ import (
 func TestStorm(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 9, Skew: 2 * time.Second})
 	o := storm.Default()
-	o.Client, o.Rate, o.Say = bench.Both, 1000, func(line string) { t.Log(line) }
+	o.Client, o.Say = bench.Both, func(line string) { t.Log(line) }
 	o.Workload.Size, o.Workload.Tail = 12<<10, 1.2 // a fifth of the files are too large to be kept in their records
 	figures, err := storm.Run(t.Context(), c.Running, o)
 	if figures != nil {

@@ -79,7 +79,7 @@ func TestOneFaultAtABoundary(t *testing.T) {
 
 func (tr trial) run(t *testing.T) {
 	share(t)
-	options, links := forgetful(), newNetwork(t)
+	options, links := forgetful(), &network{t: t}
 	if tr.fault == cutOff || tr.fault == deafened || tr.fault == muted {
 		options.Adjust = links.adopt
 	}
@@ -110,9 +110,9 @@ func (tr trial) run(t *testing.T) {
 		time.Sleep(outage)
 		must(t, c.Resume(victim))
 	case cutOff, deafened, muted:
-		links.set(cut{victim: victim, pid: c.PID(victim), deaf: tr.fault != muted, mute: tr.fault != deafened})
+		heal := links.partition(&cut{victim: victim, pid: c.PID(victim), deaf: tr.fault != muted, mute: tr.fault != deafened})
 		time.Sleep(outage)
-		links.heal()
+		heal()
 	case oldDisk, emptyDisk: // it comes straight back, while the handover still needs what it has lost
 		c.kill(victim)
 		c.wipe(victim)

@@ -1,16 +1,18 @@
 package test
 
 import (
+	endian "encoding/binary"
+	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
-	"time"
-
-	"github.com/prometheus/procfs"
 
 	"baton.example/baton/internal/local"
 )
@@ -19,32 +21,20 @@ import (
 // binds hiddenHost, and is known to the others by the address of its proxy. S3 ports are left alone: users still reach
 // a server that is cut off, which is when it is most tempted to answer from its own disk.
 type network struct {
-	t *testing.T
-
-	mu      sync.Mutex
-	changed *sync.Cond
-	cut     cut
-	held    map[bool]int // the writes that were held back, by whether the victim had dialled
-
-	// The local ports of the victim's connections, as of looked.
-	ports  map[uint16]bool
-	looked time.Time
+	t   *testing.T
+	cut atomic.Pointer[cut] // set once
 }
 
 const hiddenHost = "127.0.0.2"
 
-// cut holds bytes back until it ends, as a broken link under TCP does. So old messages arrive after it heals.
+// cut holds bytes back until it heals, as a broken link under TCP does. So old messages arrive afterwards.
 type cut struct {
 	victim     string
 	pid        int
 	deaf, mute bool
-}
 
-func newNetwork(t *testing.T) *network {
-	n := &network{t: t, held: map[bool]int{}}
-	n.changed = sync.NewCond(&n.mu)
-	t.Cleanup(func() { n.set(cut{}) })
-	return n
+	healed           chan struct{}
+	heldFrom, heldTo atomic.Bool // a connection that the victim dialled, and one that it accepted
 }
 
 // adopt is a local.Options.Adjust.
@@ -58,36 +48,29 @@ func (n *network) adopt(p *local.Process) {
 	p.Command[slices.Index(p.Command, flag)+1] = at(hiddenHost, public.Port())
 	p.Command = append(p.Command, "--advertise", public.Addr().String())
 	for _, port := range ports {
-		listener, err := net.Listen("tcp", at(public.Addr().String(), port))
+		listener, err := net.Listen("tcp4", at(public.Addr().String(), port))
 		must(n.t, err)
 		n.t.Cleanup(func() { _ = listener.Close() })
 		go n.accept(listener, p.Name, at(hiddenHost, port))
 	}
 }
 
-func (n *network) set(c cut) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.cut, n.looked = c, time.Time{}
-	n.changed.Broadcast()
-}
-
-// heal ends the cut, and fails the test unless it held up calls both to and from the victim.
-func (n *network) heal() {
-	n.t.Helper()
-	n.set(cut{})
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.held[true] == 0 || n.held[false] == 0 {
-		n.t.Errorf("the partition held up %d of the victim's connections and %d to it", n.held[true], n.held[false])
+// partition returns a function that heals the cut, and fails the test unless it held up calls in both directions.
+func (n *network) partition(c *cut) (heal func()) {
+	c.healed = make(chan struct{})
+	n.cut.Store(c)
+	return func() {
+		close(c.healed)
+		if !c.heldFrom.Load() || !c.heldTo.Load() {
+			n.t.Errorf("the partition held up calls from the victim: %v; to it: %v", c.heldFrom.Load(), c.heldTo.Load())
+		}
 	}
 }
 
 // link is one connection through a proxy.
 type link struct {
-	callee     string
-	callerPort uint16
-	opened     time.Time
+	callee      string
+	victimCalls func() bool // only once there is a cut
 }
 
 func (n *network) accept(listener net.Listener, name, hidden string) {
@@ -96,12 +79,13 @@ func (n *network) accept(listener net.Listener, name, hidden string) {
 		if err != nil {
 			return
 		}
-		l := link{callee: name, callerPort: netip.MustParseAddrPort(caller.RemoteAddr().String()).Port(), opened: time.Now()}
 		callee, err := net.Dial("tcp", hidden)
 		if err != nil {
 			_ = caller.Close()
 			continue
 		}
+		socket, _ := farSocket(caller) // a caller that has already gone is nobody; partition notices if all are
+		l := link{callee: name, victimCalls: sync.OnceValue(func() bool { return holds(n.cut.Load().pid, socket) })}
 		go n.pump(l, caller, callee, true)
 		go n.pump(l, callee, caller, false)
 	}
@@ -109,67 +93,68 @@ func (n *network) accept(listener net.Listener, name, hidden string) {
 
 func (n *network) pump(l link, from, to net.Conn, toCallee bool) {
 	defer func() { _ = to.Close() }()
-	buffer := make([]byte, 64<<10)
+	buffer := make([]byte, 32<<10)
 	for {
 		size, err := from.Read(buffer)
-		n.awaitPassage(l, toCallee)
+		if c := n.cut.Load(); c != nil {
+			c.awaitPassage(l, toCallee)
+		}
 		if _, writeErr := to.Write(buffer[:size]); err != nil || writeErr != nil {
 			return
 		}
 	}
 }
 
-func (n *network) awaitPassage(l link, toCallee bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for n.cut.victim != "" {
-		victimCalls := n.victimDialled(l)
-		if !victimCalls && l.callee != n.cut.victim {
-			return
-		}
-		if fromVictim := victimCalls == toCallee; fromVictim && !n.cut.mute || !fromVictim && !n.cut.deaf {
-			return
-		}
-		n.held[victimCalls]++
-		n.changed.Wait()
+func (c *cut) awaitPassage(l link, toCallee bool) {
+	victimCalls := l.victimCalls()
+	fromVictim := victimCalls == toCallee
+	if victimCalls == (l.callee == c.victim) || fromVictim && !c.mute || !fromVictim && !c.deaf {
+		return
 	}
+	if victimCalls {
+		c.heldFrom.Store(true)
+	} else {
+		c.heldTo.Store(true)
+	}
+	<-c.healed
 }
 
-// victimDialled asks the kernel whose socket is at the other end, because every caller has the same address.
-func (n *network) victimDialled(l link) bool {
-	if n.looked.Before(l.opened) && l.callee != n.cut.victim {
-		var err error
-		n.looked = time.Now()
-		if n.ports, err = localPorts(n.cut.pid); err != nil {
-			n.t.Error(err)
-		}
+// farSocket returns the inode of the other end of a loopback connection, which is the only thing that tells callers
+// apart. It asks sock_diag(7) for that one socket, because reading /proc/net/tcp takes seconds on a busy machine.
+func farSocket(conn net.Conn) (uint32, error) {
+	const sockDiagByFamily, requestSize, inodeOffset = 20, 72, 84
+	far, near := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
+	m := make([]byte, 1024)
+	endian.NativeEndian.PutUint32(m[0:], requestSize)
+	endian.NativeEndian.PutUint16(m[4:], sockDiagByFamily)
+	endian.NativeEndian.PutUint16(m[6:], syscall.NLM_F_REQUEST)
+	m[16], m[17] = syscall.AF_INET, syscall.IPPROTO_TCP
+	endian.BigEndian.PutUint16(m[24:], uint16(far.Port))
+	endian.BigEndian.PutUint16(m[26:], uint16(near.Port))
+	copy(m[28:], far.IP.To4())
+	copy(m[44:], near.IP.To4())
+	endian.NativeEndian.PutUint64(m[64:], 1<<64-1) // any cookie
+
+	fd, err := syscall.Socket(syscall.AF_NETLINK, syscall.SOCK_DGRAM|syscall.SOCK_CLOEXEC, syscall.NETLINK_INET_DIAG)
+	if err != nil {
+		return 0, err
 	}
-	return l.callee != n.cut.victim && n.ports[l.callerPort]
+	defer func() { _ = syscall.Close(fd) }()
+	if _, err = syscall.Write(fd, m[:requestSize]); err == nil {
+		_, err = syscall.Read(fd, m)
+	}
+	if err != nil || endian.NativeEndian.Uint16(m[4:]) != sockDiagByFamily {
+		return 0, errors.Join(err, errors.New("no such socket"))
+	}
+	return endian.NativeEndian.Uint32(m[inodeOffset:]), nil
 }
 
-func localPorts(pid int) (map[uint16]bool, error) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return nil, err
-	}
-	process, err := proc.Proc(pid)
-	if err != nil {
-		return nil, err
-	}
-	targets, err := process.FileDescriptorTargets()
-	if err != nil {
-		return nil, err
-	}
-	inodes := map[string]bool{}
-	for _, target := range targets {
-		inodes[strings.Trim(strings.TrimPrefix(target, "socket:"), "[]")] = true
-	}
-	sockets, err := proc.NetTCP()
-	ports := map[uint16]bool{}
-	for _, s := range sockets {
-		if inodes[strconv.FormatUint(s.Inode, 10)] {
-			ports[uint16(s.LocalPort)] = true
-		}
-	}
-	return ports, err
+// holds reports whether a process has a socket open.
+func holds(pid int, socket uint32) bool {
+	dir := fmt.Sprintf("/proc/%d/fd/", pid)
+	files, _ := os.ReadDir(dir)
+	return slices.ContainsFunc(files, func(f os.DirEntry) bool {
+		target, _ := os.Readlink(dir + f.Name())
+		return target == fmt.Sprintf("socket:[%d]", socket)
+	})
 }

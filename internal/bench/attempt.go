@@ -77,18 +77,23 @@ type attempt struct {
 	connection *connection
 }
 
+type callOptions struct {
+	extraTime   time.Duration // beyond the timeout, for each attempt
+	conditional bool          // the routing client cannot repeat it, so it gets the time of one attempt
+}
+
 // call behaves like an S3 client behind a list of endpoints: it picks one at random, and after a timeout, a broken
 // connection or a 5xx it backs off and tries the next. The routing client makes its own attempts, so it gets one.
-func (c *caller) call(extraTime time.Duration, try func(*attempt) error) error {
+func (c *caller) call(o callOptions, try func(*attempt) error) error {
 	endpoints := c.connection.endpoints
 	first := c.rng.IntN(len(endpoints))
 	routed := c.connection.client == Routing || c.connection.client == Both && c.rng.IntN(2) == 0
 	timeout := c.connection.timeout
-	if routed {
+	if routed && !o.conditional {
 		timeout *= plainAttempts
 	}
 	for n := 0; ; n++ {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout+extraTime)
+		ctx, cancel := context.WithTimeout(c.ctx, timeout+o.extraTime)
 		err := try(&attempt{ctx: ctx, number: n, routed: routed, endpoint: endpoints[(first+n)%len(endpoints)], connection: c.connection})
 		cancel()
 		if err == nil {

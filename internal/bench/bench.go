@@ -137,7 +137,7 @@ func (b *Bench) each(ctx context.Context, step string, total int, progress Progr
 }
 
 func (c *caller) createBucket(name string) error {
-	return c.call(0, func(a *attempt) error {
+	return c.call(callOptions{}, func(a *attempt) error {
 		response, err := a.send(request{method: http.MethodPut, bucket: name})
 		if err == nil {
 			return response.Body.Close()

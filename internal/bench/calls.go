@@ -31,7 +31,7 @@ func (c *caller) put(id keyID, o putOptions) error {
 	if trickled {
 		call |= trickledBit
 	}
-	return c.call(max(0, time.Until(o.trickleUntil)), func(a *attempt) error {
+	return c.call(callOptions{extraTime: max(0, time.Until(o.trickleUntil)), conditional: o.replace != nil}, func(a *attempt) error {
 		op := history.Op{Key: c.key(id), Kind: history.Put, Value: call + history.Value(a.number), Trickled: trickled}
 		r := request{method: http.MethodPut, bucket: op.Key.Bucket, name: op.Key.Name, size: c.bodies.size(op.Value)}
 		r.body = func() io.ReadCloser { return c.content(a, op.Value, o.trickleUntil) }
@@ -54,7 +54,7 @@ func (b *Bench) content(a *attempt, v history.Value, trickleUntil time.Time) io.
 
 func (c *caller) delete(id keyID) error {
 	key := c.key(id)
-	return c.call(0, func(a *attempt) error {
+	return c.call(callOptions{}, func(a *attempt) error {
 		return c.write(a, history.Op{Key: key, Kind: history.Delete}, request{method: http.MethodDelete, bucket: key.Bucket, name: key.Name})
 	})
 }
@@ -81,7 +81,7 @@ func (c *caller) write(a *attempt, op history.Op, r request) error {
 func (c *caller) read(kind history.Kind, id keyID) (found file, err error) {
 	key := c.key(id)
 	r := request{method: kind.String(), bucket: key.Bucket, name: key.Name}
-	err = c.call(0, func(a *attempt) error {
+	err = c.call(callOptions{}, func(a *attempt) error {
 		op := history.Op{Key: key, Kind: kind, Start: c.now()}
 		found = file{}
 		response, err := a.send(r)
@@ -123,7 +123,7 @@ func (c *caller) list(bucket, prefix, after string, limit int) (listing history.
 	if after != "" {
 		query.Set("start-after", after)
 	}
-	err = c.call(0, func(a *attempt) error {
+	err = c.call(callOptions{}, func(a *attempt) error {
 		listing = history.Listing{Bucket: bucket, Prefix: prefix, After: after, Start: c.now()}
 		response, err := a.send(request{method: http.MethodGet, bucket: bucket, query: query})
 		if err != nil {

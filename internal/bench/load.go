@@ -238,11 +238,13 @@ func (w *worker) swap() {
 		index := turn/(swapsPerKey*groups)*groups + turn%groups
 		id, due := keyID{int32(scatter(index) % uint64(w.workload.Buckets)), swapKeys, index}, w.load.now()
 		found, err := w.read(history.Get, id)
-		if err == nil && w.rng.IntN(10) == 0 {
-			err = w.delete(id)
-		} else if err == nil {
-			err = w.put(id, putOptions{replace: &found})
+		switch {
+		case err != nil:
+			w.record(classGet, due, err)
+		case w.rng.IntN(10) == 0:
+			w.record(classDelete, due, w.delete(id))
+		default:
+			w.record(classSwap, due, w.put(id, putOptions{replace: &found}))
 		}
-		w.record(classSwap, due, err)
 	}
 }

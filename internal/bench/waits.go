@@ -80,7 +80,7 @@ const (
 type Result struct {
 	Began   time.Time `json:"began"`
 	Seconds float64   `json:"seconds"`
-	// Rate counts the calls a second that succeeded, apart from those of tricklers and swappers.
+	// Rate counts the calls a second that succeeded, apart from trickled and conditional writes.
 	Rate    float64 `json:"ops_per_second"`
 	Failed  int     `json:"failed"`
 	Retries int64   `json:"retries"` // those of the routing client are not seen

@@ -61,10 +61,11 @@ const (
 )
 
 // Default returns the storm in full: 5,000 routes replace all three owners while a server is killed.
+// Its share of capacity leaves room for the handovers of nine servers on a machine with two cores.
 func Default() Options {
 	w := bench.DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Tricklers = 5000, 4, 4, 8
-	return Options{Skew: Skew, Workload: w, Client: bench.Plain, Share: 0.7, Replace: 3, Fault: Kill, Outage: 12 * time.Second, SecondMove: true}
+	return Options{Skew: Skew, Workload: w, Client: bench.Plain, Share: 0.25, Replace: 3, Fault: Kill, Outage: 12 * time.Second, SecondMove: true}
 }
 
 // Validate names the first option that is out of range.
