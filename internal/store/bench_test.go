@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -118,6 +120,27 @@ func BenchmarkGet4KB(b *testing.B) {
 			})
 		})
 	}
+}
+
+// BenchmarkOpenAfterACrash reopens a copy of a store that was taken just before a checkpoint fell due.
+func BenchmarkOpenAfterACrash(b *testing.B) {
+	dir := b.TempDir()
+	s, err := openReal(dir, Tuning{})
+	must(b, err)
+	s.background.Stop()
+	load(b, s, checkpointRows/2, content(4<<10, 1, 1))
+	for b.Loop() {
+		b.StopTimer()
+		crashed := b.TempDir()
+		must(b, os.CopyFS(crashed, os.DirFS(dir)))
+		b.StartTimer()
+		reopened, err := openReal(crashed, Tuning{})
+		b.StopTimer()
+		must(b, err)
+		must(b, errors.Join(reopened.Close(), os.RemoveAll(crashed)))
+		b.StartTimer()
+	}
+	must(b, s.Close())
 }
 
 func BenchmarkReadChunk300KB(b *testing.B) {

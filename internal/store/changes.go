@@ -9,9 +9,7 @@ import (
 const (
 	// tickLength is the grain at which the change log knows the time.
 	tickLength = 250 * time.Millisecond
-	// keptChanges bounds the change log when changes come too fast for Tuning.Retention to.
-	keptChanges = 8 << 20
-	keptEpochs  = 64
+	keptEpochs = 64
 )
 
 func tickOf(clock time.Duration) uint64 { return uint64(max(clock, 0)/tickLength) + 1 }
@@ -93,9 +91,11 @@ func (t *txn) beginEpoch(e record.Epoch) {
 }
 
 // trimChanges discards the ticks that are too old or too many changes back. The newest tick stays.
+// More changes than files are not worth their space, since scanning the files would then cost less.
 func (t *txn) trimChanges() {
 	st := &t.s.state
 	oldest := tickOf(t.s.clock() - t.s.tuning.Retention)
+	keptChanges := uint64(max(t.s.sizes.files, t.s.tuning.SegmentSize/32))
 	var tick uint64
 	var upTo record.Seq
 	t.check(scanRows(marks.all(t.rows), func(key []byte, m *markRow) bool {

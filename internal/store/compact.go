@@ -11,7 +11,7 @@ import (
 
 const (
 	// spaceTarget is the ratio of stored to live bytes above which compaction runs.
-	spaceTarget = 1.35
+	spaceTarget = 1.25
 	// maxLiveShare is the share of live bytes above which a segment is never worth rewriting.
 	maxLiveShare = 0.95
 	// packInterval is how often an idle store looks at its garbage and at the free space.

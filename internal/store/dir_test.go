@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"flag"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"baton.example/baton/internal/disk"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/record"
 )
@@ -83,6 +85,46 @@ func TestALostIndexIsCorruptionAndCanBeSetAside(t *testing.T) {
 		}
 		must(t, SetAside(dir))
 	}
+}
+
+var smallDisk = flag.String("small-disk", "", "an empty file system of about 200 MB, which a test may fill")
+
+func TestARealDeviceFillsUp(t *testing.T) {
+	if *smallDisk == "" {
+		t.Skip("needs -small-disk")
+	}
+	s, err := openReal(*smallDisk, Tuning{})
+	must(t, err)
+	var files []file
+	for n := 0; err == nil; n++ {
+		f := file{n, 1, 10_000}
+		if err = f.put(s); err == nil {
+			files = append(files, f)
+		}
+	}
+	if !errors.Is(err, ErrFull) {
+		t.Fatal(err)
+	}
+	// Something else takes the reserve. Pebble meets the full device first, at Close.
+	filler := filepath.Join(*smallDisk, "filler")
+	if err := os.WriteFile(filler, make([]byte, 64<<20), 0o600); !errors.Is(err, disk.ErrNoSpace) {
+		t.Fatalf("filling the device gives %v", err)
+	}
+	must(t, s.Close())
+	s, err = openReal(*smallDisk, Tuning{})
+	must(t, err)
+	for i, f := range files {
+		if must(t, f.check(s)); i%4 > 0 {
+			must(t, replace(s, tombstone(key(f.n), version(2))))
+		}
+	}
+	for deadline := time.Now().Add(time.Minute); s.Full(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the store is still full")
+		}
+	}
+	must(t, errors.Join(file{-1, 1, 10_000}.put(s), files[0].check(s), s.Close()))
+	t.Logf("%d files of 10 KB fitted", len(files))
 }
 
 // TestRotInTheIndexIsNeverAbsence flips bytes all over Pebble's files.

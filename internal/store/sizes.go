@@ -9,6 +9,8 @@ import (
 
 // bucketSizes is a copy of the sizes table. It has a lock of its own, so that readers never wait for a transaction.
 type bucketSizes struct {
+	files int64 // in all buckets; under the apply lock
+
 	mu   sync.Mutex
 	rows map[record.BucketID]sizeRow
 }
@@ -16,6 +18,7 @@ type bucketSizes struct {
 func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.files += more.Files
 	r := b.rows[bucket]
 	if b.rows[bucket] = (sizeRow{r.Files + more.Files, r.Bytes + more.Bytes}); r.Files+more.Files == 0 {
 		delete(b.rows, bucket)

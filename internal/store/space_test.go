@@ -85,12 +85,9 @@ func TestADiskThatSomethingElseFillsLosesNothing(t *testing.T) {
 // lanes over those appended to the two that take new data.
 func TestOverwritesStayWithinBounds(t *testing.T) {
 	const count, size = 1000, 2000
-	for name, c := range map[string]struct {
-		pick          func(*rand.Rand) int
-		amplification float64
-	}{
-		"uniform": {func(r *rand.Rand) int { return r.IntN(count) }, 2.2},
-		"skewed":  {func(r *rand.Rand) int { return r.IntN([]int{count / 5, count / 5, count / 5, count}[r.IntN(4)]) }, 2},
+	for name, pick := range map[string]func(*rand.Rand) int{
+		"uniform": func(r *rand.Rand) int { return r.IntN(count) },
+		"skewed":  func(r *rand.Rand) int { return r.IntN([]int{count / 5, count / 5, count / 5, count}[r.IntN(4)]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -98,7 +95,7 @@ func TestOverwritesStayWithinBounds(t *testing.T) {
 			files, peak := r.fill(count, size), int64(0)
 			r.must(r.do(func() error {
 				for i := range 10 * count {
-					f := &files[c.pick(r.world.Rand)]
+					f := &files[pick(r.world.Rand)]
 					f.version++
 					if err := f.put(r.Store); err != nil {
 						return err
@@ -115,7 +112,7 @@ func TestOverwritesStayWithinBounds(t *testing.T) {
 			r.must(audit(r.Store))
 			written := func(l laneID) float64 { return float64(r.state.Applied[l].Segment()) }
 			space, amplification := float64(peak)/(count*size), 1+written(movedLane)/(written(blobLane)+written(journalLane))
-			if t.Logf("peak space %.2f, write amplification %.2f", space, amplification); space > 1.6 || amplification > c.amplification {
+			if t.Logf("peak space %.2f, write amplification %.2f", space, amplification); space > 1.5 || amplification > 2 {
 				t.Error("out of bounds")
 			}
 			for _, f := range files {

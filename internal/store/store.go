@@ -60,7 +60,7 @@ type Tuning struct {
 	Reserve int64
 	// Checkpoint is the longest time between a change and the next flush of the index.
 	Checkpoint time.Duration
-	// Retention is how long the change log keeps a change.
+	// Retention is the longest that the change log keeps a change.
 	Retention time.Duration
 	// Scrub is the shortest time between the starts of two passes of the scrubber in one run.
 	Scrub time.Duration

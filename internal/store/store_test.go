@@ -204,6 +204,26 @@ func TestTheChangeLogKnowsTheTimeAndIsTrimmed(t *testing.T) {
 	expect(r, "changes", changed, key(7), key(8))
 }
 
+func TestTheChangeLogDoesNotOutgrowTheFiles(t *testing.T) {
+	const files = 300
+	r := started(t, 1)
+	for v := range 3 {
+		for n := range files {
+			r.commit(inlineEntry(key(n), version(v+1), 1))
+			r.idle(10 * time.Millisecond)
+		}
+	}
+	r.idle(time.Second)
+	kept := 0
+	r.must(r.Changes(r.Trimmed(), r.Head().Seq, func(record.Seq, record.Digest) bool {
+		kept++
+		return true
+	}))
+	if kept > files || kept < files*9/10 {
+		t.Fatalf("%d changes are kept for %d files", kept, files)
+	}
+}
+
 func TestMalformedWritesAreRefused(t *testing.T) {
 	r := started(t, 1)
 	long, bare := inlineEntry(key(1), version(1), record.InlineLimit+1), inlineEntry(key(1), version(1), 5)
