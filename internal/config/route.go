@@ -114,6 +114,11 @@ func (r *Route) Consulted(c record.WindowNum) []Window {
 	return r.Windows[r.Settled-r.Floor() : c-r.Floor()+1]
 }
 
+// OwnedBefore reports whether the server owns a window of the chain that was fixed before a version.
+func (r *Route) OwnedBefore(id ServerID, v Version) bool {
+	return slices.ContainsFunc(r.Windows, func(w Window) bool { return w.FixedAt < v && w.Owners.Has(id) })
+}
+
 // OwnersOf returns the distinct owners of the windows, the latest window's first.
 func OwnersOf(windows []Window) []ServerID {
 	ids := make([]ServerID, 0, 6)

@@ -106,7 +106,13 @@ func (o *op) survey(into *run, list wire.List) error {
 	answers := map[config.ServerID]*wire.Reply{}
 	err := o.consult(func(bool, bool) wire.Request { return wire.Request{List: &list} },
 		func(v config.Voter, r *wire.Reply) { answers[v.Server] = r },
-		func() verdict { return enough })
+		func() verdict {
+			// A borrower may lack the old records, and each would then have to be confirmed by a read of its own.
+			if o.window.Loan && len(answers) < len(o.window.Owners) {
+				return wouldLike
+			}
+			return enough
+		})
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,10 @@ func (h *Handover) assign(id config.RouteID) {
 	if next := r.Window(w.Num + 1); next != nil {
 		h.starts.Set(start{next.Start, id})
 	}
+	if h.sitsOut(r, w) {
+		h.replace(id, old, nil)
+		return
+	}
 	// A route's first window has nothing to pull, unless this server has restarted since.
 	pulled := standing.Pulled == w.Num || w.Num == 1 && w.FixedAt > h.Peers.Boot
 	switch counts := w.Counts(h.self, cfg.Since(r, h.self)); {
@@ -83,14 +87,20 @@ func (h *Handover) assign(id config.RouteID) {
 // the windows to come as far as its own last one. Following fellow planned owners gives it cursors in their logs,
 // so that no pull has to read a route whole. It returns none if this server has no part in any of those windows.
 func (h *Handover) partners(r *config.Route, open *config.Window) []config.ServerID {
-	ahead := slices.Clone(r.Windows[open.Num-r.Floor():])
-	for _, p := range r.Planned {
-		ahead = append(ahead, config.Window{Owners: p.Owners, Loan: p.Loan})
-	}
+	ahead := windowsFrom(r, open)
 	for len(ahead) > 0 && !ahead[len(ahead)-1].Owners.Has(h.self) {
 		ahead = ahead[:len(ahead)-1]
 	}
 	return slices.DeleteFunc(h.without(config.OwnersOf(ahead)), func(id config.ServerID) bool { return onlyStandsIn(r, ahead, id) })
+}
+
+// windowsFrom returns the open window and all that are to come, planned ones included.
+func windowsFrom(r *config.Route, open *config.Window) []config.Window {
+	ahead := slices.Clone(r.Windows[open.Num-r.Floor():])
+	for _, p := range r.Planned {
+		ahead = append(ahead, config.Window{Start: p.Start, Owners: p.Owners, Loan: p.Loan})
+	}
+	return ahead
 }
 
 // onlyStandsIn reports whether a server's part in the windows is to be the one borrower of loans. Whatever it

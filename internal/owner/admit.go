@@ -1,10 +1,8 @@
 package owner
 
 import (
-	"slices"
 	"time"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
@@ -98,9 +96,7 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 
 // catchingUp reports whether this server owned the route before it booted and has not pulled since (rule 8).
 func (o *Owner) catchingUp(v view) bool {
-	return v.pulled == 0 && slices.ContainsFunc(v.route.Windows, func(w config.Window) bool {
-		return w.FixedAt < o.Boot && w.Owners.Has(o.Self)
-	})
+	return v.pulled == 0 && v.route.OwnedBefore(o.Self, o.Boot)
 }
 
 // enter admits a request and, in the same step, queues the batch that write returns, if any.
