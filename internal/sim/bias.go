@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sim/world"
 	"baton.example/baton/internal/wire"
@@ -12,8 +13,11 @@ import (
 // biases steer a storm towards the states that the rules exist for. Uniform faults all but never get there: every
 // write reaches three owners, repair evens out the rest within a second, and every pull fences every old owner.
 type biases struct {
-	// shunned tends to miss queries, pulls and configs, so it stays unfenced and behind.
+	// shunned tends to miss queries and pulls, so it stays unfenced.
 	shunned *node
+	// laggard hears of no new config until lagsUntil, and coordinates more than its share of the requests.
+	laggard   *node
+	lagsUntil time.Duration
 	// spreads says where each write's record and bytes may go for now.
 	spreads map[spreadID]*spread
 }
@@ -40,6 +44,10 @@ func (s *sim) fixed(before *config.Route, f config.Fix) {
 	if old := before.Last().Owners; !old.Has(s.shunned.id) {
 		s.shun(old)
 	}
+	if s.Elapsed() > s.lagsUntil && s.Chance(s.pLag) {
+		s.laggard, s.lagsUntil = world.Pick(s.World, s.shunned, world.Pick(s.World, s.nodes...)), s.Elapsed()+s.Between(0, s.long)
+		s.Logf("%s lags until %.6f", s.laggard.name, s.lagsUntil.Seconds())
+	}
 	opens := max(f.Start.Std().Sub(s.Now())-s.skew/2, 0)
 	for s.Chance(s.pBoundary) {
 		s.during(opens+s.UpTo(s.skew+time.Second)-s.UpTo(200*ms), s.request)
@@ -64,6 +72,16 @@ func (s *sim) stall(p *world.Process) time.Duration {
 		return s.UpTo(s.long)
 	}
 	return 0
+}
+
+// doze sometimes holds up one request for many windows, between its query and its commit or download.
+// Unlike a pause it leaves the server healthy, so floors go on rising meanwhile.
+func (s *sim) doze(p *world.Process) {
+	if s.storming && s.Chance(s.pDoze) {
+		d := s.Between(0, s.long)
+		s.Logf("a request on %s dozes for %v", p.Name, d)
+		env.Sleep(p, d)
+	}
 }
 
 func (s *sim) meddle(p *world.Packet) {
@@ -125,7 +143,9 @@ func (s *sim) steerReply(p *world.Packet) {
 			s.delay(p)
 		}
 	case req.Watch != nil:
-		if s.Chance(s.pSlowConfig) || p.To == s.shunned.name && s.Chance(2*s.pSlowConfig) {
+		if s.Elapsed() < s.lagsUntil && p.To == s.laggard.name {
+			p.Reset = true
+		} else if s.Chance(s.pSlowConfig) {
 			s.delay(p)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	// maxUndecided bounds the unanswered writes of a key that has conditional ones. The history checker's work grows
 	// exponentially with them, and a history that it cannot decide is a failure.
 	maxUndecided = 10
+	// maxRequests bounds a storm's requests, and so the reads that can be open at once, for the same reason.
+	maxRequests = 200
 )
 
 // key is a name that clients use.
@@ -85,8 +87,11 @@ func (s *sim) on(n *node, request func(*coord.Coordinator)) {
 // request begins one random request of a storm.
 func (s *sim) request() {
 	n, k, ignore := s.coordinator(nil), world.Pick(s.World, s.keys...), func(bool) {}
-	switch {
-	case n == nil:
+	if s.Elapsed() < s.lagsUntil && s.laggard.serving() && s.Chance(0.5) {
+		n = s.laggard
+	}
+	switch s.requests++; {
+	case n == nil || s.requests > maxRequests:
 	case s.Chance(s.pList):
 		s.list(n, k.Bucket, world.Pick(s.World, "", "", "a/"), "", world.Pick(s.World, 1, 2, 100))
 	case s.Chance(s.pRead) || !s.mayWrite(k):
@@ -146,8 +151,10 @@ func etag(v history.Value) string { return strconv.FormatUint(uint64(v), 10) }
 func (s *sim) get(n *node, k *key, done then) {
 	c, read := s.newCall(k, history.Get), coord.Read{Bucket: k.Bucket, Key: k.Name}
 	var offset, length int64
+	process := n.process
 	if whole := s.Chance(0.7); whole || s.Chance(0.5) {
 		read.Range = func(r *record.Record) (int64, int64) {
+			s.doze(process)
 			if offset, length = 0, r.Size; !whole {
 				offset = s.Int64N(r.Size + 1)
 				length = s.Int64N(r.Size - offset + 1)

@@ -9,8 +9,12 @@ import (
 	"baton.example/baton/internal/sim/world"
 )
 
-// roomy is the capacity of a disk that is not full.
-const roomy = 1 << 40
+const (
+	// roomy is the capacity of a disk that is not full.
+	roomy = 1 << 40
+	// healthySync is the longest sync of a disk with no fault.
+	healthySync = 10 * ms
+)
 
 // fault is a kind of trouble that a storm can bring.
 type fault uint8
@@ -24,6 +28,7 @@ const (
 	failSync
 	rot
 	fillDisk
+	slowDisk
 	jumpClock
 	stopLedger
 	changeController
@@ -50,6 +55,11 @@ func (s *sim) storm() {
 	s.Run(s.length)
 	s.Logf("the storm ends")
 	s.storming, s.ledger.Unsure = false, 0
+	// On every disk at once, the slowest syncs cannot keep up with a storm's writes. That is a fault, and it ends too.
+	s.syncTime = min(s.syncTime, healthySync)
+	for _, n := range s.nodes {
+		n.disk.SetSyncTime(s.syncTime)
+	}
 }
 
 // mend returns a function that calls undo once. If nobody else calls it, mendAll does.
@@ -129,6 +139,8 @@ func (s *sim) inject(f fault) {
 	case fillDisk:
 		mend = s.fill(n)
 		s.during(lasting, s.fill(s.victim()))
+	case slowDisk:
+		mend = s.slowDown(n, s.UpTo(s.long))
 	case jumpClock:
 		mend = s.jump(world.Pick(s.World, n.process, n.process, s.controller().process))
 	case stopLedger:
@@ -227,6 +239,13 @@ func (s *sim) fill(n *node) (mend func()) {
 	d := n.disk
 	d.SetCapacity(capacity)
 	return s.mend(func() { d.SetCapacity(roomy) })
+}
+
+func (s *sim) slowDown(n *node, syncTime time.Duration) (mend func()) {
+	s.Logf("the disk of %s takes %v to sync", n.name, syncTime)
+	d := n.disk
+	d.SetSyncTime(syncTime)
+	return s.mend(func() { d.SetSyncTime(s.syncTime) })
 }
 
 // jump sets a clock wrong by far more than the skew that the design expects.

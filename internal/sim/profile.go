@@ -40,10 +40,10 @@ type profile struct {
 	pHasty, pLoan, pUndo, pSplit float64
 
 	// The network and the scheduler.
-	pLoss, pSlow, pRepeat, pStall      float64
-	pShun, pLone, pPartial, pNoRepair  float64
-	pSlowScan, pSlowConfig, pLoneCrash float64
-	pSilent                            float64 // that a message is lost without the caller being told
+	pLoss, pSlow, pRepeat, pStall, pDoze     float64
+	pShun, pLone, pPartial, pNoRepair        float64
+	pSlowScan, pSlowConfig, pLag, pLoneCrash float64
+	pSilent                                  float64 // that a message is lost without the caller being told
 
 	// Faults.
 	faultGap         time.Duration
@@ -83,8 +83,10 @@ func drawProfile(w *world.World) profile {
 		pHasty: chance(0.05, 0.3, 1), pLoan: chance(0, 0, 0.3), pUndo: chance(0, 0.1, 0.4), pSplit: chance(0, 0, 0.3),
 
 		pLoss: chance(0, 0, 0.02, 0.1), pSlow: chance(0, 0.01, 0.05, 0.15), pRepeat: chance(0, 0.02, 0.2), pStall: chance(0, 0.001, 0.01),
+		pDoze: chance(0, 0.1, 0.4),
 		pShun: chance(0, 0.7, 0.95), pLone: chance(0, 0.2, 0.6), pPartial: chance(0, 0.3, 0.9), pNoRepair: chance(0, 0.9, 1),
-		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0.05, 0.3), pLoneCrash: chance(0, 0.2, 0.9), pSilent: chance(0, 0.2, 1),
+		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0, 0.1), pLag: chance(0, 0.2, 0.7),
+		pLoneCrash: chance(0, 0.2, 0.9), pSilent: chance(0, 0.2, 1),
 
 		faultGap: span(400*ms, 1500*ms, 5*time.Second),
 		pJolt:    chance(0, 0, 0.01, 0.05), pLoseDisk: chance(0, 0.5), pUnsure: chance(0, 0, 0.1),

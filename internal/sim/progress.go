@@ -114,7 +114,7 @@ func (s *sim) outlastOneFault() {
 
 // disable takes a server out until mendAll.
 func (s *sim) disable(n *node) {
-	switch s.IntN(6) {
+	switch s.IntN(7) {
 	case 0:
 		s.kill(n)
 	case 1:
@@ -125,8 +125,10 @@ func (s *sim) disable(n *node) {
 		s.isolate(n.name, true, true)
 	case 4:
 		s.isolate(n.name, true, false)
-	default:
+	case 5:
 		s.isolate(n.name, false, true)
+	default:
+		s.slowDown(n, s.Between(200*ms, 4*time.Second))
 	}
 }
 

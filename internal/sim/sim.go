@@ -44,11 +44,12 @@ type sim struct {
 	biases
 
 	// config is the ledger's latest, which no process need have seen yet.
-	config *config.Config
-	keys   []*key
-	calls  []*call
-	puts   map[string]*call // by ETag
-	facts  map[record.Key]*fact
+	config   *config.Config
+	keys     []*key
+	calls    []*call
+	requests int
+	puts     map[string]*call // by ETag
+	facts    map[record.Key]*fact
 	// changed is set when a disk or the config has changed since the invariants were last checked.
 	changed bool
 	reached Reached

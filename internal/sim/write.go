@@ -53,9 +53,13 @@ func (s *sim) write(n *node, c *call, done then) {
 }
 
 func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(record.Version, error)) {
-	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, Abandoned: func() bool { return c.abandoned }}
+	process := n.process
+	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, Abandoned: func() bool {
+		s.doze(process)
+		return c.abandoned
+	}}
 	if c.Kind == history.Put {
-		b := &body{value: c.Value, size: c.size, rt: n.process}
+		b := &body{value: c.Value, size: c.size, rt: process}
 		if s.storming && s.Chance(s.pSlowUpload) {
 			b.stallAt, b.stall = s.Int64N(c.size+1), s.Between(0, s.long)
 		}
