@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,8 +27,7 @@ func moveCommand() *cobra.Command {
 	flags.StringVar(&move.From, "from", "", "move the routes of this `SERVER` off it")
 	flags.StringVar(&move.To, "to", "", "make this `SERVER` one of the new owners")
 	flags.IntVar(&move.Replace, "replace", 1, "how many of each route's three owners to replace")
-	flags.DurationVar(&move.In, "in", 10*time.Second, "start this long from now")
-	flags.TimeVar(&move.At, "at", time.Time{}, []string{time.RFC3339}, "start at this `TIME`, such as 2030-01-31T04:00:00Z")
+	readOrder := orderFlags(cmd, 10*time.Second)
 	flags.DurationVar(&move.For, "for", 0, "make it a loan, handed back this long after the start")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		// An order reads zero as "not given", so a zero that was typed must not get that far.
@@ -38,26 +38,31 @@ func moveCommand() *cobra.Command {
 			return errors.New("--replace must be 1, 2 or 3, not 0")
 		case flags.Changed("for") && move.For == 0:
 			return errors.New("--for must be more than 0s")
-		case flags.Changed("at") && (flags.Changed("in") || move.At.IsZero()):
-			return errors.New("--at needs a time to come, and cannot be combined with --in")
-		case flags.Changed("at"):
-			move.In = 0
 		}
 		for _, name := range []string{"bucket", "from", "to"} {
 			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
 				return fmt.Errorf("--%s needs a name", name)
 			}
 		}
-		return move.Check()
+		order, err := readOrder()
+		move.In, move.At, move.DryRun = order.In, order.At, order.DryRun
+		return cmp.Or(err, move.Check())
 	}
 	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Moved, error) { return client.Move(move) }, showMoved)
 }
 
 func showMoved(w io.Writer, m *admin.Moved) {
+	subject := "Plan " + m.Plan
+	if m.Plan == "" {
+		subject = "Dry run: the plan"
+	}
+	if m.Splits > 0 {
+		subject += " halves " + routeCount(m.Splits) + " and"
+	}
 	if m.End.IsZero() {
-		fmt.Fprintf(w, "Plan %s moves %s at %s.\n", m.Plan, routeCount(m.Routes), timeText(m.Start))
+		fmt.Fprintf(w, "%s moves %s at %s, copying about %s.\n", subject, routeCount(m.Routes), timeText(m.Start), byteCount(m.Bytes))
 	} else {
-		fmt.Fprintf(w, "Plan %s lends %s from %s until %s.\n", m.Plan, routeCount(m.Routes), timeText(m.Start), timeText(m.End))
+		fmt.Fprintf(w, "%s lends %s from %s until %s.\n", subject, routeCount(m.Routes), timeText(m.Start), timeText(m.End))
 	}
 	if m.Skipped > 0 {
 		fmt.Fprintf(w, "It leaves out %s that the --to server owns already.\n", routeCount(m.Skipped))
@@ -74,8 +79,8 @@ func cancelCommand() *cobra.Command {
 }
 
 func showCancelled(w io.Writer, c *admin.Cancelled) {
-	if c.Unplanned > 0 {
-		fmt.Fprintf(w, "Plan %s is cancelled: %s will not move.\n", c.Plan, routeCount(c.Unplanned))
+	if c.Unplanned > 0 || c.HandedBack == 0 {
+		fmt.Fprintf(w, "Plan %s is cancelled: %s will stay unchanged.\n", c.Plan, routeCount(c.Unplanned))
 	}
 	if c.HandedBack > 0 {
 		fmt.Fprintf(w, "Plan %s was already fixed: %s will be handed back at %s.\n", c.Plan, routeCount(c.HandedBack), timeText(c.Start))

@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/admin"
@@ -15,7 +16,10 @@ import (
 )
 
 func operatorCommands() []*cobra.Command {
-	return []*cobra.Command{moveCommand(), cancelCommand(), waitCommand(), statusCommand(), routesCommand(), locateCommand()}
+	return []*cobra.Command{
+		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand(),
+		moveCommand(), cancelCommand(), waitCommand(), statusCommand(), routesCommand(), locateCommand(),
+	}
 }
 
 // operate completes an operator's command: it adds the common flags, connects, asks, and prints the result, either as
@@ -66,4 +70,13 @@ func routeCount(n int) string {
 		return "1 route"
 	}
 	return fmt.Sprintf("%d routes", n)
+}
+
+func byteCount(n int64) string { return humanize.IBytes(uint64(n)) }
+
+func hashesText(from, to uint64) string {
+	if from == 0 && to == 1<<64-1 {
+		return "all"
+	}
+	return fmt.Sprintf("%016x-%016x", from, to)
 }

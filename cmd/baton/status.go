@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/admin"
@@ -32,14 +31,21 @@ func showStatus(w io.Writer, s *admin.Status) {
 	fmt.Fprintf(w, "\nBuckets:\t%d\n", s.Buckets)
 	fmt.Fprintf(w, "Routes:\t%d: %d complete, %d settled, %d open, %d fixed; %d with a plan pending\n",
 		r.Total, r.Complete, r.Settled, r.Open, r.Fixed, r.Planned)
+	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests\n", routeCount(r.Short), r.Refusing)
+	if s.FloorBucket != "" {
+		fmt.Fprintf(w, "Oldest floor:\t%v, in %s\n", s.FloorAge.Round(time.Second), s.FloorBucket)
+	}
+	if s.MassOutage {
+		fmt.Fprintln(w, "Mass outage:\ttoo many servers are down for any to be replaced; drain those that are gone for good")
+	}
 
-	fmt.Fprintln(w, "\nSERVER\tZONE\tHEALTH\tROUTES\tUSED\tFREE\tCLOCK\tENDPOINT\tBUILD")
+	fmt.Fprintln(w, "\nSERVER\tZONE\tWEIGHT\tHEALTH\tROUTES\tLIVE\tUSED\tFREE\tCLOCK\tENDPOINT\tBUILD")
 	for _, v := range s.Servers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%+.1fs\t%s\t%s\n", v.Name, v.Zone, v.Health, v.Routes,
-			humanize.IBytes(uint64(v.Used)), humanize.IBytes(uint64(v.Free)), v.ClockOffset.Round(100*time.Millisecond).Seconds(), v.Endpoint, v.Build)
+		fmt.Fprintf(w, "%s\t%s\t%g\t%s\t%d\t%s\t%s\t%s\t%+.1fs\t%s\t%s\n", v.Name, v.Zone, v.Weight, healthText(v), v.Routes,
+			byteCount(v.Bytes), byteCount(v.Used), byteCount(v.Free), v.ClockOffset.Round(100*time.Millisecond).Seconds(), v.Endpoint, v.Build)
 	}
 	if len(s.Plans) > 0 {
-		fmt.Fprintln(w, "\nPLAN\tROUTES\tSTART\tHAND-BACK\tSTATE")
+		fmt.Fprintln(w, "\nPLAN\tKIND\tROUTES\tSTART\tHAND-BACK\tSTATE")
 	}
 	for i, p := range s.Plans {
 		if p.Pending == 0 && i < len(s.Plans)-endedPlansShown {
@@ -49,8 +55,18 @@ func showStatus(w io.Writer, s *admin.Status) {
 		if !p.End.IsZero() {
 			end = timeText(p.End)
 		}
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", p.Plan, p.Routes, timeText(p.Start), end, planState(p, s.Time))
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", p.Plan, p.Kind, p.Routes, timeText(p.Start), end, planState(p, s.Time))
 	}
+}
+
+func healthText(s admin.Server) string {
+	switch {
+	case s.Draining:
+		return string(s.Health) + ", draining"
+	case s.Drained:
+		return string(s.Health) + ", drained"
+	}
+	return string(s.Health)
 }
 
 func planState(p admin.Plan, now time.Time) string {
@@ -76,11 +92,7 @@ func routesCommand() *cobra.Command {
 func showRoutes(w io.Writer, routes []admin.Route) {
 	fmt.Fprintln(w, "BUCKET\tHASHES\tWINDOW\tSTATE\tSTART\tEND\tOWNERS\tNOTE")
 	for _, r := range routes {
-		hashes := fmt.Sprintf("%016x-%016x", r.From, r.To)
-		if r.From == 0 && r.To == 1<<64-1 {
-			hashes = "all"
-		}
-		head := r.Bucket + "\t" + hashes
+		head := r.Bucket + "\t" + hashesText(r.From, r.To)
 		for _, v := range r.Windows {
 			note := v.Plan
 			switch {

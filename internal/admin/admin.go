@@ -122,6 +122,11 @@ type Status struct {
 	Buckets  int               `json:"buckets"`
 	Routes   RouteCounts       `json:"routes"`
 	Awaited  Awaited           `json:"awaited"`
+
+	// FloorAge is how long ago the oldest floor started, and FloorBucket is where. Nothing newer has been swept there.
+	FloorAge    time.Duration `json:"floor_age_ns"`
+	FloorBucket string        `json:"floor_bucket,omitempty"`
+	MassOutage  bool          `json:"mass_outage"` // so many servers are down that none is replaced
 }
 
 // Health is what the controller knows of a server.
@@ -143,7 +148,11 @@ type Server struct {
 	Endpoint string          `json:"endpoint"`
 	Build    string          `json:"build"`
 	Health   Health          `json:"health"`
-	Routes   int             `json:"routes"` // whose last fixed window it owns
+	Routes   int             `json:"routes"`      // whose last fixed window it owns
+	Bytes    int64           `json:"route_bytes"` // about how much is live in those
+	Weight   float64         `json:"weight"`
+	Draining bool            `json:"draining"` // it takes no new routes, and is still needed
+	Drained  bool            `json:"drained"`  // it may be destroyed
 
 	// From its last report, if there has been one.
 	Used        int64         `json:"used_bytes"`
@@ -167,6 +176,9 @@ type RouteCounts struct {
 	Open     int `json:"open"`
 	Settled  int `json:"settled"`
 	Complete int `json:"complete"`
+
+	Short    int `json:"short"`    // not known to have three copies on servers that are up
+	Refusing int `json:"refusing"` // without a quorum
 }
 
 // Awaited counts the routes that hold up a wait for each state. Periodic renewals are left out.

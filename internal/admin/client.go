@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	attempt  = 3 * time.Second  // for one member or server to answer
-	patience = 15 * time.Second // for the members to elect a controller
-	waitPoll = 100 * time.Millisecond
+	attempt    = 3 * time.Second  // for one member or server to answer
+	patience   = 15 * time.Second // for the members to elect a controller
+	waitPoll   = 100 * time.Millisecond
+	followPoll = 250 * time.Millisecond
 )
 
 // Client sends commands to the controller. It is safe for concurrent use, and runs in the simulator too.
@@ -45,11 +46,18 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 	return result, nil
 }
 
+// Refusal is an answer that asking again will not change.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
 // refusal returns nil only for an answer of OK.
 func refusal(reply *wire.Reply, err error) error {
 	switch {
 	case err != nil || reply.Status == wire.OK:
 		return err
+	case reply.Status == wire.Failed:
+		return Refusal(reply.Problem)
 	case reply.Problem != "":
 		return errors.New(reply.Problem)
 	}

@@ -146,7 +146,7 @@ func (d *driver) claim(ctx context.Context, action StepAction) (*RedeployState, 
 }
 
 func (d *driver) drive(ctx context.Context, state *RedeployState) (*RedeployState, error) {
-	for moved := d.rt.Elapsed(); ctx.Err() == nil; {
+	for moved := d.rt.Elapsed(); ; {
 		next := d.tend(state)
 		if d.Progress != nil {
 			d.Progress(state)
@@ -161,6 +161,9 @@ func (d *driver) drive(ctx context.Context, state *RedeployState) (*RedeployStat
 		}
 		if len(state.Unproven) == 0 || !d.prover.attempt(state) {
 			d.await(stepEvery)
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
 		next.Proofs = d.prover.proven()
 		after, err := d.step(next)
@@ -178,7 +181,6 @@ func (d *driver) drive(ctx context.Context, state *RedeployState) (*RedeployStat
 		}
 		state = after
 	}
-	return nil, ctx.Err()
 }
 
 // await notes the end of a restart, if one comes within the timeout.

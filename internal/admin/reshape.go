@@ -1,14 +1,22 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"baton.example/baton/internal/env"
 )
 
 // More values of wire.Admin.Command.
 const (
-	CommandSplit = "split"
+	CommandSplit     = "split"
+	CommandDrain     = "drain"
+	CommandUndrain   = "undrain"
+	CommandRebalance = "rebalance"
+	CommandProgress  = "progress"
+	CommandSalvage   = "salvage"
 )
 
 // Order is what the commands that make a plan have in common.
@@ -37,6 +45,36 @@ type Split struct {
 	Bucket string `json:"bucket"`
 }
 
+// Drain moves everything off a server, which takes no new routes from the moment of the order.
+type Drain struct {
+	Order
+	Server string `json:"server"`
+}
+
+// Undrain lets a drained server take routes again.
+type Undrain struct {
+	Server string `json:"server"`
+}
+
+// Rebalance evens out bytes and requests.
+type Rebalance struct {
+	Order
+}
+
+// ProgressQuery asks for a Progress.
+type ProgressQuery struct {
+	Plan string `json:"plan"`
+}
+
+// Progress is what remains of a plan: the routes whose handover is not complete, and their size.
+type Progress struct {
+	Moved
+	RoutesLeft int      `json:"routes_left"`
+	BytesLeft  int64    `json:"bytes_left"`
+	Cancelled  bool     `json:"cancelled"`
+	Down       []string `json:"down,omitempty"` // servers that may be holding it up
+}
+
 func (c *Client) token(given uint64) uint64 {
 	if given != 0 {
 		return given
@@ -48,4 +86,49 @@ func (c *Client) token(given uint64) uint64 {
 func (c *Client) Split(s Split) (*Moved, error) {
 	s.Token = c.token(s.Token)
 	return call[Moved](c, CommandSplit, s, patience)
+}
+
+// Drain plans a drain. The server may be destroyed once Follow has returned.
+func (c *Client) Drain(d Drain) (*Moved, error) {
+	d.Token = c.token(d.Token)
+	return call[Moved](c, CommandDrain, d, patience)
+}
+
+// Undrain moves nothing by itself.
+func (c *Client) Undrain(server string) error {
+	_, err := call[Undrain](c, CommandUndrain, Undrain{Server: server}, patience)
+	return err
+}
+
+// Rebalance plans the moves, of which there may be none.
+func (c *Client) Rebalance(r Rebalance) (*Moved, error) {
+	r.Token = c.token(r.Token)
+	return call[Moved](c, CommandRebalance, r, patience)
+}
+
+// Follow returns once all of a plan's handovers are complete, and fails if it is cancelled. It outlasts a change of
+// controller. show, which may be nil, sees the progress on the way.
+func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration, show func(*Progress)) (*Progress, error) {
+	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, followPoll) {
+		p, err := call[Progress](c, CommandProgress, ProgressQuery{Plan: plan}, attempt)
+		switch {
+		case errors.As(err, new(Refusal)):
+			return nil, err
+		case err != nil:
+		case p.Cancelled:
+			return nil, fmt.Errorf("plan %s was cancelled", plan)
+		default:
+			if show != nil {
+				show(p)
+			}
+			if p.RoutesLeft == 0 {
+				return p, nil
+			}
+			err = fmt.Errorf("plan %s goes on, with %d routes left (servers down: %v)", plan, p.RoutesLeft, p.Down)
+		}
+		if c.rt.Elapsed()-began >= timeout {
+			return nil, fmt.Errorf("timed out after %v: %w", timeout, err)
+		}
+	}
+	return nil, ctx.Err()
 }

@@ -99,7 +99,7 @@ func (e *editor) boot(b Boot) error {
 		s.Lost = e.Version
 	}
 	e.servers.Set(s.ID, &s)
-	return require(b.Name != "", "a server needs a name")
+	return cmp.Or(require(b.Name != "", "a server needs a name"), e.checkServer(&s))
 }
 
 func (e *editor) createBucket(n NewBucket) error {

@@ -11,6 +11,11 @@ import (
 // maxID keeps the counters of a decoded config far from wrapping around.
 const maxID = 1 << 62
 
+// CheckWeight refuses what placement could not divide by.
+func CheckWeight(w float64) error {
+	return require(w == 0 || w >= 0.001 && w <= 1e6, "a server's weight must be between 0.001 and 1000000")
+}
+
 // check holds c, which was built from s, to the invariants that Apply keeps.
 func (c *Config) check(s *Snapshot) error {
 	names, refs := map[string]bool{}, 0
@@ -38,7 +43,7 @@ func (c *Config) check(s *Snapshot) error {
 }
 
 func (c *Config) checkServer(s *Server) error {
-	return require(s.Lost <= s.Boot && s.Boot <= c.Version, "its boots are out of order")
+	return cmp.Or(require(s.Lost <= s.Boot && s.Boot <= c.Version, "its boots are out of order"), CheckWeight(s.Weight))
 }
 
 func (c *Config) checkBucket(b *Bucket) error {

@@ -89,6 +89,9 @@ type Config struct {
 // Server returns nil for an unknown id.
 func (c *Config) Server(id ServerID) *Server { s, _ := c.servers.Get(id); return s }
 
+// ServerCount includes servers that have left.
+func (c *Config) ServerCount() int { return c.servers.Len() }
+
 // ServerNamed returns nil for an unknown name.
 func (c *Config) ServerNamed(name string) *Server {
 	for s := range c.Servers() {

@@ -28,9 +28,11 @@ func (e *editor) giveUp(id ServerID) error {
 
 func (e *editor) writeOff(w WriteOff) error {
 	return e.editRoute(w.Route, func(r *Route) error {
-		if w.Window < r.Settled || w.Window > r.Last().Num {
-			return errors.New("requests do not consult that window")
+		if w.Window < r.AllPulled || w.Window > r.Last().Num {
+			return errors.New("no such window, or all three owners of a later one have pulled")
 		}
+		// The owners that settled a later window may be the lost ones. Consulting more windows is always safe.
+		r.Opened, r.Settled = max(r.Opened, r.Settled), r.AllPulled
 		r.Windows = slices.Clone(r.Windows)
 		window := r.Window(w.Window)
 		for place, id := range window.Owners {

@@ -10,18 +10,14 @@ import (
 
 // cancel undoes a plan, route by route. The outcome is kept with the plan, so that a repeat changes nothing.
 func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
-	id, err := config.ParsePlanID(c.Plan)
-	if err != nil {
-		return nil, err
-	}
-	plan := d.config.Plan(id)
+	plan, err := planNamed(d.config, c.Plan)
 	switch {
-	case plan == nil && id != 0 && id <= d.config.LastPlan:
-		return nil, fmt.Errorf("plan %v is too old to be undone: move its routes instead", id)
-	case plan == nil:
-		return nil, fmt.Errorf("there is no plan %v", id)
+	case err != nil:
+		return nil, err
 	case plan.Cancelled != nil:
 		return describeCancelled(plan), nil
+	case plan.Server != 0 && d.health[plan.Server] != up && len(d.term.servers[plan.Server].routes) == 0:
+		return nil, fmt.Errorf("plan %v has drained %s, which is now down: start it first", plan.ID, d.config.Server(plan.Server).Name)
 	}
 	outcome := config.Cancellation{Start: d.now + config.Time(fixAhead)}
 	for _, h := range plan.Handovers {
@@ -32,7 +28,9 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 	if plan.Bucket != 0 {
 		outcome.Unplanned = plan.Splits
 	}
-	switch {
+	switch id := plan.ID; {
+	case plan.Server != 0:
+		d.delta.Leave = append(d.delta.Leave, config.Leaving{Server: plan.Server})
 	case outcome.Unplanned+outcome.HandedBack > 0:
 	case plan.Kind == config.Split:
 		return nil, fmt.Errorf("plan %v has split its routes, which cannot be merged again", id)
@@ -57,6 +55,11 @@ func (d *draft) undo(r *config.Route, plan *config.Plan, h config.Handover, outc
 		outcome.HandedBack++
 	default:
 		owners := ownersAt(r, outcome.Start)
+		for place, id := range h.From {
+			if id != plan.Server && d.leaving(id) { // it has been drained since, and may be destroyed by now
+				h.From[place] = h.To[place]
+			}
+		}
 		back := handBack(owners, h)
 		if plan.End != 0 || back == owners {
 			return

@@ -183,7 +183,7 @@ func served(cfg *config.Config, r *config.Route, n record.WindowNum, servers []c
 func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wire.Reply {
 	cfg := c.config()
 	from := wire.Sender{Server: id, Boot: cfg.Server(id).Boot, Config: cfg.Version}
-	return c.call(&wire.Request{From: from, Report: &wire.Report{Progress: progress, Clock: config.TimeOf(time.Now())}})
+	return c.call(&wire.Request{From: from, Report: &wire.Report{Term: 1, Progress: progress, Clock: config.TimeOf(time.Now())}})
 }
 
 func (c *cluster) change(change wire.BucketChange) *wire.Reply {

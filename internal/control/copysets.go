@@ -15,14 +15,15 @@ const copysetsPerServer = 10
 // copysets are the triples of servers that placement prefers. They depend only on the servers and their zones,
 // so every controller derives the same ones. The slices are indexed by server id.
 type copysets struct {
-	all   []config.ServerID
-	zone  []int
-	sets  [][]config.Owners
-	peers [][]config.ServerID
+	all    []config.ServerID // but for those that are leaving
+	weight []float64
+	zone   []int
+	sets   [][]config.Owners
+	peers  [][]config.ServerID
 }
 
 func newCopysets(c *config.Config) *copysets {
-	s := &copysets{zone: []int{-1}}
+	s := &copysets{zone: []int{-1}, weight: []float64{1}}
 	var names []string
 	var zones [][]config.ServerID
 	for server := range c.Servers() {
@@ -30,8 +31,10 @@ func newCopysets(c *config.Config) *copysets {
 		if z < 0 {
 			z, names, zones = len(names), append(names, server.Zone), append(zones, nil)
 		}
-		zones[z] = append(zones[z], server.ID)
-		s.all, s.zone = append(s.all, server.ID), append(s.zone, z)
+		s.zone, s.weight = append(s.zone, z), append(s.weight, cmp.Or(server.Weight, 1))
+		if server.Leaves == 0 {
+			zones[z], s.all = append(zones[z], server.ID), append(s.all, server.ID)
+		}
 	}
 	s.sets, s.peers = make([][]config.Owners, len(s.zone)), make([][]config.ServerID, len(s.zone))
 	if len(s.all) < len(config.Owners{}) {

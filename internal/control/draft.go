@@ -43,6 +43,20 @@ func (d *draft) untouched() bool {
 		d.delta.Redeploy == nil && d.informed()
 }
 
+// chores takes one kind of decision that nobody has asked for just now. They wait for a draft in which no route is claimed.
+func (d *draft) chores() {
+	if !d.untouched() {
+		return
+	}
+	if d.splitAsPlanned(); !d.untouched() || d.elapsed-d.term.chored < choreEvery {
+		return
+	}
+	d.term.chored = d.elapsed
+	if d.replace(); d.untouched() {
+		d.splitOutgrown()
+	}
+}
+
 // decide puts the requests to the draft, and returns those that it has a reply for and those that must wait.
 func (d *draft) decide(requests []*request) (decided, deferred []*request) {
 	for _, r := range requests {
@@ -62,7 +76,7 @@ func (d *draft) reviewDirty() []config.RouteID {
 	t.byClock.collect(d.now, t.dirty)
 	t.byElapsed.collect(d.elapsed, t.dirty)
 	// A server would not count for a window fixed in the delta that boots it.
-	if len(t.dirty) == 0 || len(d.delta.Boots) > 0 {
+	if len(t.dirty) == 0 || len(d.delta.Boots)+len(d.delta.GiveUp) > 0 {
 		return nil
 	}
 	ids := t.dirty.sorted()

@@ -69,6 +69,7 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 	}
 	m.roster.hear(from, report)
 	t.progress.credit(c, from.Server, report.Progress)
+	t.loads.credit(c, from.Server, report.Loads, m.rt.Elapsed())
 	return &wire.Reply{Version: c.Version, Report: &wire.ReportReply{Term: t.id}}
 }
 
@@ -80,18 +81,35 @@ func (m *Member) command(t *term, command string, payload []byte) *wire.Reply {
 		return order(t, payload, (*draft).split)
 	case admin.CommandRedeploy:
 		return order(t, payload, (*draft).redeploy)
+	case admin.CommandDrain:
+		return order(t, payload, (*draft).drain)
+	case admin.CommandUndrain:
+		return order(t, payload, (*draft).undrain)
+	case admin.CommandRebalance:
+		return order(t, payload, (*draft).rebalance)
+	case admin.CommandSalvage:
+		return order(t, payload, (*draft).salvage)
 	case admin.CommandCancel:
 		return order(t, payload, (*draft).cancel)
 	case admin.CommandStatus:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
 	case admin.CommandRoutes:
-		var query admin.RoutesQuery
-		if err := json.Unmarshal(payload, &query); err != nil {
-			return wire.Fail(err)
-		}
-		return m.read(func(c *config.Config) *wire.Reply { return result(listRoutes(c, config.TimeOf(m.rt.Now()), query)) })
+		return inquire(m, payload, func(c *config.Config, query admin.RoutesQuery) (*admin.RoutesPage, error) {
+			return listRoutes(c, config.TimeOf(m.rt.Now()), query)
+		})
+	case admin.CommandProgress:
+		return inquire(m, payload, t.planProgress)
 	}
 	return wire.Fail(fmt.Errorf("the controller has no command %q", command))
+}
+
+// inquire runs a command that only reads.
+func inquire[Args, Result any](m *Member, payload []byte, run func(*config.Config, Args) (*Result, error)) *wire.Reply {
+	var args Args
+	if err := json.Unmarshal(payload, &args); err != nil {
+		return wire.Fail(err)
+	}
+	return m.read(func(c *config.Config) *wire.Reply { return result(run(c, args)) })
 }
 
 // order runs a command that changes plans. It may touch any route, so it gets a draft in which none is claimed.
@@ -104,7 +122,11 @@ func order[Args, Result any](t *term, payload []byte, run func(*draft, *Args) (*
 		if !d.untouched() {
 			return nil
 		}
-		return result(run(d, &args))
+		value, err := run(d, &args)
+		if errors.Is(err, errUnmeasured) {
+			return nil
+		}
+		return result(value, err)
 	})
 }
 

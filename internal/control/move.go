@@ -80,11 +80,7 @@ func (d *draft) choose(m *admin.Move, start config.Time, from, to config.ServerI
 	case len(routes) == 0:
 		return nil, 0, fmt.Errorf("nothing to move: at that time %s owns all of those routes already", m.To)
 	}
-	if i := slices.IndexFunc(routes, func(r *config.Route) bool { return len(r.Planned) >= maxPlanned }); i >= 0 {
-		name := d.config.Bucket(routes[i].Span.Bucket).Name
-		return nil, 0, fmt.Errorf("bucket %q already has %d planned windows: wait for some, or cancel them", name, len(routes[i].Planned))
-	}
-	return routes, skipped, nil
+	return routes, skipped, d.checkRoom(routes)
 }
 
 // candidates returns the routes of the bucket if one is named, else those that involve from, else all.
@@ -93,10 +89,7 @@ func (d *draft) candidates(bucket string, from config.ServerID) (routes []*confi
 	case bucket != "":
 		return routesNamed(d.config, bucket)
 	case from != 0:
-		for _, id := range d.term.servers[from].routes.sorted() {
-			routes = append(routes, d.config.Route(id))
-		}
-		return routes, nil
+		return d.routesOn(from), nil
 	}
 	return slices.Collect(d.config.Routes()), nil
 }
@@ -107,4 +100,12 @@ func routesNamed(c *config.Config, bucket string) ([]*config.Route, error) {
 		return nil, fmt.Errorf("there is no bucket %q", bucket)
 	}
 	return routesOf(c, b), nil
+}
+
+// routesOn returns the routes that name a server in any window, in order.
+func (d *draft) routesOn(server config.ServerID) (routes []*config.Route) {
+	for _, id := range d.term.servers[server].routes.sorted() {
+		routes = append(routes, d.config.Route(id))
+	}
+	return routes
 }

@@ -41,7 +41,7 @@ type cost struct {
 	tooManyDown int // those that are down, past the number tolerated
 	clashes     int
 	down        int
-	load        int
+	load        float64 // routes, by weight
 }
 
 func (c cost) below(o cost) bool {
@@ -68,7 +68,7 @@ type search struct {
 func (s *search) costOf(owners config.Owners) cost {
 	c := cost{clashes: s.clashes(owners)}
 	for _, id := range owners {
-		if c.load += s.load[id]; id != 0 && s.health[id] != up {
+		if c.load += float64(s.load[id]+1) / s.weight[id]; id != 0 && s.health[id] != up {
 			c.down++
 		}
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/admin"
@@ -53,8 +54,39 @@ func (d *draft) makePlan(o admin.Order, fill func(*config.Plan) error) (*admin.M
 
 // handOver adds to a plan that r passes to the given owners at its start.
 func (d *draft) handOver(plan *config.Plan, r *config.Route, to config.Owners) {
-	plan.Handovers = append(plan.Handovers, config.Handover{Span: r.Span, From: ownersAt(r, plan.Start), To: to})
-	plan.Routes++
+	note(plan, config.Handover{Span: r.Span, From: ownersAt(r, plan.Start), To: to}, d.term.loads.of(r).bytes)
+}
+
+// note adds the handover of a route of the given size to a plan. A loan copies no old bytes.
+func note(plan *config.Plan, h config.Handover, bytes float64) {
+	plan.Handovers, plan.Routes = append(plan.Handovers, h), plan.Routes+1
+	if plan.End == 0 {
+		plan.Bytes += int64(bytes) * int64(newcomers(h.From, h.To))
+	}
+}
+
+// newcomers counts the owners in next that are not in old.
+func newcomers(old, next config.Owners) int { return len(slices.DeleteFunc(next[:], old.Has)) }
+
+// checkRoom refuses to plan more for routes that have too many plans.
+func (d *draft) checkRoom(routes []*config.Route) error {
+	if i := slices.IndexFunc(routes, func(r *config.Route) bool { return len(r.Planned) >= maxPlanned }); i >= 0 {
+		name := d.config.Bucket(routes[i].Span.Bucket).Name
+		return fmt.Errorf("bucket %q already has %d planned windows: wait for some, or cancel them", name, len(routes[i].Planned))
+	}
+	return nil
+}
+
+// planNamed finds a plan by the id that operators see.
+func planNamed(c *config.Config, name string) (*config.Plan, error) {
+	id, err := config.ParsePlanID(name)
+	switch plan := c.Plan(id); {
+	case err != nil || plan != nil:
+		return plan, err
+	case id != 0 && id <= c.LastPlan:
+		return nil, fmt.Errorf("plan %v is too old to be remembered", id)
+	}
+	return nil, fmt.Errorf("there is no plan %v", id)
 }
 
 // schedule plans the windows of one of a plan's handovers.
@@ -97,7 +129,7 @@ func (d *draft) makeRoomForPlan(routes int) error {
 	fits := func() bool { return plans <= maxPlans && handovers <= maxHandovers }
 	var forget []config.PlanID
 	for p := range d.config.Plans() {
-		if !fits() && d.term.pending[p.ID] == 0 && p.Bucket == 0 {
+		if !fits() && d.term.pending[p.ID] == 0 && p.Bucket == 0 && !d.stillDrains(p) {
 			forget, plans, handovers = append(forget, p.ID), plans-1, handovers-len(p.Handovers)
 		}
 	}
@@ -106,4 +138,9 @@ func (d *draft) makeRoomForPlan(routes int) error {
 	}
 	d.delta.ForgetPlans = forget
 	return nil
+}
+
+// stillDrains reports whether someone may be waiting on the plan for its server to be empty.
+func (d *draft) stillDrains(p *config.Plan) bool {
+	return p.Server != 0 && d.leaving(p.Server) && len(d.term.servers[p.Server].routes) > 0
 }

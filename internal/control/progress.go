@@ -94,7 +94,8 @@ func (d *draft) advance(r *config.Route, tallies []tally) record.WindowNum {
 	settled, last := r.Settled, r.Last()
 	var final tally
 	for _, t := range tallies {
-		if count(t.pulled) >= config.Quorum {
+		// What was pulled onto disks that are written off is gone.
+		if count(t.pulled) >= config.Quorum && r.Window(t.window).Quorum() == config.Quorum {
 			settled = max(settled, t.window)
 		}
 		if t.window == last.Num {

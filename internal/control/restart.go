@@ -23,12 +23,19 @@ func (d *draft) register(req *wire.Register) *wire.Reply {
 	if boot.Name == "" {
 		return wire.Fail(errors.New("a server needs a name"))
 	}
-	if slices.ContainsFunc(d.delta.Boots, func(b config.Boot) bool { return b.Name == boot.Name }) {
+	if err := config.CheckWeight(boot.Weight); err != nil {
+		return wire.Fail(err)
+	}
+	if len(d.delta.GiveUp) > 0 || slices.ContainsFunc(d.delta.Boots, func(b config.Boot) bool { return b.Name == boot.Name }) {
 		return nil
 	}
 	switch s := d.config.ServerNamed(boot.Name); {
 	case s == nil && req.Previous == 0, s != nil && req.Previous == s.Boot:
 		d.delta.Boots = append(d.delta.Boots, boot)
+		// A drained server that comes back with another disk is a new machine under an old name.
+		if s != nil && s.Leaves != 0 && !boot.Intact && len(d.term.servers[s.ID].routes) == 0 {
+			d.delta.Leave = append(d.delta.Leave, config.Leaving{Server: s.ID})
+		}
 		return &wire.Reply{}
 	case s != nil && req.Previous < s.Boot && s.Log == boot.Log:
 		return &wire.Reply{Version: s.Boot}
@@ -92,7 +99,7 @@ func (d *draft) vouch(r *config.Route, settled record.WindowNum) {
 			trouble := slices.ContainsFunc(w.Owners[:], func(other config.ServerID) bool {
 				return other != id && (d.health[other] == down || !counts(w, other))
 			})
-			if trouble || settled < r.Last().Num && d.lastedFor(r, stalledAfter) {
+			if trouble || settled < r.Last().Num && d.passed(r, d.term.routes[r.ID].unsettled+stalledAfter) {
 				vouched = append(vouched, id)
 				d.delta.Vouch = append(d.delta.Vouch, config.Vouching{Route: r.ID, Server: id})
 			}

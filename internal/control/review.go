@@ -16,6 +16,9 @@ const (
 	closedFor = 3 * time.Second
 	// maxUnsettled stops plans from lengthening the run of windows that every request must consult.
 	maxUnsettled = 8
+	// A route with more than maxChain windows gets no planned one until the last completes, or has had floorWait to.
+	maxChain  = 32
+	floorWait = time.Hour
 
 	// A plan that starts within planNear makes a periodic renewal needless, whose new floor would void the pre-copy.
 	planNear = 5 * time.Minute
@@ -49,7 +52,7 @@ func (d *draft) review(r *config.Route, tallies []tally) {
 // fixPlanned fixes the first planned window that is due and could serve. Any before it, which wait for servers that
 // are down, are dropped: its owners already include what they would have changed.
 func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
-	if d.health.up(r.Last().Owners) < config.Quorum || r.Last().Num-settled >= maxUnsettled {
+	if d.health.up(r.Last().Owners) < config.Quorum || r.Last().Num-settled >= maxUnsettled || d.heldForFloor(r) {
 		return false
 	}
 	for i, p := range r.Planned {
@@ -67,6 +70,13 @@ func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
 		}
 	}
 	return false
+}
+
+// heldForFloor keeps moves that come faster than they complete from starving the floor, without which nothing is forgotten.
+// It holds only where waiting helps: a loan, or a window with an owner down, would not complete anyway.
+func (d *draft) heldForFloor(r *config.Route) bool {
+	last := r.Last()
+	return len(r.Windows) > maxChain && !last.Loan && d.health.up(last.Owners) == len(last.Owners) && !d.lastedFor(r, floorWait)
 }
 
 // renewalDue returns when a window that starts at start is to be followed by a periodic renewal.

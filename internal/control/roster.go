@@ -63,7 +63,12 @@ func (r *roster) hear(from wire.Sender, report *wire.Report) {
 			from.Log = old.Log
 		}
 	}
-	r.beats[from.Server] = beat{from, r.rt.Elapsed(), report.Usage, time.Duration(report.Clock - config.TimeOf(r.rt.Now()))}
+	// A server that cannot hear the answers is of no use to its routes, so only a report that echoes a term is a heartbeat.
+	at := r.rt.Elapsed()
+	if report.Term == 0 {
+		at = r.beats[from.Server].at
+	}
+	r.beats[from.Server] = beat{from, at, report.Usage, time.Duration(report.Clock - config.TimeOf(r.rt.Now()))}
 }
 
 // last returns the beat of the server's present boot.

@@ -60,7 +60,11 @@ func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []
 		add(renewalStart(), r.Last().Owners, renewal)
 	}
 	for _, p := range r.Planned {
-		add(p.Start, p.Owners, admin.Window{State: admin.Planned, Plan: p.Plan.String(), Loan: p.Loan})
+		w := admin.Window{State: admin.Planned, Loan: p.Loan}
+		if c.Plan(p.Plan) != nil {
+			w.Plan = p.Plan.String()
+		}
+		add(p.Start, p.Owners, w)
 	}
 	if !renewsFirst {
 		add(renewalStart(), ownersAt(r, endOfTime), renewal)

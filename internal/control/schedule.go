@@ -60,15 +60,20 @@ func onLoan(toCome []step) bool {
 	return false
 }
 
-// reschedule replaces a route's planned windows by those that the steps make.
-func (d *draft) reschedule(r *config.Route, steps []step) {
+// arrange sorts the steps, and returns the planned windows that they make.
+func (d *draft) arrange(r *config.Route, steps []step) []config.Planned {
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.Start, b.Start) })
 	planned, owners := make([]config.Planned, len(steps)), r.Last().Owners
 	for i, s := range steps {
 		owners = s.on(owners, d.placement().copysets)
 		planned[i] = config.Planned{Plan: s.Plan, Start: s.Start, Owners: owners, Back: s.Back, Loan: onLoan(steps[i+1:])}
 	}
-	same := 0
+	return planned
+}
+
+// reschedule replaces a route's planned windows by those that the steps make.
+func (d *draft) reschedule(r *config.Route, steps []step) {
+	planned, same := d.arrange(r, steps), 0
 	for same < min(len(planned), len(r.Planned)) && planned[same] == r.Planned[same] {
 		same++
 	}

@@ -8,6 +8,9 @@ import (
 	"baton.example/baton/internal/config"
 )
 
+// splitBatch bounds the routes that split by themselves in one round.
+const splitBatch = 16
+
 // split plans the split of a bucket. What it says will move is a forecast, since owners are chosen when it happens.
 func (d *draft) split(s *admin.Split) (*admin.Moved, error) {
 	return d.makePlan(s.Order, func(plan *config.Plan) error {
@@ -16,8 +19,7 @@ func (d *draft) split(s *admin.Split) (*admin.Moved, error) {
 			return err
 		}
 		plan.Kind, plan.Bucket = config.Split, routes[0].Span.Bucket
-		forecast := d.term.newDraft()
-		if forecast.carryOut(plan, routes); plan.Splits == 0 {
+		if d.term.newDraft().halve(plan, routes); plan.Splits == 0 {
 			return fmt.Errorf("bucket %q has %d routes, the most that it can have", s.Bucket, len(routes))
 		}
 		plan.Handovers = nil
@@ -36,20 +38,70 @@ func (d *draft) splitAsPlanned() {
 		if plan.Start > d.now || slices.ContainsFunc(routes, func(r *config.Route) bool { return r.Last().Closed }) {
 			continue
 		}
-		d.carryOut(&plan, routes)
+		d.halve(&plan, routes)
 		plan.Bucket = 0
 		d.delta.PutPlans = append(d.delta.PutPlans, plan)
 		return
 	}
 }
 
-// carryOut halves those of the routes that are wide enough, and notes in the plan what it did.
-func (d *draft) carryOut(plan *config.Plan, routes []*config.Route) {
-	plan.Splits = 0
-	for _, r := range routes {
-		if r.CanSplit() {
-			d.delta.Split, d.claimed[r.ID] = append(d.delta.Split, r.ID), struct{}{}
-			plan.Splits++
+// splitOutgrown splits routes that are too large or too hot. It leaves alone those with a handover to come or under
+// way, so that it never keeps a window from completing.
+func (d *draft) splitOutgrown() {
+	var routes []*config.Route
+	for _, id := range d.term.loads.due(d.elapsed) {
+		r := d.config.Route(id)
+		if r == nil || len(routes) == splitBatch {
+			continue
+		}
+		calm := len(r.Windows) == 1 || len(r.Windows) == 2 && r.Last().Periodic
+		if calm && len(r.Planned) == 0 && !r.Last().Closed && d.health.up(r.Last().Owners) == len(config.Owners{}) {
+			routes = append(routes, r)
 		}
 	}
+	if len(routes) > 0 {
+		d.halve(&config.Plan{}, routes)
+	}
+}
+
+// halve splits those of the routes that are wide enough, plans to spread the upper halves, and notes both in the plan.
+// It must make the draft's only splits, as it foretells the halves' ids.
+func (d *draft) halve(plan *config.Plan, routes []*config.Route) {
+	plan.Splits, plan.Routes, plan.Bytes = 0, 0, 0
+	scales, last, start := d.weigh(), d.config.LastRoute, d.now+config.Time(fixAhead)
+	shares := map[*config.Bucket][]float64{}
+	for _, r := range routes {
+		if !r.CanSplit() {
+			continue
+		}
+		d.delta.Split, d.claimed[r.ID] = append(d.delta.Split, r.ID), struct{}{}
+		_, upper := r.Halves(last, d.config.Version+1)
+		last, plan.Splits = upper.ID, plan.Splits+1
+		if r.Last().Loan || len(r.Planned) >= maxPlanned {
+			continue
+		}
+		b := d.config.Bucket(r.Span.Bucket)
+		if shares[b] == nil {
+			shares[b] = d.sharesOf(b, start)
+		}
+		p := d.parcelOf(r, start)
+		p.route, p.bytes, p.ops = upper, p.bytes/2, p.ops/2
+		h := config.Handover{Span: upper.Span, From: p.owners}
+		scales.spread(p, shares[b])
+		if h.To = keepPlaces(h.From, p.owners); h.To != h.From {
+			note(plan, h, p.bytes)
+			d.schedule(upper, &config.Plan{ID: plan.ID, Start: start}, h)
+		}
+	}
+}
+
+// sharesOf returns, by server id, the part of a bucket's hashes that each will own at a time to come.
+func (d *draft) sharesOf(b *config.Bucket, at config.Time) []float64 {
+	shares := make([]float64, len(d.health))
+	for _, r := range routesOf(d.config, b) {
+		for _, id := range ownersAt(r, at) {
+			shares[id] += width(r)
+		}
+	}
+	return shares
 }

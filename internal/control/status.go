@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
@@ -17,13 +18,25 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		b, _ := m.roster.last(server)
 		s.Servers = append(s.Servers, admin.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
+			Weight: cmp.Or(server.Weight, 1),
 			Health: judged.describe(server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
 		})
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
+	named := make([]bool, c.ServerCount()+1)
 	for r := range c.Routes() {
 		countRoute(s, c, r, now)
+		countRisks(s, c, r, now)
+		for _, id := range config.OwnersOf(r.Windows) {
+			named[id] = true
+		}
+		for _, id := range r.Last().Owners {
+			s.Servers[id-1].Bytes += int64(t.loads.of(r).bytes)
+		}
 		for _, p := range r.Planned {
+			for _, id := range p.Owners {
+				named[id] = true
+			}
 			pending[p.Plan]++
 			if p.Start < now {
 				overdue[p.Plan]++
@@ -38,6 +51,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		}
 		s.Plans = append(s.Plans, admin.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
+	countLeavers(s, c, named)
 	// Shorter names first puts s2 before s10.
 	slices.SortFunc(s.Servers, func(a, b admin.Server) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
@@ -89,4 +103,35 @@ func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.T
 	if more || !last.Periodic && r.Floor() < last.Num {
 		s.Awaited.Complete++
 	}
+}
+
+// countRisks needs s.Servers in order of id.
+func countRisks(s *admin.Status, c *config.Config, r *config.Route, now config.Time) {
+	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != admin.Down }
+	if copies(c, r, alive) < len(config.Owners{}) {
+		s.Routes.Short++
+	}
+	if !serves(c, r, alive) {
+		s.Routes.Refusing++
+	}
+	if age := time.Duration(now - r.Windows[0].Start); age > s.FloorAge {
+		s.FloorAge, s.FloorBucket = age, c.Bucket(r.Span.Bucket).Name
+	}
+}
+
+// countLeavers marks the servers that are leaving, and drops those that have left: drained, and then switched off.
+func countLeavers(s *admin.Status, c *config.Config, named []bool) {
+	withRoutes, missing := 0, 0
+	for i := range s.Servers {
+		switch server := &s.Servers[i]; {
+		case c.Server(server.ID).Leaves != 0:
+			server.Draining, server.Drained = named[server.ID], !named[server.ID]
+		case named[server.ID]:
+			if withRoutes++; server.Health == admin.Down {
+				missing++
+			}
+		}
+	}
+	s.MassOutage = inMassOutage(withRoutes, missing)
+	s.Servers = slices.DeleteFunc(s.Servers, func(server admin.Server) bool { return server.Drained && server.Health != admin.Up })
 }

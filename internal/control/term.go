@@ -15,29 +15,32 @@ const (
 	tick = 50 * time.Millisecond
 	// rivalPoll is how often a controller that writes nothing looks whether another one has.
 	rivalPoll = 250 * time.Millisecond
+	// choreEvery is how often it looks for servers to replace and routes to split.
+	choreEvery = 500 * time.Millisecond
 )
 
 type routeSet map[config.RouteID]struct{}
 
-// term is one member's spell as the controller. Handlers use id, requests, progress and health.
+// term is one member's spell as the controller. Handlers use id, requests, progress, loads and health.
 // All else belongs to the member's task.
 type term struct {
 	member   *Member
 	id       uint64
 	requests *queue
 	progress *progress
+	loads    *loads
 	health   atomic.Pointer[healths] // as of the last round
 
-	began, polled time.Duration
-	config        *config.Config
-	settings      config.Settings // that the agendas were drawn up under
-	servers       []serverState   // indexed by id
-	routes        map[config.RouteID]routeState
-	pending       map[config.PlanID]int // planned windows
-	splits        []config.PlanID       // the plans whose split is still to come
-	copysets      *copysets             // nil until needed, and again when the servers change
-	renewals      pacer
-	driver        driverState // of the redeploy
+	began, polled, chored time.Duration
+	config                *config.Config
+	settings              config.Settings // that the agendas were drawn up under
+	servers               []serverState   // indexed by id
+	routes                map[config.RouteID]routeState
+	pending               map[config.PlanID]int // planned windows
+	splits                []config.PlanID       // the plans whose split is still to come
+	copysets              *copysets             // nil until needed, and again when the servers change
+	renewals              pacer
+	driver                driverState // of the redeploy
 
 	// A route is reviewed when it is dirty: it has changed, or a server of its has, or there is news, or a time has come.
 	dirty     routeSet
@@ -46,19 +49,20 @@ type term struct {
 }
 
 type serverState struct {
-	boot   config.Version
-	zone   string
-	seen   time.Duration // when this term first saw that boot
-	heard  bool          // it registered in this term, which is as good as a report
-	health health
-	routes routeSet // those whose review depends on this server
-	load   int      // how many routes it will own once every plan has run
+	boot      config.Version
+	seen      time.Duration // when this term first saw that boot
+	heard     bool          // it registered in this term, which is as good as a report
+	health    health
+	downSince time.Duration
+	routes    routeSet // those that name it in any window, fixed or planned
+	load      int      // how many routes it will own once every plan has run
 }
 
 type routeState struct {
-	last record.WindowNum
-	seen time.Duration // when this term first saw that window
-	turn time.Duration // when it may be renewed, once that is due; 0 until then
+	last      record.WindowNum
+	seen      time.Duration // when this term first saw that window
+	unsettled time.Duration // since when it has waited for a window to settle
+	turn      time.Duration // when it may be renewed, once that is due; 0 until then
 }
 
 func newTerm(m *Member) *term {
@@ -67,6 +71,7 @@ func newTerm(m *Member) *term {
 		member: m, id: m.rt.Uint64() | 1, config: &config.Config{}, settings: c.Settings,
 		requests: &queue{rt: m.rt, wake: m.wake},
 		progress: &progress{tallies: map[config.RouteID][]tally{}, news: routeSet{}},
+		loads:    &loads{readings: map[config.RouteID][]reading{}, outgrown: map[config.RouteID]time.Duration{}},
 		servers:  make([]serverState, 1), routes: map[config.RouteID]routeState{}, pending: map[config.PlanID]int{},
 		dirty: routeSet{}, byClock: newAgenda[config.Time](), byElapsed: newAgenda[time.Duration](),
 	}
@@ -94,32 +99,20 @@ func (t *term) observe(next *config.Config, changed []config.RouteID) {
 	now := t.member.rt.Elapsed()
 	for s := range next.Servers() {
 		if int(s.ID) == len(t.servers) {
-			t.servers, t.copysets = append(t.servers, serverState{routes: routeSet{}}), nil
+			t.servers = append(t.servers, serverState{routes: routeSet{}})
+		}
+		old := t.config.Server(s.ID)
+		if old == nil || old.Zone != s.Zone || old.Weight != s.Weight || old.Leaves != s.Leaves {
+			t.copysets = nil
 		}
 		if state := &t.servers[s.ID]; state.boot != s.Boot {
-			if state.zone != s.Zone {
-				t.copysets = nil
-			}
-			state.boot, state.zone, state.seen, state.heard = s.Boot, s.Zone, now, t.config.Version != 0
+			// Giving up on a server changes its boot too, but not its log.
+			state.boot, state.seen, state.heard = s.Boot, now, t.config.Version != 0 && (old == nil || old.Log != s.Log)
 			maps.Copy(t.dirty, state.routes)
 		}
 	}
 	for _, id := range changed {
-		t.dirty[id] = struct{}{}
-		if old := t.config.Route(id); old != nil {
-			t.index(old, -1)
-		}
-		r := next.Route(id)
-		if r == nil {
-			delete(t.routes, id)
-			t.byClock.remove(id)
-			t.byElapsed.remove(id)
-			continue
-		}
-		t.index(r, +1)
-		if t.routes[id].last != r.Last().Num {
-			t.routes[id] = routeState{last: r.Last().Num, seen: now}
-		}
+		t.observeRoute(id, next, now)
 	}
 	t.splits = t.splits[:0]
 	for p := range next.Plans() {
@@ -128,6 +121,32 @@ func (t *term) observe(next *config.Config, changed []config.RouteID) {
 		}
 	}
 	t.config = next
+}
+
+func (t *term) observeRoute(id config.RouteID, next *config.Config, now time.Duration) {
+	t.dirty[id] = struct{}{}
+	old, r := t.config.Route(id), next.Route(id)
+	if old != nil {
+		t.index(old, -1)
+	}
+	if r == nil {
+		delete(t.routes, id)
+		t.byClock.remove(id)
+		t.byElapsed.remove(id)
+		if old != nil {
+			t.loads.forget(id, next.RoutesIn(old.Span))
+		}
+		return
+	}
+	t.index(r, +1)
+	state := t.routes[id]
+	if state.last != r.Last().Num {
+		state.last, state.seen, state.turn = r.Last().Num, now, 0
+	}
+	if old == nil || old.Settled != r.Settled || old.Settled == old.Last().Num {
+		state.unsettled = now
+	}
+	t.routes[id] = state
 }
 
 // index adds a route to the counts and sets, or with a sign of -1 takes it out.
@@ -141,7 +160,7 @@ func (t *term) index(r *config.Route, sign int) {
 			}
 		}
 	}
-	for _, w := range r.Consulted(r.Last().Num) {
+	for _, w := range r.Windows {
 		involve(w.Owners)
 	}
 	for _, p := range r.Planned {
@@ -171,6 +190,7 @@ func (t *term) checkHealth() {
 			continue
 		}
 		if all[s.ID] == down {
+			state.downSince = now
 			t.member.opts.Log.Warn("a server is down", "server", s.Name)
 		} else if state.health == down {
 			t.member.opts.Log.Info("a server is up again", "server", s.Name)
@@ -197,9 +217,7 @@ func (t *term) round() {
 	d := t.newDraft()
 	decided, deferred := d.decide(t.requests.take())
 	t.requests.putBack(deferred)
-	if d.untouched() {
-		d.splitAsPlanned()
-	}
+	d.chores()
 	reviewed := d.reviewDirty()
 
 	err := d.commit(len(decided) > 0)

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+)
+
+// soon leaves the new owners a moment to copy ahead.
+const soon = 5 * time.Second
+
+// orderFlags adds --in, --at and --dry-run. The function that it returns reads them.
+func orderFlags(cmd *cobra.Command, defaultIn time.Duration) func() (admin.Order, error) {
+	var order admin.Order
+	flags := cmd.Flags()
+	flags.DurationVar(&order.In, "in", defaultIn, "start this long from now")
+	flags.TimeVar(&order.At, "at", time.Time{}, []string{time.RFC3339}, "start at this `TIME`, such as 2030-01-31T04:00:00Z")
+	flags.BoolVar(&order.DryRun, "dry-run", false, "say what would move, and change nothing")
+	return func() (admin.Order, error) {
+		if flags.Changed("at") {
+			if flags.Changed("in") || order.At.IsZero() {
+				return order, errors.New("--at needs a time to come, and cannot be combined with --in")
+			}
+			order.In = 0
+		}
+		return order, order.Check()
+	}
+}
+
+// outcome is the result of a command that makes a plan and may see it through.
+type outcome struct {
+	*admin.Moved
+	Complete bool `json:"complete"`
+}
+
+// planning adds the flags of such a command. The function that it returns places the order and follows the plan.
+// A plan for later is not waited for, unless always is set or --wait is given.
+func planning(cmd *cobra.Command, defaultIn time.Duration, always bool) func(*admin.Client, func(admin.Order) (*admin.Moved, error)) (outcome, error) {
+	flags, readOrder := cmd.Flags(), orderFlags(cmd, defaultIn)
+	usage := "return only once the handovers are complete"
+	if !always {
+		usage += "; off if --in or --at is given"
+	}
+	wait := flags.Bool("wait", true, usage)
+	timeout := flags.Duration("timeout", 0, "stop waiting, and fail, after this long; the plan goes on")
+	return func(client *admin.Client, place func(admin.Order) (*admin.Moved, error)) (outcome, error) {
+		order, err := readOrder()
+		if err != nil {
+			return outcome{}, err
+		}
+		if !flags.Changed("timeout") {
+			*timeout = env.Forever
+		}
+		moved, err := place(order)
+		later := !always && !flags.Changed("wait") && (flags.Changed("in") || flags.Changed("at"))
+		if err != nil || order.DryRun || !*wait || later {
+			return outcome{Moved: moved}, err
+		}
+		showMoved(cmd.ErrOrStderr(), moved)
+		bar := newProgressBar(cmd.ErrOrStderr())
+		defer bar.end()
+		progress, err := client.Follow(cmd.Context(), moved.Plan, *timeout, bar.show)
+		if err != nil {
+			return outcome{}, err
+		}
+		return outcome{&progress.Moved, true}, nil
+	}
+}
+
+func showOutcome(w io.Writer, o outcome) {
+	switch {
+	case o.Moved == nil:
+		fmt.Fprintln(w, "The server takes routes again. Run rebalance to give it some.")
+	case !o.Complete:
+		showMoved(w, o.Moved)
+	case o.Kind == config.Drain:
+		fmt.Fprintf(w, "Plan %s is complete: the server holds nothing that is needed, and may be destroyed.\n", o.Plan)
+	default:
+		fmt.Fprintf(w, "Plan %s is complete.\n", o.Plan)
+	}
+}
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain SERVER",
+		Short: "Move everything off a server, and return once it may be destroyed",
+		Args:  cobra.ExactArgs(1),
+	}
+	run := planning(cmd, soon, true)
+	undo := cmd.Flags().Bool("undo", false, "let a drained server take routes again")
+	for _, other := range []string{"in", "at", "dry-run"} {
+		cmd.MarkFlagsMutuallyExclusive("undo", other)
+	}
+	return operate(cmd, func(client *admin.Client, args []string) (outcome, error) {
+		if *undo {
+			return outcome{Complete: true}, client.Undrain(args[0])
+		}
+		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Drain(admin.Drain{Order: o, Server: args[0]}) })
+	}, showOutcome)
+}
+
+func rebalanceCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "rebalance", Short: "Even out the servers' bytes and requests, by weight", Args: cobra.NoArgs}
+	run := planning(cmd, soon, false)
+	return operate(cmd, func(client *admin.Client, _ []string) (outcome, error) {
+		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Rebalance(admin.Rebalance{Order: o}) })
+	}, showOutcome)
+}
+
+func splitCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "split BUCKET", Short: "Halve each of a bucket's routes, and spread the halves", Args: cobra.ExactArgs(1)}
+	run := planning(cmd, 0, false)
+	return operate(cmd, func(client *admin.Client, args []string) (outcome, error) {
+		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Split(admin.Split{Order: o, Bucket: args[0]}) })
+	}, showOutcome)
+}

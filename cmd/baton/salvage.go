@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/admin"
+)
+
+func salvageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "salvage [SERVER...]",
+		Short: "Give up on servers, so that routes which have lost two owners serve what is left",
+		Long: `Give up on servers, so that routes which have lost two owners serve what is left.
+
+Name the servers that are gone for good. One that came back with an empty disk need not be named.
+Without --accept-data-loss it only says what may be lost. If a server can be started with its disk, do that instead.`,
+	}
+	confirm := cmd.Flags().Bool("accept-data-loss", false, "go ahead; this cannot be undone")
+	return operate(cmd, func(client *admin.Client, args []string) (*admin.Salvaged, error) {
+		return client.Salvage(admin.Salvage{Servers: args, Confirm: *confirm})
+	}, showSalvaged)
+}
+
+func showSalvaged(w io.Writer, s *admin.Salvaged) {
+	if len(s.Routes) == 0 {
+		fmt.Fprintln(w, "No route needs salvaging.")
+	} else {
+		fmt.Fprintln(w, "BUCKET\tHASHES\tSIZE\tWHAT IS AT STAKE")
+	}
+	for _, r := range s.Routes {
+		stake := fmt.Sprintf("writes and deletions since %s that had not reached %s", timeText(r.Since), r.Survivor)
+		switch {
+		case r.Everything:
+			stake = "every file"
+		case r.Survivor == "":
+			stake = "any write or deletion since " + timeText(r.Since)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", r.Bucket, hashesText(r.From, r.To), byteCount(r.Bytes), stake)
+	}
+	if len(s.Routes) > 0 {
+		fmt.Fprintln(w, "\nA lost write leaves the key's older value, and a lost deletion brings a file back.")
+	}
+	switch {
+	case !s.Done && len(s.Routes)+len(s.Servers) > 0:
+		fmt.Fprintln(w, "Nothing has changed. To go ahead, make sure that the lost servers are switched off, and add --accept-data-loss.")
+	case len(s.Servers) > 0:
+		fmt.Fprintf(w, "Given up for good: %s. Salvaged: %s.\n", strings.Join(s.Servers, " "), routeCount(len(s.Routes)))
+	case len(s.Routes) > 0:
+		fmt.Fprintf(w, "Salvaged: %s.\n", routeCount(len(s.Routes)))
+	}
+}

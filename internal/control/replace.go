@@ -1,0 +1,163 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"baton.example/baton/internal/config"
+)
+
+// massOutage is the fewest servers whose loss can be a mass outage. They must also be a third of those with routes.
+const massOutage = 3
+
+// inMassOutage reports whether so many servers are down that a zone or the network has failed, and not their disks.
+// Copying all that they hold would fill the others, and would most likely be in vain.
+func inMassOutage(withRoutes, down int) bool { return down >= massOutage && 3*down >= withRoutes }
+
+// departures says, by server id, who is to lose its routes now: those whose drain has begun, and the dead.
+func (d *draft) departures() (drained, dead []bool) {
+	drained, dead = make([]bool, len(d.health)), make([]bool, len(d.health))
+	withRoutes, missing := 0, 0
+	for s := range d.config.Servers() {
+		state := &d.term.servers[s.ID]
+		drained[s.ID] = s.Leaves != 0 && s.Leaves <= d.now
+		if len(state.routes) == 0 || drained[s.ID] {
+			continue
+		}
+		if withRoutes++; d.health[s.ID] == down && !d.resting(s.ID) {
+			missing++
+			dead[s.ID] = d.elapsed-state.downSince >= d.config.Settings.ReplaceAfter
+		}
+	}
+	if inMassOutage(withRoutes, missing) {
+		clear(dead)
+	}
+	return drained, dead
+}
+
+// copies counts the servers that are up and can be relied on to hold all of a route. Only the floor's owners have
+// proved that they hold the old bytes, and only the last window's get the new ones.
+func copies(c *config.Config, r *config.Route, alive func(config.ServerID) bool) int {
+	fewest := len(config.Owners{})
+	for _, w := range []*config.Window{&r.Windows[0], r.Last()} {
+		fewest = min(fewest, w.Votes(votersOf(c, w.Owners[:], alive)))
+	}
+	return fewest
+}
+
+// serves reports whether every window that requests consult has a quorum of servers that are up and can count.
+func serves(c *config.Config, r *config.Route, alive func(config.ServerID) bool) bool {
+	windows := r.Consulted(r.Last().Num)
+	return config.Covered(windows, votersOf(c, config.OwnersOf(windows), alive))
+}
+
+// votersOf returns those of the servers that are alive, as they would count once vouched for.
+func votersOf(c *config.Config, servers []config.ServerID, alive func(config.ServerID) bool) []config.Voter {
+	voters := make([]config.Voter, 0, len(servers))
+	for _, id := range servers {
+		if alive(id) {
+			voters = append(voters, config.Voter{Server: id, Since: c.Server(id).Lost})
+		}
+	}
+	return voters
+}
+
+// replace plans routes off the servers that are drained or dead. At most replace-routes are on their way off dead
+// servers at once, and those with fewest copies go first. A route that does not serve cannot be helped.
+func (d *draft) replace() {
+	drained, dead := d.departures()
+	affected := routeSet{}
+	for id := range dead {
+		if drained[id] || dead[id] {
+			maps.Copy(affected, d.term.servers[id].routes)
+		}
+	}
+	start, room := d.now+config.Time(fixAhead), d.config.Settings.ReplaceRoutes
+	isDead, isDrained := func(id config.ServerID) bool { return dead[id] }, func(id config.ServerID) bool { return drained[id] }
+	alive := func(id config.ServerID) bool { return d.health[id] == up }
+	var waiting []*parcel
+	for _, id := range affected.sorted() {
+		switch r := d.config.Route(id); {
+		case !serves(d.config, r, alive) || len(r.Planned) > 2*maxPlanned:
+		case willOwn(r, start, isDead) || willOwn(r, start, isDrained):
+			waiting = append(waiting, d.parcelOf(r, start))
+		case slices.ContainsFunc(config.OwnersOf(r.Windows), isDead):
+			room--
+		}
+	}
+	slices.SortStableFunc(waiting, func(p, q *parcel) int {
+		return cmp.Compare(copies(d.config, p.route, alive), copies(d.config, q.route, alive))
+	})
+	var e *evictor
+	for _, p := range waiting {
+		capped := !willOwn(p.route, start, isDrained)
+		if capped && room <= 0 {
+			continue
+		}
+		if e == nil {
+			e = &evictor{d, d.weigh(), start, make([]float64, len(dead)), func(id config.ServerID) bool { return dead[id] || drained[id] }}
+		}
+		if e.evict(p) && capped {
+			room--
+		}
+	}
+}
+
+// willOwn reports whether any such server owns the route at a time to come, or after it.
+func willOwn(r *config.Route, at config.Time, such func(config.ServerID) bool) bool {
+	owners := ownersAt(r, at)
+	return slices.ContainsFunc(owners[:], such) ||
+		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Start > at && slices.ContainsFunc(p.Owners[:], such) })
+}
+
+// evictor takes servers out of routes from one start on.
+type evictor struct {
+	*draft
+	scales   *scales
+	start    config.Time
+	incoming []float64 // the bytes that it has sent to each server
+	gone     func(config.ServerID) bool
+}
+
+// evict reports whether it changed the route's plans.
+func (e *evictor) evict(p *parcel) bool {
+	r := p.route
+	steps := stepsOf(r)
+	for i := range steps {
+		s := &steps[i]
+		// A loan that is out ends now, since no third copy is made while it lasts.
+		if s.Back && !slices.ContainsFunc(steps[:i], func(lend step) bool { return lend.Plan == s.Plan }) {
+			s.Start = min(s.Start, e.start)
+		}
+		// Whoever would have made way for a server that is gone stays. So a borrower takes a lost lender's place.
+		for place, id := range s.Owners {
+			if e.gone(id) && !s.Owners.Has(s.from[place]) {
+				s.Owners[place] = s.from[place]
+			}
+		}
+	}
+	after := *r
+	after.Planned = e.arrange(r, steps)
+	before := ownersAt(&after, e.start)
+	p.owners = before
+	for place, id := range before {
+		if !e.gone(id) {
+			continue
+		}
+		// What a server is about to receive counts far more than what it has, so that all of them share the copying.
+		to := e.scales.successor(p, place, func(id config.ServerID) float64 {
+			return e.incoming[id] + p.bytes + e.scales.held[id].bytes/10
+		})
+		if to != 0 {
+			e.incoming[to] += p.bytes
+			e.scales.hand(p, place, to)
+		}
+	}
+	if p.owners != before {
+		steps = append(steps, step{config.Planned{Start: e.start, Owners: p.owners}, before})
+	}
+	e.reschedule(r, steps)
+	_, changed := e.claimed[r.ID]
+	return changed
+}
