@@ -40,7 +40,7 @@ func upCommand() *cobra.Command {
 	return cmd
 }
 
-const settingsUsage = "set look-back, renew-every, grace or replace-after, as `NAME=DURATION`"
+const settingsUsage = "a setting of the cluster, as `NAME=VALUE`; baton status lists them"
 
 func runUp(cmd *cobra.Command, o local.Options) (err error) {
 	if _, err := config.ParseOverrides(o.Settings); err != nil {

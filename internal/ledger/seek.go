@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (m *member) joinOrFound(waiting nonce, impatient bool) error {
 	case len(present) < majority(m.Members) || len(absent) > 0 && !impatient:
 		return fmt.Errorf("too few control members answer: %s", describe(absent))
 	case present[0].address != m.Self:
-		return fmt.Errorf("%s is founding the next epoch", present[0].address)
+		return fmt.Errorf("%s founds the next epoch, and says: %s", present[0].address, cmp.Or(present[0].value.Problem, "it is about to"))
 	}
 	return m.found(present, absent)
 }

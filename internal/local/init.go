@@ -30,6 +30,9 @@ func Init(dir string, controls, endpoints []string) (secretFile, clusterFile str
 		}
 		c.Servers = append(c.Servers, Process{Endpoint: endpoint})
 	}
+	if dir, err = filepath.Abs(dir); err != nil {
+		return "", "", err
+	}
 	if exists(layoutPath(dir)) {
 		return "", "", fmt.Errorf("%s belongs to baton up", dir)
 	}

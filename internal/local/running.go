@@ -209,10 +209,15 @@ func (r *Running) PID(name string) int {
 }
 
 // Kill ends a process with SIGKILL, and returns once it is gone.
-func (r *Running) Kill(name string) error {
+func (r *Running) Kill(name string) error { return r.end(name, syscall.SIGKILL) }
+
+// Terminate is Kill with SIGTERM, which lets a server finish its requests.
+func (r *Running) Terminate(name string) error { return r.end(name, syscall.SIGTERM) }
+
+func (r *Running) end(name string, with syscall.Signal) error {
 	c, err := r.child(name)
 	if err == nil {
-		c.end(syscall.SIGKILL)
+		c.end(with)
 		<-c.exited
 	}
 	return err

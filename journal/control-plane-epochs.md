@@ -1,0 +1,42 @@
+# A control member never votes from its disk
+
+## The problem
+
+An early experiment with three embedded etcd members showed that a member with an old or empty directory can undo committed writes. A and B commit while C is down, both stop,
+and B returns old or empty together with C: a linearizable read then fell from revision 25 to 5. For Baton that would unfix a window that servers have already served.
+The same command must restart a member whatever happened to its directory, so the member has to be safe without being told.
+
+## Options (the first three were only reasoned about)
+
+1. **Detect the rollback, and resume the etcd identity if the disk passes.** This was the plan. A boot counter that the others remember misses a copy taken during the same boot.
+   Their memory of B's log position misses the case above, where only A knew, and raft does not keep that position on disk. Even with A back, B and C can elect a leader without it.
+   To be safe after a full restart the members must compare logs and pick the longest, which is founding a new cluster. So this option needs all the code of the chosen one, plus a detector
+   that can be wrong.
+2. **Refuse, and have an operator run etcd's force-new-cluster.** Nobody knows that the disk is old, so nobody runs it.
+3. **Found anew from etcd's own directory.** That means starting etcd privately on a copy that may be torn, and etcd answers a bad directory with a panic that ends the process.
+4. **Never resume an identity** (chosen). A starting member joins as a learner if there is a quorum. Otherwise a majority founds a new etcd cluster, an *epoch*. Intact, old and empty disks
+   take the same two paths, so the recovery code runs at every restart.
+
+## What that needed
+
+- **A file of our own**, the archive, because etcd's directory is thrown away. etcd therefore runs without fsync, and a version is shown only after a majority has synced its archive and said so
+  through etcd. That costs a second raft round for each change. In return a snapshot never passes through raft, and the ledger is one etcd key.
+- **Epoch numbers and promises**, as in Paxos. Without them, an unreleased tail on one member beats a shorter history that was released later.
+- **Servers as witnesses.** Three disks that were rolled back together look healthy. Asking every server always would stop the control plane from restarting while one server is dead, which is common.
+  Asking none forks the config. So half must answer, and all of them once there is any sign of loss. `docs/deployment.md` states the gap that this leaves.
+- **`--witnesses`**, since three empty members cannot tell a new cluster from a lost one. A `--bootstrap` flag would stay in the unit file and be wrong on the day that it mattered.
+
+## Measurements and wrong guesses
+
+All on a 32-vCPU AMD EPYC VM shared with other work; the current times are in `docs/deployment.md`.
+
+- Rejoining at every start looked too slow: the experiment took 4.3 s. Most of that was etcd's rule that all peers have been connected for 5 s. With our own check in its place
+  (at most one voter missing), it takes 0.09 s.
+- After two members restarted, the third waited 3 s for a leader that could never come: 3.9 to 4.2 s in four runs, and 8.0 s in a fifth. The likely cause of the 8 s was a rest between attempts as long as
+  the attempt, which had hung on the old leader. A member now leaves as soon as it sees that a majority has restarted, and the rest is capped: 0.36 to 0.62 s in nine runs.
+- Changing the list of members looked free, since any start can found an epoch. Working through five to three showed that it is not: three of the old five are a quorum while two of the new three
+  are a majority. The archive now names its members, and a new list waits for the former ones to stop.
+
+Eight rules were removed in turn, and `go test ./internal/ledger` failed for each: taking a server's better copy, needing all servers after a loss, needing half otherwise, comparing hashes,
+ranking by epoch, hiding a version until a majority has it, waiting for a member that may be running, and heeding a server that is no witness. `go test ./test -run Control` does the same faults
+on real processes.
