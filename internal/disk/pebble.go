@@ -34,8 +34,10 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 		// A stalled write stalls fences too, so let a burst pile up instead.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
-		Logger:                      pebbleLogger{log, fatal},
+		// A small index is rewritten whole by each compaction, so let several flushes share one.
+		L0CompactionThreshold:      12,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		Logger:                     pebbleLogger{log, fatal},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fatal(fmt.Errorf("%w: index file %s: %w", ErrCorrupt, info.Path, info.Details))

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"slices"
+	"time"
+
 	"baton.example/baton/internal/env"
 )
 
@@ -10,16 +13,34 @@ type syncedGroup struct {
 	writes []*write
 }
 
-// runApplier makes synced writes visible, each lane's in order.
+// bulkSlice is how many frames of another lane the journal may have to wait for.
+const bulkSlice = 32
+
+// runApplier makes synced writes visible, each lane's in order. The lanes take turns.
 func (s *Store) runApplier() {
-	for {
-		g, _ := s.synced.Take(env.Forever)
-		if g.lane == nil {
-			s.applied.Open()
-			return
+	var waiting [laneCount][]*write
+	for left, stopping := 0, false; left > 0 || !stopping; {
+		var timeout time.Duration
+		if left == 0 {
+			timeout = env.Forever
 		}
-		g.lane.finish(s.update(func(t *txn) { t.apply(g.lane.id, g.writes) }), g.writes...)
+		for g, ok := s.synced.Take(timeout); ok; g, ok = s.synced.Take(0) {
+			if stopping = g.lane == nil; !stopping {
+				waiting[g.lane.id], left = append(waiting[g.lane.id], g.writes...), left+len(g.writes)
+			}
+		}
+		for _, l := range s.lanes {
+			turn := waiting[l.id]
+			if l.id != journalLane {
+				turn = turn[:min(len(turn), bulkSlice)]
+			}
+			if len(turn) > 0 {
+				l.finish(s.update(func(t *txn) { t.apply(l.id, turn) }), turn...)
+				waiting[l.id], left = slices.Delete(waiting[l.id], 0, len(turn)), left-len(turn)
+			}
+		}
 	}
+	s.applied.Open()
 }
 
 // apply is the one path by which frames change the index, in service and in replay.

@@ -108,6 +108,18 @@ func load(b *testing.B, s *Store, n int, body []byte) {
 	}
 }
 
+// BenchmarkOverwrite4KB includes compaction. Two overwrites in three go to a twentieth of the files.
+func BenchmarkOverwrite4KB(b *testing.B) {
+	const n = 100_000
+	s, body := benchStore(b), content(4<<10, 1, 1)
+	load(b, s, n, body)
+	measure(b, 64, func(i int) error {
+		e := benchEntry(rand.IntN([]int{n / 20, n / 20, n}[i%3]), body)
+		e.Record.Version.Counter += uint64(i + 1)
+		return s.Submit(Batch{Commit: &e}).Wait()
+	})
+}
+
 func BenchmarkGet4KB(b *testing.B) {
 	const n = 100_000
 	s := benchStore(b)

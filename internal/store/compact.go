@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"baton.example/baton/internal/record"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// spaceTarget is the ratio of stored to live bytes above which compaction runs.
-	spaceTarget = 1.25
+	spaceTarget = 1.32
 	// maxLiveShare is the share of live bytes above which a segment is never worth rewriting.
 	maxLiveShare = 0.95
 	// packInterval is how often an idle store looks at its garbage and at the free space.
@@ -74,7 +75,7 @@ func (s *Store) plan() (p plan) {
 		share := float64(r.Live) / float64(r.Size)
 		score := (1 - share) / (1 + share)
 		if !low {
-			score *= float64(max(now-r.Written, 1))
+			score *= math.Sqrt(float64(max(now-r.Written, 1)))
 		}
 		if share <= maxLiveShare && score > best && r.Live <= room {
 			best, p.victim, p.ended = score, id, ended

@@ -72,7 +72,7 @@ func scanRows[R any, P row[R]](rows disk.Range, yield func(key []byte, r *R) boo
 }
 
 // pageRows is how many rows a background task reads or changes at a time.
-const pageRows = 256
+const pageRows = 64
 
 // scanPage reads a bounded number of rows. It returns the key to go on from, or nil at the end.
 func scanPage[R any, P row[R]](rows disk.Rows, from, to []byte, visit func(key []byte, r *R)) (next []byte, err error) {
