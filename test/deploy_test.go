@@ -54,7 +54,7 @@ func (f *fleet) startControls(n int) (kills []func()) {
 
 func (f *fleet) startServer(i int) {
 	f.start("server", i, "--name", fmt.Sprint("s", i+1), "--zone", fmt.Sprint("z", i%3), "--weight", fmt.Sprint(1+i/3),
-		"--listen", f.s3(i), "--peer-listen", f.peer(i), "--controls", f.controls(5))
+		"--listen", f.s3(i), "--peer-listen", f.peer(i), "--controls", f.controls(3))
 }
 
 func (f *fleet) run(args ...string) error {
@@ -86,11 +86,11 @@ func TestDeployByHandAndChangeTheControlMembers(t *testing.T) {
 	must(t, c.user("s1").put("before", "file", []byte("content")))
 	must(t, f.run("bench", "--duration", "1s", "--buckets", "2"))
 
+	// Neither the servers nor the operator's file are told of the two new members.
 	for _, kill := range kills {
 		kill()
 	}
 	kills = f.startControls(5)
-	must(t, f.run("init", "--dir", f.dir, "--controls", f.controls(5)))
 	c.eventually(func() error { return c.user("s1").createBucket("with-five") })
 	kills[0]()
 	kills[1]()

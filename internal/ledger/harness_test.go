@@ -128,7 +128,7 @@ func (p *plane) start(members ...int) {
 				Secret: p.secret, Log: slog.New(slog.NewTextHandler(p.t.Output(), nil)).With("member", i),
 				Serve: func(l control.Ledger) (wire.Handler, func()) {
 					m.set(l)
-					return func(*wire.Request) *wire.Reply { return &wire.Reply{} }, func() { m.set(nil) }
+					return func(*wire.Request) *wire.Reply { return &wire.Reply{Status: wire.NotLeader} }, func() { m.set(nil) }
 				},
 			})
 			if err != nil {

@@ -29,13 +29,14 @@ type member struct {
 
 	entering sync.Mutex // held from the end of a wait until stint is set or the next wait has begun
 
-	mu      sync.Mutex
-	waiting nonce
-	stint   *stint
-	handler wire.Handler // nil until the stint has a released version
-	heard   config.Version
-	lost    []string
-	problem string
+	mu         sync.Mutex
+	waiting    nonce
+	stint      *stint
+	handler    wire.Handler // nil until the stint has a released version
+	controller string       // another member that led at the last poll
+	heard      config.Version
+	lost       []string
+	problem    string
 }
 
 // Run runs a control member until ctx ends or its disk fails.
@@ -100,7 +101,7 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		return m.routes[req.Admin.Command](req)
 	}
 	m.mu.Lock()
-	handler, problem := m.handler, m.problem
+	handler, problem, controller := m.handler, m.problem, m.controller
 	if m.waiting != 0 {
 		if m.heard = max(m.heard, req.From.Config); req.Watch != nil {
 			m.heard = max(m.heard, req.Watch.Have)
@@ -108,9 +109,13 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 	}
 	m.mu.Unlock()
 	if handler == nil {
-		return &wire.Reply{Status: wire.NotLeader, Problem: problem}
+		return &wire.Reply{Status: wire.NotLeader, Problem: problem, Controller: controller}
 	}
-	return handler(req)
+	reply := handler(req)
+	if reply.Status == wire.NotLeader {
+		return &wire.Reply{Status: wire.NotLeader, Problem: reply.Problem, Controller: controller}
+	}
+	return reply
 }
 
 func (m *member) status(lost []string) (status, error) {

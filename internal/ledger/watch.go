@@ -34,7 +34,8 @@ func (m *member) watchEpoch(s *stint) error {
 
 var errOtherMembers = errors.New("it runs with other --controls")
 
-// poll asks every member, this one too, for its status. A member with another list of members counts as absent.
+// poll asks every member, this one too, for its status, and notes who leads.
+// A member with another list of members counts as absent.
 func (m *member) poll() (present, absent []answer[status]) {
 	for _, a := range askAll(m.Members, func(address string) (status, error) {
 		if address == m.Self {
@@ -49,6 +50,14 @@ func (m *member) poll() (present, absent []answer[status]) {
 			present = append(present, a)
 		} else {
 			absent = append(absent, a)
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.controller = ""
+	for _, p := range present {
+		if p.value.Leads && p.address != m.Self {
+			m.controller = p.address
 		}
 	}
 	return present, absent

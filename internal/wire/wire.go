@@ -116,6 +116,8 @@ type Reply struct {
 	From    Sender `msg:"f"`
 	Status  Status `msg:"s,omitempty"`
 	Problem string `msg:",omitempty"`
+	// Controller comes with NotLeader: where the controller is thought to be, if that is known.
+	Controller string `msg:",omitempty"`
 
 	Fence   record.WindowNum `msg:",omitempty"`  // with Redirect
 	Since   config.Version   `msg:"v,omitempty"` // the sender counts for the route's windows fixed after this
