@@ -42,7 +42,7 @@ func forgetful() local.Options {
 
 func startCluster(t *testing.T, o local.Options) *cluster {
 	t.Helper()
-	port, release, err := local.FreePorts(local.PortsFor(o.Servers))
+	port, release, err := local.FreePorts(local.PortsFor(o.Servers + 1)) // one may be added
 	must(t, err)
 	t.Cleanup(release)
 	o.Binary, o.Dir, o.Port = binary, t.TempDir(), port

@@ -32,6 +32,11 @@ func (c *cluster) startLoad() *load {
 	w := bench.DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Zipf = loadBuckets, 30, 20, 1
 	w.Size, w.Tail, w.Puts, w.Deletes, w.Heads, w.Lists = 20<<10, 1.2, 0.3, 0.08, 0.05, 0.02
+	return c.startWorkload(w)
+}
+
+func (c *cluster) startWorkload(w bench.Workload) *load {
+	c.t.Helper()
 	w.Tricklers, w.TrickleFor, w.Swappers = 3, 3*time.Second, 3
 	target := storm.Target(c.Running, bench.Both)
 	target.Timeout = 2 * time.Second // a plain client leaves a silent server well within singleFaultLimit
@@ -60,8 +65,8 @@ func (l *load) verify(maxRefusal time.Duration) *bench.Result {
 	return result
 }
 
-// verifyUnharmed is verify after a single fault, when no call may fail either. Conditional writes are exempt:
-// one whose answer was lost cannot safely be sent again.
+// verifyUnharmed is verify after a single fault, when no call may fail either. The swappers' writes are exempt:
+// a write that races with conditional writes may end as indeterminate, with or without a fault.
 func (l *load) verifyUnharmed() {
 	l.c.t.Helper()
 	if result := l.verify(singleFaultLimit); result.Failed > result.ByKind["swap"].Failed {

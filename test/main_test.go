@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -26,9 +27,16 @@ func buildAndRun(m *testing.M) error {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	binary = filepath.Join(dir, "baton")
-	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/baton").CombinedOutput(); err != nil {
-		return fmt.Errorf("building baton: %w\n%s", err, out)
+	if err := build(binary); err != nil {
+		return err
 	}
 	m.Run()
+	return nil
+}
+
+func build(path string, flags ...string) error {
+	if out, err := exec.Command("go", slices.Concat([]string{"build", "-o", path}, flags, []string{"../cmd/baton"})...).CombinedOutput(); err != nil {
+		return fmt.Errorf("building baton: %w\n%s", err, out)
+	}
 	return nil
 }

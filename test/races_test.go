@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/sigv4"
 )
 
 // A request waits in the socket of a paused server while its client gives up and writes elsewhere. When the server
@@ -65,9 +64,7 @@ func TestAnAbandonedRequestDoesNotLandOnTop(t *testing.T) {
 // sendRaw writes a whole signed request to a new connection, and reads nothing.
 func (c *cluster) sendRaw(server, method, path string, body []byte) net.Conn {
 	c.t.Helper()
-	request, err := http.NewRequestWithContext(c.t.Context(), method, c.Process(server).Endpoint+"/"+path, bytes.NewReader(body))
-	must(c.t, err)
-	must(c.t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(request, time.Now()))
+	request := c.signed(server, method, path, bytes.NewReader(body))
 	conn, err := net.Dial("tcp", request.Host)
 	must(c.t, err)
 	must(c.t, errors.Join(conn.SetDeadline(time.Now().Add(patience)), request.Write(conn)))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -15,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"baton.example/baton/internal/sigv4"
 )
 
 // user is the AWS SDK on one server, with no retries.
@@ -75,6 +78,15 @@ func (u user) expect(bucket, key string, want []byte) error {
 		err = errors.Join(err, fmt.Errorf("%s/%s holds %d bytes %.20q, want %d bytes %.20q", bucket, key, len(got), got, len(want), want))
 	}
 	return errors.Join(err, out.Body.Close())
+}
+
+// signed returns a request for tests that need more control over the wire than the SDK gives.
+func (c *cluster) signed(server, method, path string, body io.Reader) *http.Request {
+	c.t.Helper()
+	request, err := http.NewRequestWithContext(c.t.Context(), method, c.Process(server).Endpoint+"/"+path, body)
+	must(c.t, err)
+	must(c.t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(request, time.Now()))
+	return request
 }
 
 func errorCode(err error) string {

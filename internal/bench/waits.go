@@ -17,7 +17,7 @@ const (
 	classHead
 	classList
 	classTrickled // its wait runs from when its last byte was due
-	classSwap     // a GET and a conditional write
+	classSwap     // a GET, then a write that races with conditional writes
 	classes
 )
 

@@ -1,6 +1,8 @@
 package storm
 
 import (
+	"slices"
+
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/bench"
 	"baton.example/baton/internal/env"
@@ -11,13 +13,12 @@ import (
 
 // Target describes a running cluster to the load generator.
 func Target(cluster *local.Running, client bench.Client) bench.Target {
+	processes := slices.Concat(cluster.Servers, cluster.Controls)
 	return bench.Target{
 		Endpoints: cluster.Endpoints(), AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, Client: client,
 		PIDs: func() (pids []int) {
-			for _, group := range [][]local.Process{cluster.Servers, cluster.Controls} {
-				for i := range group {
-					pids = append(pids, cluster.PID(group[i].Name))
-				}
+			for _, p := range processes {
+				pids = append(pids, cluster.PID(p.Name))
 			}
 			return pids
 		},

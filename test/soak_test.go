@@ -1,0 +1,159 @@
+//go:build faults
+
+package test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/bench/storm"
+	"baton.example/baton/internal/local"
+)
+
+var soakFor = flag.Duration("soak", 2*time.Minute, "how long TestSoak runs before its last redeploy")
+
+const replaceAfter = 15 * time.Second
+
+// An operator's day, under checked load with routes moving all the time: a redeploy to another build, a server added,
+// one drained and destroyed, one lost for good, a long stretch in which nothing may grow, and a redeploy back.
+func TestSoak(t *testing.T) {
+	share(t)
+	next := filepath.Join(t.TempDir(), "baton")
+	must(t, build(next, "-ldflags", "-X main.version=next"))
+	c := startCluster(t, local.Options{Servers: 12, Skew: storm.Skew,
+		Settings: []string{"renew-every=10s", "grace=5s", "replace-after=" + replaceAfter.String()}})
+	first := c.status().Servers[0].Build
+	w := bench.DefaultWorkload()
+	w.Buckets, w.Keys, w.Preload, w.Zipf, w.Size, w.Tail = 100, 20, 20, 0.6, 100_000, 1
+	w.NewKeys = 0.001 // so the live data stays all but level
+	l := c.startWorkload(w)
+	began := time.Now()
+	at := func(share float64) { time.Sleep(time.Until(began.Add(time.Duration(share * float64(*soakFor))))) }
+	stopMoving := c.keepMoving(l.bench.Buckets())
+	defer stopMoving()
+
+	c.redeploy(next, "next")
+	at(0.1)
+	added, err := c.AddServer(t.Context())
+	must(t, err)
+	c.awaitHealth(added, admin.Up)
+	c.follow(c.operator.Rebalance(admin.Rebalance{Order: admin.Order{In: 2 * time.Second}}))
+	at(0.2)
+	const drained, lost = "s2", "s7"
+	c.follow(c.operator.Drain(admin.Drain{Order: admin.Order{In: 2 * time.Second}, Server: drained}))
+	c.kill(drained)
+	c.wipe(drained)
+	at(0.3)
+	c.loseForGood(lost)
+	at(0.4)
+	c.expectLevel(max(*soakFor-time.Since(began), 40*time.Second),
+		map[string][]string{"servers": c.serversBut(drained, lost), "control members": c.controls()})
+	c.redeploy(binary, first)
+
+	stopMoving()
+	c.awaitComplete()
+	l.verifyUnharmed()
+	c.expectThreeCopies(l.bench.Buckets())
+	if i := slices.IndexFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == added && s.Routes > 0 }); i < 0 {
+		t.Errorf("the added server %s owns nothing", added)
+	}
+}
+
+// keepMoving orders a move of a random bucket twice a second.
+func (c *cluster) keepMoving(buckets []string) (stop func()) {
+	const seed = 1
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		rng, moves := rand.New(rand.NewPCG(seed, 0)), 0
+		for ; bench.Sleep(ctx, 500*time.Millisecond); moves++ {
+			m := admin.Move{Bucket: buckets[rng.IntN(len(buckets))], Replace: 1 + rng.IntN(3), In: 2 * time.Second}
+			if _, err := c.operator.Move(m); err != nil {
+				c.t.Errorf("moving %s: %v", m.Bucket, err)
+			}
+		}
+		c.logf("%d moves were ordered, with seed %d", moves, seed)
+	})
+	return func() { cancel(); group.Wait() }
+}
+
+func (c *cluster) follow(plan *admin.Moved, err error) {
+	c.t.Helper()
+	must(c.t, err)
+	_, err = c.operator.Follow(c.t.Context(), plan.Plan, patience, nil)
+	must(c.t, err)
+	c.logf("the %s of %d routes and %d MB is complete after %v", plan.Kind, plan.Routes, plan.Bytes/1e6, time.Since(plan.Start).Round(time.Millisecond))
+}
+
+func (c *cluster) redeploy(program, build string) {
+	c.t.Helper()
+	var mu sync.Mutex
+	done, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Batch: 2, Restart: func(turn admin.Turn) error {
+		mu.Lock()
+		defer mu.Unlock()
+		c.Process(turn.Name).Command[0] = program
+		if err := c.Kill(turn.Name); err != nil {
+			return err
+		}
+		return c.Restart(turn.Name)
+	}})
+	must(c.t, err)
+	c.logf("redeployed %d servers to build %q in %.0f s", len(done.Restarted), build, done.Seconds)
+	for _, s := range c.status().Servers {
+		if s.Health == admin.Up && s.Build != build {
+			c.t.Errorf("%s runs build %q", s.Name, s.Build)
+		}
+	}
+}
+
+func (c *cluster) loseForGood(name string) {
+	c.t.Helper()
+	held := c.diskUse(name)
+	c.kill(name)
+	died := time.Now()
+	c.wipe(name)
+	c.awaitHealth(name, admin.Down)
+	if c.status().Routes.Short == 0 {
+		c.t.Errorf("%s is gone, and no route is said to be short of a copy", name)
+	}
+	c.eventually(func() error {
+		if short := c.status().Routes.Short; short > 0 {
+			return fmt.Errorf("%d routes are short of a copy", short)
+		}
+		return nil
+	})
+	c.logf("three copies again %v after %s was lost with %d MB on its disk; replace-after is %v",
+		time.Since(died).Round(time.Millisecond), name, held/1e6, replaceAfter)
+}
+
+func (c *cluster) expectThreeCopies(buckets []string) {
+	c.t.Helper()
+	u, files := c.user("s1"), 0
+	for _, bucket := range buckets {
+		for pages := s3.NewListObjectsV2Paginator(u.sdk, &s3.ListObjectsV2Input{Bucket: &bucket}); pages.HasMorePages(); {
+			page, err := pages.NextPage(u.ctx)
+			must(c.t, err)
+			for _, file := range page.Contents {
+				files++
+				at, err := c.operator.Locate(bucket, *file.Key)
+				if must(c.t, err); len(at.Record) < 3 || len(at.Bytes) < 3 {
+					c.t.Fatalf("fewer than three copies: %+v", at)
+				}
+			}
+		}
+	}
+	if c.logf("%d files have three copies", files); files < len(buckets) {
+		c.t.Error("too few files were listed")
+	}
+}
