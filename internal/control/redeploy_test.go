@@ -220,7 +220,7 @@ func TestAFailedRestartKeepsItsLoansUntilItIsRepeatedOrAbandoned(t *testing.T) {
 
 // The driver ends after each number of steps in turn, and the controller changes with it.
 func TestARedeployResumesFromAnyStep(t *testing.T) {
-	for steps := 1; steps < 60; steps++ {
+	for steps, ended := 1, false; !ended && !t.Failed(); steps++ {
 		withFleet(t, 4, 8, func(f *fleet) {
 			var running sync.WaitGroup
 			restart := func(t admin.Turn) error {
@@ -239,14 +239,15 @@ func TestARedeployResumesFromAnyStep(t *testing.T) {
 					interrupt()
 				}
 			}})
-			if !errors.Is(err, context.Canceled) {
+			if ended = err == nil; ended {
+				return
+			} else if !errors.Is(err, context.Canceled) {
 				f.Fatalf("after %d steps: %v", steps, err)
 			}
 			f.failOver()
 			f.failAppends(lostReply, lostWrite, lostReply)
 			f.finish()
 			running.Wait()
-			f.Log(steps, f.restarts)
 			f.expectRestarts(nil)
 		})
 	}

@@ -1,0 +1,210 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/local"
+)
+
+// askTest is a redeploy's command. It leaves the restart to the test, whose children the servers are.
+const askTest = `cd "$ASKS" && echo "$BATON_SERVER $BATON_ENDPOINT" > ask.new && mv ask.new ask
+until [ -e answer ] || [ ! -d "$ASKS" ]; do sleep 0.05; done; read code < answer; rm answer; exit "$code"`
+
+// rollout runs `baton redeploy` and plays its command.
+type rollout struct {
+	*cluster
+	asks, next string // a directory, and the program to restart servers with
+	restarts   map[string]int
+}
+
+type redeployRun struct {
+	*exec.Cmd
+	stdout bytes.Buffer
+	stderr string // a file, since an orphaned command would hold a pipe open
+}
+
+func (r *rollout) run() *redeployRun {
+	run := &redeployRun{Cmd: exec.CommandContext(r.t.Context(), r.next, "redeploy", "--cluster", r.File, "--json", "--exec", askTest)}
+	stderr, err := os.CreateTemp(r.t.TempDir(), "stderr")
+	must(r.t, err)
+	defer stderr.Close()
+	run.Env, run.Stdout, run.Stderr, run.stderr = append(os.Environ(), "ASKS="+r.asks), &run.stdout, stderr, stderr.Name()
+	must(r.t, run.Start())
+	return run
+}
+
+func (r *rollout) awaitSaying(run *redeployRun, words string) {
+	r.t.Helper()
+	r.eventually(func() error {
+		if said, err := os.ReadFile(run.stderr); !strings.Contains(string(said), words) {
+			return fmt.Errorf("redeploy has not said %q, but %q (%w)", words, said, err)
+		}
+		return nil
+	})
+}
+
+func (r *rollout) expectFailure(run *redeployRun, words string) {
+	r.t.Helper()
+	if r.awaitSaying(run, words); run.Wait() == nil {
+		r.t.Fatalf("redeploy said %q and succeeded", words)
+	}
+}
+
+// asked waits for the command to be run, and returns its server, which no request may consult.
+func (r *rollout) asked() string {
+	r.t.Helper()
+	var ask []byte
+	r.eventually(func() (err error) {
+		ask, err = os.ReadFile(filepath.Join(r.asks, "ask"))
+		return err
+	})
+	must(r.t, os.Remove(filepath.Join(r.asks, "ask")))
+	name, endpoint, _ := strings.Cut(strings.TrimSpace(string(ask)), " ")
+	if endpoint != r.Process(name).Endpoint {
+		r.t.Fatalf("the command was given %q", ask)
+	}
+	r.expectUnconsulted(name)
+	return name
+}
+
+func (c *cluster) expectUnconsulted(server string) {
+	c.t.Helper()
+	routes, err := c.operator.Routes("")
+	must(c.t, err)
+	for _, route := range routes {
+		for _, w := range slices.Backward(route.Windows) {
+			if w.State != admin.Planned && slices.Contains(w.Owners, server) {
+				c.t.Errorf("requests consult %s: %+v", server, route)
+			}
+			if w.State == admin.Settled || w.State == admin.Complete {
+				break
+			}
+		}
+	}
+}
+
+func (r *rollout) answer(code string) {
+	must(r.t, os.WriteFile(filepath.Join(r.asks, "answer.new"), []byte(code+"\n"), 0o600))
+	must(r.t, os.Rename(filepath.Join(r.asks, "answer.new"), filepath.Join(r.asks, "answer")))
+}
+
+func (r *rollout) upgrade(name string) {
+	must(r.t, r.Terminate(name))
+	r.Process(name).Command[0] = r.next
+	r.restart(name)
+	r.restarts[name]++
+	r.expectUnconsulted(name)
+	r.answer("0")
+}
+
+func TestRedeployToAnotherBuildUnderLoad(t *testing.T) {
+	share(t)
+	next := filepath.Join(t.TempDir(), "baton")
+	must(t, build(next, "-ldflags", "-X main.version=next"))
+	options := forgetful()
+	options.Servers = 6
+	r := &rollout{cluster: startCluster(t, options), asks: t.TempDir(), next: next, restarts: map[string]int{}}
+	if old := r.status().Servers[0].Build; old == "" || old == "next" {
+		t.Fatalf("the first build is %q", old)
+	}
+	load := r.startLoad()
+
+	run := r.run()
+	r.upgrade(r.asked())
+	name := r.asked()
+	r.expectFailure(r.run(), "another redeploy is running")
+
+	r.logf("killing redeploy while its command for %s runs", name)
+	must(t, run.Process.Kill())
+	_ = run.Wait()
+	run = r.run()
+	r.awaitSaying(run, "waiting for the commands of the interrupted redeploy")
+	r.upgrade(name)
+
+	name = r.asked()
+	r.logf("failing the command for %s, which it has stopped", name)
+	must(t, r.Terminate(name))
+	r.answer("3")
+	r.expectFailure(run, "restarting "+name+": exit status 3")
+	r.expectUnconsulted(name)
+	run = r.run()
+	if again := r.asked(); again != name {
+		t.Fatalf("redeploy went on with %s while %s was down", again, name)
+	}
+	r.upgrade(name)
+
+	for _, member := range r.controls() { // one of them is the controller
+		name = r.asked()
+		r.kill(member)
+		r.upgrade(name)
+		r.restart(member)
+	}
+	var result admin.Redeployed
+	must(t, errors.Join(run.Wait(), json.Unmarshal(run.stdout.Bytes(), &result)))
+	if len(result.Restarted) != options.Servers || !result.Resumed {
+		t.Errorf("%+v", result)
+	}
+	r.awaitComplete()
+	for _, s := range r.status().Servers {
+		if s.Build != "next" || r.restarts[s.Name] != 1 {
+			t.Errorf("%s runs build %q after %d restarts", s.Name, s.Build, r.restarts[s.Name])
+		}
+	}
+	load.verifyUnharmed()
+}
+
+// An owner has just lost its disk, so at first the bucket's blobs have two holders, and neither may stop.
+func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
+	share(t)
+	const bucket, files, inline, blob = "archive", 200, 12 << 10, 1 << 20
+	c := startCluster(t, local.Options{Servers: 4})
+	name := func(i int) string { return fmt.Sprintf("file-%03d", i) }
+	writer := c.user("s1")
+	must(t, writer.createBucket(bucket))
+	for i := range files {
+		must(t, writer.put(bucket, name(i), content(i, []int{inline, blob}[i%2])))
+	}
+	owners := c.owners(bucket)
+	borrower := c.serversBut(owners...)[0]
+	// Turns go in order of id, so the others' come first.
+	last := slices.MaxFunc(slices.DeleteFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == borrower }),
+		func(a, b admin.Server) int { return int(a.ID) - int(b.ID) }).Name
+	c.kill(last)
+	c.wipe(last)
+	c.restart(last)
+
+	_, err := c.operator.Redeploy(t.Context(), admin.Redeploy{Timeout: patience, Restart: func(turn admin.Turn) error {
+		if turn.Name == borrower { // a restart within a chain that it has borrowed in would make it pull
+			if _, err := c.operator.Wait(t.Context(), admin.Complete, patience, nil); err != nil {
+				return err
+			}
+		}
+		if err := c.Kill(turn.Name); err != nil {
+			return err
+		}
+		for i := files - 1; i >= 0; i-- { // repair comes to the last names last
+			at, err := c.operator.Locate(bucket, name(i))
+			if err != nil || len(at.Record) < 2 || len(at.Bytes) < 2 {
+				return fmt.Errorf("too few copies: %+v (%w)", at, err)
+			}
+		}
+		return c.Restart(turn.Name)
+	}})
+	must(t, err)
+	c.awaitComplete()
+	for _, s := range c.status().Servers {
+		if s.Name == borrower && s.Used >= files/2*inline/2 {
+			t.Errorf("the borrower holds %d bytes", s.Used)
+		}
+	}
+}
