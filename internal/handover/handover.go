@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/feed"
 	"baton.example/baton/internal/owner"
 	"baton.example/baton/internal/peers"
+	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 )
 
@@ -43,7 +44,8 @@ type Options struct {
 // Handover is safe for concurrent use. Its lock is taken before the owner's, never after.
 type Handover struct {
 	Options
-	self config.ServerID
+	self   config.ServerID
+	claims claims
 
 	mu      sync.Mutex
 	duties  btree.Map[config.RouteID, *duty]
@@ -63,6 +65,7 @@ type start struct {
 // New returns a Handover with no duties. It learns of routes through Changed.
 func New(o Options) *Handover {
 	h := &Handover{Options: o, self: o.Peers.Self, finisher: o.Tasks.NewSignal()}
+	h.claims.keys = map[record.Key]*env.Latch{}
 	h.starts = btree.NewBTreeGOptions(func(a, b start) bool {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.route, b.route)) < 0
 	}, btree.Options{NoLocks: true})

@@ -16,6 +16,7 @@ import (
 // Most entries are here already, since writes go to all three owners, so their bodies are not sent again.
 type page struct {
 	source config.ServerID
+	boot   config.Version // of the source, when it showed the digests
 	// links, request.Routes and verdicts line up. A verdict turns bad when the route's answer must be discarded.
 	links    []*link
 	request  wire.Scan
@@ -41,12 +42,44 @@ func (h *Handover) read(p *page) error {
 	}
 	p.verdicts = append(p.verdicts, reply.Scan.Routes...)
 	p.discardUncounted()
-	keys, err := h.lacking(p, reply.Scan.Digests)
-	for err == nil && len(keys) > 0 {
-		keys, err = h.collect(p, keys, reply.From.Boot)
+	p.boot = reply.From.Boot
+	if err := h.catchUp(p, reply.Scan.Digests); err != nil {
+		return err
 	}
-	if err == nil {
-		h.conclude(p, h.Peers.Pacer.Rest(h.Runtime.Elapsed()-began))
+	h.conclude(p, h.Peers.Pacer.Rest(h.Runtime.Elapsed()-began))
+	return nil
+}
+
+// catchUp returns once this server has synced all that the digests show, or something higher.
+func (h *Handover) catchUp(p *page, digests []record.Digest) error {
+	wanted, err := h.lacking(p, digests)
+	if err != nil {
+		return err
+	}
+	mine, theirs, others, release := h.claims.claim(wanted)
+	err = h.collectAll(p, mine)
+	if release(); err != nil {
+		return err
+	}
+	deadline := h.Runtime.Elapsed() + claimWait
+	for _, other := range others {
+		if left := deadline - h.Runtime.Elapsed(); left > 0 {
+			other.Wait(h.Runtime, left)
+		}
+	}
+	if wanted, err = h.lacking(p, theirs); err != nil {
+		return err
+	}
+	return h.collectAll(p, wanted)
+}
+
+func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
+	keys := make([]record.Key, len(wanted))
+	for i, d := range wanted {
+		keys[i] = d.Key
+	}
+	for err == nil && len(keys) > 0 {
+		keys, err = h.collect(p, keys)
 	}
 	return err
 }
@@ -107,8 +140,8 @@ func (p *page) place(k record.Key) (int, bool) {
 	return i, ok && p.verdicts[i].Status == wire.OK
 }
 
-// lacking returns the keys for which the source has something higher.
-func (h *Handover) lacking(p *page, digests []record.Digest) (keys []record.Key, err error) {
+// lacking returns the digests that show something higher than this server has.
+func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
 	for _, d := range digests {
 		if _, ok := p.place(d.Key); !ok {
 			continue
@@ -118,14 +151,14 @@ func (h *Handover) lacking(p *page, digests []record.Digest) (keys []record.Key,
 			return nil, err
 		}
 		if d.Version.Above(mine.Record.Version) || d.Promise.Above(mine.Promise) {
-			keys = append(keys, d.Key)
+			wanted = append(wanted, d)
 		}
 	}
-	return keys, nil
+	return wanted, nil
 }
 
 // collect fetches and merges the entries of some of the keys, and returns the others.
-func (h *Handover) collect(p *page, keys []record.Key, boot config.Version) ([]record.Key, error) {
+func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 	req := &wire.Collect{}
 	var places []int
 	slots := map[int]int{} // from a place in the page to one in req.Routes
@@ -147,7 +180,7 @@ func (h *Handover) collect(p *page, keys []record.Key, boot config.Version) ([]r
 	switch {
 	case err != nil:
 		return nil, err
-	case reply.From.Boot != boot:
+	case reply.From.Boot != p.boot:
 		return nil, fmt.Errorf("server %d has restarted", p.source)
 	case reply.Scan == nil || len(reply.Scan.Routes) != len(places) || len(reply.Entries) == 0 || len(reply.Entries) > len(req.Keys):
 		return nil, errMalformed
