@@ -48,6 +48,7 @@ type Reservation struct {
 	Bucket  record.BucketID
 	Version record.Version
 	Floor   record.WindowNum
+	At      config.Time
 	Config  config.Version // one that has fixed the version's window
 }
 

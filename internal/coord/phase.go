@@ -117,6 +117,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 				return nil
 			case p.answered(wire.BelowPromise) > 0:
 				return errBelowPromise // the other two could have made up a quorum, but not promptly
+			case hedged && p.answered(wire.BelowMark) > 0:
+				return errBelowMark
 			case o.expired():
 				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
 			case hedged && (o.outdated() || p.abort != nil && p.abort()):
@@ -151,6 +153,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			return ErrFull
 		case p.answered(wire.BelowPromise) >= config.Quorum:
 			return errBelowPromise
+		case p.answered(wire.BelowMark) >= config.Quorum:
+			return errBelowMark
 		}
 	}
 }
@@ -172,6 +176,9 @@ func (o *op) refused(r *wire.Reply) error {
 		}
 	}
 	if r.Status == wire.BelowMark {
+		if o.pinned {
+			return nil // it cannot start again, and the other owners' marks may still be low
+		}
 		return errBelowMark
 	}
 	o.opened = max(o.opened, r.Fence)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
 )
 
@@ -63,7 +64,7 @@ func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
 			return err
 		}
 		version := o.choose(c.newWriteID(), 0)
-		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, Config: o.config.Version}
+		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, At: config.TimeOf(c.Runtime.Now()), Config: o.config.Version}
 		return nil
 	})
 	return r, err
@@ -87,7 +88,17 @@ func (w *writer) takeBody() (err error) {
 	return err
 }
 
+// outlived reports whether a reservation is so old that owners may be about to refuse its floor.
+// It is better given up while nothing has been sent: a commit that only one owner takes has no clear outcome.
+func (w *writer) outlived() bool {
+	return w.Reserved != nil && !w.sent && w.floor < w.chain.Floor() &&
+		w.Runtime.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.Grace/2
+}
+
 func (w *writer) pass() error {
+	if w.outlived() {
+		return ErrReservationExpired
+	}
 	if w.bytes != nil {
 		w.bytes.begin()
 	}
