@@ -47,7 +47,7 @@ func (r *rollout) awaitSaying(run *redeployRun, words string) {
 	r.t.Helper()
 	r.eventually(func() error {
 		if said, err := os.ReadFile(run.stderr); !strings.Contains(string(said), words) {
-			return fmt.Errorf("redeploy has not said %q, but %q (%w)", words, said, err)
+			return errors.Join(err, fmt.Errorf("redeploy has not said %q, but %q", words, said))
 		}
 		return nil
 	})
@@ -195,7 +195,7 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 		for i := files - 1; i >= 0; i-- { // repair comes to the last names last
 			at, err := c.operator.Locate(bucket, name(i))
 			if err != nil || len(at.Record) < 2 || len(at.Bytes) < 2 {
-				return fmt.Errorf("too few copies: %+v (%w)", at, err)
+				return errors.Join(err, fmt.Errorf("too few copies: %+v", at))
 			}
 		}
 		return c.Restart(turn.Name)

@@ -18,6 +18,10 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 		r.waitFor("a fourth server to be up, so that it can borrow")
 		return nil
 	}
+	r.waitFor("loans to be handed back")
+	if r.term.pending[config.RedeployPlan] > 0 {
+		return nil // they are about to be, and until then would leave few servers to choose from
+	}
 	busy := map[config.ServerID]bool{}
 	for route := range r.config.Routes() {
 		if route.Last().Loan {
@@ -37,7 +41,6 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 			}
 		}
 	}
-	r.waitFor("loans to be handed back")
 	return batch
 }
 
@@ -67,9 +70,9 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 		r.waitFor("the routes of %s to be lent out", r.names(batch))
 		r.lendAll(owned, batch)
 	case consulted > 0:
-		r.waitFor("requests on %d routes to stop consulting %s", consulted, r.names(batch))
+		r.waitFor("requests to stop consulting %s (routes left: %d)", r.names(batch), consulted)
 	case len(r.state.Unproven) > 0:
-		r.waitFor("two other servers to hold all that %s has of %d routes, such as bucket %q", r.names(batch),
+		r.waitFor("two other servers to hold all that %s has (routes left: %d, such as bucket %q)", r.names(batch),
 			len(r.state.Unproven), r.config.Bucket(r.config.Route(r.state.Unproven[0].Under.Route).Span.Bucket).Name)
 	default:
 		r.set(batch, config.Stopping)
