@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +26,7 @@ func moveCommand() *cobra.Command {
 	flags.StringVar(&move.From, "from", "", "move the routes of this `SERVER` off it")
 	flags.StringVar(&move.To, "to", "", "make this `SERVER` one of the new owners")
 	flags.IntVar(&move.Replace, "replace", 1, "how many of each route's three owners to replace")
-	readOrder := orderFlags(cmd, 10*time.Second)
+	order := orderFlags(cmd, 10*time.Second)
 	flags.DurationVar(&move.For, "for", 0, "make it a loan, handed back this long after the start")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		// An order reads zero as "not given", so a zero that was typed must not get that far.
@@ -44,9 +43,8 @@ func moveCommand() *cobra.Command {
 				return fmt.Errorf("--%s needs a name", name)
 			}
 		}
-		order, err := readOrder()
 		move.In, move.At, move.DryRun = order.In, order.At, order.DryRun
-		return cmp.Or(err, move.Check())
+		return move.Check()
 	}
 	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Moved, error) { return client.Move(move) }, showMoved)
 }

@@ -2,62 +2,41 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
 	"baton.example/baton/internal/admin"
 )
 
-const barWidth = 24
-
-// progressBar redraws one line on a terminal. Anywhere else it writes a line when there is news, once a second at most.
-type progressBar struct {
-	w        io.Writer
-	terminal bool
-	routes   int   // the most that were ever left
-	bytes    int64 // likewise
-	shown    string
-	shownAt  time.Time
-}
-
-func newProgressBar(w io.Writer) *progressBar {
-	b := &progressBar{w: w}
-	if f, ok := w.(*os.File); ok {
-		info, err := f.Stat()
-		b.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0
+// planProgress draws a bar on a terminal. Elsewhere it writes a line when there is news, once a second at most.
+func planProgress() func(*admin.Progress) {
+	var bar *progressbar.ProgressBar
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		bar = progressbar.NewOptions(100, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetPredictTime(false),
+			progressbar.OptionShowDescriptionAtLineEnd(), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
 	}
-	return b
-}
-
-func (b *progressBar) show(p *admin.Progress) {
-	b.routes, b.bytes = max(b.routes, p.RoutesLeft), max(b.bytes, p.BytesLeft)
-	if b.routes == 0 {
-		return
-	}
-	// Each route counts as a byte, so that empty ones move the bar too.
-	done := 1 - float64(p.BytesLeft+int64(p.RoutesLeft))/float64(b.bytes+int64(b.routes))
-	line := fmt.Sprintf("[%-*s] %3d%%  %s left, %s", barWidth, strings.Repeat("#", int(done*barWidth)), int(done*100),
-		routeCount(p.RoutesLeft), byteCount(p.BytesLeft))
-	if len(p.Down) > 0 && p.RoutesLeft > 0 {
-		line += fmt.Sprintf(" (down: %s)", strings.Join(p.Down, " "))
-	}
-	switch {
-	case line == b.shown:
-		return
-	case b.terminal:
-		fmt.Fprintf(b.w, "\r%s\x1b[K", line)
-	case time.Since(b.shownAt) < time.Second && p.RoutesLeft > 0:
-		return
-	default:
-		fmt.Fprintln(b.w, line)
-	}
-	b.shown, b.shownAt = line, time.Now()
-}
-
-func (b *progressBar) end() {
-	if b.terminal && b.shown != "" {
-		fmt.Fprintln(b.w)
+	var most int64
+	var said admin.Progress
+	var saidAt time.Time
+	return func(p *admin.Progress) {
+		left := p.BytesLeft + int64(p.RoutesLeft) // each route counts as a byte, so that empty ones move the bar too
+		most = max(most, left, 1)
+		percent := int(100 * float64(most-left) / float64(most))
+		line := fmt.Sprintf("%s left, %s", routeCount(p.RoutesLeft), byteCount(p.BytesLeft))
+		if len(p.Down) > 0 {
+			line += fmt.Sprintf(" (down: %s)", strings.Join(p.Down, " "))
+		}
+		switch {
+		case bar != nil:
+			bar.Describe(line)
+			_ = bar.Set(percent) // a terminal that cannot be written to is no reason to stop
+		case (p.RoutesLeft != said.RoutesLeft || len(p.Down) != len(said.Down)) && time.Since(saidAt) >= time.Second:
+			said, saidAt = *p, time.Now()
+			fmt.Fprintf(os.Stderr, "%3d%% done; %s\n", percent, line)
+		}
 	}
 }

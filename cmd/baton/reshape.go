@@ -16,22 +16,22 @@ import (
 // soon leaves the new owners a moment to copy ahead.
 const soon = 5 * time.Second
 
-// orderFlags adds --in, --at and --dry-run. The function that it returns reads them.
-func orderFlags(cmd *cobra.Command, defaultIn time.Duration) func() (admin.Order, error) {
-	var order admin.Order
-	flags := cmd.Flags()
+// orderFlags adds --in, --at and --dry-run, and checks them before the command runs.
+func orderFlags(cmd *cobra.Command, defaultIn time.Duration) *admin.Order {
+	order, flags := &admin.Order{}, cmd.Flags()
 	flags.DurationVar(&order.In, "in", defaultIn, "start this long from now")
 	flags.TimeVar(&order.At, "at", time.Time{}, []string{time.RFC3339}, "start at this `TIME`, such as 2030-01-31T04:00:00Z")
 	flags.BoolVar(&order.DryRun, "dry-run", false, "say what would move, and change nothing")
-	return func() (admin.Order, error) {
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("at") {
 			if flags.Changed("in") || order.At.IsZero() {
-				return order, errors.New("--at needs a time to come, and cannot be combined with --in")
+				return errors.New("--at needs a time to come, and cannot be combined with --in")
 			}
 			order.In = 0
 		}
-		return order, order.Check()
+		return order.Check()
 	}
+	return order
 }
 
 // outcome is the result of a command that makes a plan and may see it through.
@@ -43,7 +43,7 @@ type outcome struct {
 // planning adds the flags of such a command. The function that it returns places the order and follows the plan.
 // A plan for later is not waited for, unless always is set or --wait is given.
 func planning(cmd *cobra.Command, defaultIn time.Duration, always bool) func(*admin.Client, func(admin.Order) (*admin.Moved, error)) (outcome, error) {
-	flags, readOrder := cmd.Flags(), orderFlags(cmd, defaultIn)
+	flags, order := cmd.Flags(), orderFlags(cmd, defaultIn)
 	usage := "return only once the handovers are complete"
 	if !always {
 		usage += "; off if --in or --at is given"
@@ -51,22 +51,16 @@ func planning(cmd *cobra.Command, defaultIn time.Duration, always bool) func(*ad
 	wait := flags.Bool("wait", true, usage)
 	timeout := flags.Duration("timeout", 0, "stop waiting, and fail, after this long; the plan goes on")
 	return func(client *admin.Client, place func(admin.Order) (*admin.Moved, error)) (outcome, error) {
-		order, err := readOrder()
-		if err != nil {
-			return outcome{}, err
-		}
 		if !flags.Changed("timeout") {
 			*timeout = env.Forever
 		}
-		moved, err := place(order)
+		moved, err := place(*order)
 		later := !always && !flags.Changed("wait") && (flags.Changed("in") || flags.Changed("at"))
 		if err != nil || order.DryRun || !*wait || later {
 			return outcome{Moved: moved}, err
 		}
 		showMoved(cmd.ErrOrStderr(), moved)
-		bar := newProgressBar(cmd.ErrOrStderr())
-		defer bar.end()
-		progress, err := client.Follow(cmd.Context(), moved.Plan, *timeout, bar.show)
+		progress, err := client.Follow(cmd.Context(), moved.Plan, *timeout, planProgress())
 		if err != nil {
 			return outcome{}, err
 		}

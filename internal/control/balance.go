@@ -18,7 +18,7 @@ const (
 )
 
 // balancer evens out the scales by handing on places of parcels. It never gives a server more than it lacks, nor takes
-// more than it has to spare, until the last pass. So what moves is close to the least that could.
+// more than it has to spare, except to relieve one that stays far from even. So what moves is close to the least that could.
 type balancer struct {
 	*scales
 	due []load
@@ -29,6 +29,21 @@ func (s *scales) balance(parcels []*parcel) {
 	b := balancer{s, s.dues()}
 	b.separateZones(parcels)
 	b.cool(parcels)
+	b.level(parcels)
+	if b.relieve(parcels) {
+		b.level(parcels) // what a server could only give to a neighbour goes on from there
+	}
+}
+
+// level makes the moves that leave both servers even, or nearer to it from the same side.
+func (b balancer) level(parcels []*parcel) {
+	fits := func(p *parcel, from, to config.ServerID) bool {
+		return b.excess(from, -p.bytes) >= -evenWithin && b.excess(to, p.bytes) <= evenWithin && (p.ops == 0 || !b.hot(to, p.ops))
+	}
+	// Large routes go while there is room for them. A server that had shed its small ones first could not be made even.
+	large := slices.DeleteFunc(slices.Clone(parcels), func(p *parcel) bool { return p.bytes < 2*evenWithin*b.due[p.owners[0]].bytes })
+	slices.SortStableFunc(large, largestFirst)
+	b.pass(large, len(config.Owners{}), evenWithin, -evenWithin, fits)
 
 	// Routes with the same owners follow one another, so that a server takes many routes from few copysets.
 	sorted := func(o config.Owners) []config.ServerID { slices.Sort(o[:]); return o[:] }
@@ -38,13 +53,15 @@ func (s *scales) balance(parcels []*parcel) {
 	// First between servers that are both uneven, and only then with the help of those that are not.
 	for _, limit := range []struct{ from, to float64 }{{evenWithin, -evenWithin}, {-evenWithin, -evenWithin}, {evenWithin, evenWithin}} {
 		for newPeers := range len(config.Owners{}) {
-			b.pass(parcels, newPeers, limit.from, limit.to, func(p *parcel, from, to config.ServerID) bool {
-				return b.excess(from, -p.bytes) >= -evenWithin && b.excess(to, p.bytes) <= evenWithin && (p.ops == 0 || !b.hot(to, p.ops))
-			})
+			b.pass(parcels, newPeers, limit.from, limit.to, fits)
 		}
 	}
+}
+
+// relieve makes any move that helps a server which is still far from even, and reports whether there was one.
+func (b balancer) relieve(parcels []*parcel) bool {
 	slices.SortStableFunc(parcels, func(p, q *parcel) int { return largestFirst(q, p) })
-	b.pass(parcels, len(config.Owners{}), -evenWithin, evenWithin, func(p *parcel, from, to config.ServerID) bool {
+	return b.pass(parcels, len(config.Owners{}), -evenWithin, roughWithin, func(p *parcel, from, to config.ServerID) bool {
 		worst := max(b.excess(from, 0), -b.excess(to, 0))
 		return worst > roughWithin && max(-b.excess(from, -p.bytes), b.excess(to, p.bytes)) < worst
 	})
@@ -60,8 +77,9 @@ func (b balancer) hot(id config.ServerID, more float64) bool {
 }
 
 // pass offers each place whose owner's excess is over above to the emptiest server under below that it fits.
-func (b balancer) pass(parcels []*parcel, newPeers int, above, below float64, fits func(p *parcel, from, to config.ServerID) bool) {
-	takers := slices.DeleteFunc(slices.Clone(b.all), func(id config.ServerID) bool { return b.health[id] != up || b.excess(id, 0) >= below })
+func (b balancer) pass(parcels []*parcel, newPeers int, above, below float64, fits func(p *parcel, from, to config.ServerID) bool) (moved bool) {
+	full := func(id config.ServerID) bool { return b.health[id] != up || b.excess(id, 0) >= below }
+	takers := slices.DeleteFunc(slices.Clone(b.all), full)
 	for _, p := range parcels {
 		for place, from := range p.owners {
 			if b.excess(from, 0) <= above {
@@ -69,18 +87,21 @@ func (b balancer) pass(parcels []*parcel, newPeers int, above, below float64, fi
 			}
 			var best config.ServerID
 			for _, to := range takers {
-				if p.owners.Has(to) || b.excess(to, 0) >= below || best != 0 && b.excess(to, 0) >= b.excess(best, 0) {
-					continue
-				}
-				if clashes, peers := b.change(p, place, to); clashes <= 0 && peers <= newPeers && fits(p, from, to) {
+				clashes, peers := b.change(p, place, to)
+				if clashes <= 0 && peers <= newPeers && !p.owners.Has(to) && (best == 0 || b.excess(to, 0) < b.excess(best, 0)) && fits(p, from, to) {
 					best = to
 				}
 			}
-			if best != 0 {
-				b.hand(p, place, best)
+			if best == 0 {
+				continue
+			}
+			moved = true
+			if b.hand(p, place, best); full(best) {
+				takers = slices.DeleteFunc(takers, full)
 			}
 		}
 	}
+	return moved
 }
 
 // separateZones undoes what was placed while a zone had no server to spare.

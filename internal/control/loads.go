@@ -15,8 +15,9 @@ const (
 	recordBytes = 128
 	// measuredAfter is how old a term is when every server that is up has reported all its loads.
 	measuredAfter = 2500 * time.Millisecond
-	// hotFor is how long a route must stay above split-ops. A burst is over before a split could help.
-	hotFor = 10 * time.Second
+	// outgrownFor is how long a route must stay too large or too hot. A burst is over before a split could help,
+	// and the estimates for a bucket's routes are too high for a moment when a server drops one of them.
+	outgrownFor = 5 * time.Second
 )
 
 // errUnmeasured puts off an order that goes by the routes' sizes.
@@ -52,34 +53,39 @@ func (l *loads) credit(c *config.Config, server config.ServerID, reported []wire
 			slices.DeleteFunc(l.readings[r.ID], func(old reading) bool { return old.server == server || !slices.Contains(owners, old.server) }),
 			reading{server, load{float64(news.Bytes + news.Files*recordBytes), news.Ops}})
 
-		due, listed := l.outgrown[r.ID]
-		switch sum, s := l.combine(r), c.Settings; {
-		case r.CanSplit() && s.SplitBytes > 0 && sum.bytes > float64(s.SplitBytes):
-			l.outgrown[r.ID] = now
-		case r.CanSplit() && s.SplitOps > 0 && sum.ops > float64(s.SplitOps) && width(r)*float64(c.ServerCount()) > 1:
-			// The bound on its width stops one hot key, which no split can divide, from shredding its bucket.
-			if !listed {
-				due = now + hotFor
-			}
-			l.outgrown[r.ID] = due
-		default:
+		if _, listed := l.outgrown[r.ID]; !hasOutgrown(c, r, l.combine(r)) {
 			delete(l.outgrown, r.ID)
+		} else if !listed {
+			l.outgrown[r.ID] = now + outgrownFor
 		}
 	}
+}
+
+// hasOutgrown splits a hot route only down to one server's part of its bucket. Or else one hot key, which no split
+// can divide, would shred the bucket.
+func hasOutgrown(c *config.Config, r *config.Route, l load) bool {
+	s := c.Settings
+	return r.CanSplit() && (s.SplitBytes > 0 && l.bytes > float64(s.SplitBytes) ||
+		s.SplitOps > 0 && l.ops > float64(s.SplitOps) && width(r)*float64(c.ServerCount()) > 1)
 }
 
 // width is the share of its bucket's hashes that a route has.
 func width(r *config.Route) float64 { return (float64(r.Span.To-r.Span.From) + 1) / (1 << 64) }
 
-// combine takes the size from the floor's owners, since others may still be copying, and the traffic from the last window's.
+// combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
+// copying. It takes the middle size: an owner's estimate is off while it gains or drops another route of the bucket.
 func (l *loads) combine(r *config.Route) (sum load) {
+	sizes := make([]float64, 0, len(config.Owners{}))
 	for _, reading := range l.readings[r.ID] {
 		if r.Windows[0].Owners.Has(reading.server) {
-			sum.bytes = max(sum.bytes, reading.bytes)
+			sizes = append(sizes, reading.bytes)
 		}
 		if r.Last().Owners.Has(reading.server) {
 			sum.ops = max(sum.ops, reading.ops)
 		}
+	}
+	if slices.Sort(sizes); len(sizes) > 0 {
+		sum.bytes = sizes[len(sizes)/2]
 	}
 	return sum
 }

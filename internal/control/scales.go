@@ -70,14 +70,21 @@ func (s *scales) hand(p *parcel, place int, to config.ServerID) {
 
 // change is what giving one of a parcel's places to another server would add, in zone clashes and in peers of that server.
 func (s *scales) change(p *parcel, place int, to config.ServerID) (clashes, peers int) {
-	with := p.owners
-	with[place] = to
-	for _, id := range with {
-		if id != to && s.shared[to][id] == 0 {
+	for i, id := range &p.owners {
+		if i == place {
+			continue
+		}
+		if s.zone[id] == s.zone[to] {
+			clashes++
+		}
+		if s.zone[id] == s.zone[p.owners[place]] {
+			clashes--
+		}
+		if s.shared[id][to] == 0 {
 			peers++
 		}
 	}
-	return s.clashes(with) - s.clashes(p.owners), peers
+	return clashes, peers
 }
 
 // successor returns the server that is best for one of a parcel's places, or 0 if no other server is up.

@@ -1,0 +1,216 @@
+package control
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/wire"
+)
+
+// must returns a function that fails the test on an error.
+func must[T any](value T, err error) func(*cluster) T {
+	return func(c *cluster) T {
+		c.Helper()
+		if err != nil {
+			c.Fatal(err)
+		}
+		return value
+	}
+}
+
+func (c *cluster) refused(err error, want string) {
+	c.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		c.Fatalf("got %v, want an error with %q", err, want)
+	}
+}
+
+func (c *cluster) follow(m *admin.Moved) {
+	c.Helper()
+	c.work(true)
+	must(c.admin.Follow(c.Context(), m.Plan, 2*time.Minute, nil))(c)
+}
+
+func (c *cluster) routes() []*config.Route {
+	time.Sleep(3 * tick)
+	return routesOf(c.config(), c.config().BucketNamed("b0"))
+}
+
+// naming counts the routes that name a server in any window.
+func (c *cluster) naming(id config.ServerID) (n int) {
+	for r := range c.config().Routes() {
+		if names(r, id) {
+			n++
+		}
+	}
+	return n
+}
+
+// measure has every owner report that a whole bucket has this load.
+func (c *cluster) measure(bytes int64, ops float64) {
+	cfg := c.config()
+	for r := range cfg.Routes() {
+		for _, id := range r.Last().Owners {
+			loads := []wire.RouteLoad{{Route: r.ID, Bytes: int64(float64(bytes) * width(r)), Ops: ops * width(r)}}
+			c.call(&wire.Request{From: wire.Sender{Server: id, Boot: cfg.Server(id).Boot}, Report: &wire.Report{Loads: loads}})
+		}
+	}
+}
+
+func TestASplitRunsOnScheduleAndSpreadsItsHalves(t *testing.T) {
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(1)
+		c.measure(1000, 0)
+		split := func(o admin.Order) *admin.Moved { return must(c.admin.Split(admin.Split{Order: o, Bucket: "b0"}))(c) }
+		version, dry := c.config().Version, split(admin.Order{DryRun: true})
+		equal(c, "the dry run", *dry, admin.Moved{Kind: config.Split, Splits: 1, Routes: 1, Bytes: 1500, Start: dry.Start})
+		equal(c, "the config after a dry run", c.config().Version, version)
+		equal(c, "the outcome", c.cancel(split(admin.Order{In: time.Second})).Outcome, admin.Unplanned)
+
+		plan := split(admin.Order{In: time.Minute})
+		c.failOver()
+		time.Sleep(59 * time.Second)
+		equal(c, "routes before the start", len(c.routes()), 1)
+		c.follow(plan)
+		halves := c.routes()
+		equal(c, "owners that differ between the halves", replaced(halves[0].Last().Owners, halves[1].Last().Owners), 3)
+
+		plan = split(admin.Order{})
+		c.follow(plan)
+		equal(c, "routes", len(c.routes()), 4)
+		_, err := c.admin.Cancel(plan.Plan)
+		c.refused(err, "cannot be merged")
+	})
+}
+
+func TestCancelAndLoansFollowARouteThroughASplit(t *testing.T) {
+	for what, move := range map[string]admin.Move{
+		"planned": {Bucket: "b0", In: time.Hour}, "fixed": {Bucket: "b0"}, "lent": {Bucket: "b0", For: time.Hour},
+	} {
+		withCluster(t, 4, Options{}, func(c *cluster) {
+			c.create(1)
+			c.work(true)
+			owners, moved := c.route().Last().Owners, c.move(move)
+			time.Sleep(5 * time.Second)
+			split := must(c.admin.Split(admin.Split{Bucket: "b0"}))(c)
+			if time.Sleep(time.Second); split.Routes > 0 {
+				c.cancel(split)
+			}
+			time.Sleep(5 * time.Second)
+			undone := c.cancel(moved)
+			equal(c, what+": halves undone", undone.Unplanned+undone.HandedBack, 2)
+			c.complete()
+			for _, half := range c.routes() {
+				equal(c, what+": owners", half.Last().Owners, owners)
+			}
+		})
+	}
+}
+
+func TestOutgrownRoutesSplitWithinBounds(t *testing.T) {
+	for _, test := range []struct {
+		bytes        int64
+		ops          float64
+		seconds      int
+		routes, held int
+	}{{1000, 100, 60, 1, 3}, {3500, 0, 60, 4, 6}, {0, 150, 4, 1, 3}, {0, 150, 60, 2, 6}, {0, 1e9, 200, 8, 6}} {
+		settings := config.DefaultSettings()
+		settings.SplitBytes, settings.SplitOps = 1000, 100
+		withCluster(t, 6, Options{Settings: settings}, func(c *cluster) {
+			c.create(1)
+			c.work(true)
+			for range test.seconds {
+				c.measure(test.bytes, test.ops)
+				time.Sleep(time.Second)
+			}
+			held := map[config.ServerID]bool{}
+			for _, r := range c.routes() {
+				for _, id := range r.Last().Owners {
+					held[id] = true
+				}
+			}
+			if len(c.routes()) != test.routes || len(held) != test.held {
+				c.Errorf("%+v: %d routes on %d servers", test, len(c.routes()), len(held))
+			}
+		})
+	}
+}
+
+func TestADrainedServerLeavesAndItsNameComesBack(t *testing.T) {
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(40)
+		// Both of these would give s1 routes after the drain.
+		c.move(admin.Move{From: "s4", To: "s1", In: time.Hour})
+		c.move(admin.Move{From: "s1", For: time.Hour})
+		plan := must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{In: 10 * time.Second}}))(c)
+		c.follow(plan)
+		equal(c, "routes that name s1", c.naming(1), 0)
+		_, err := c.admin.Move(admin.Move{Routes: 1, To: "s1"})
+		c.refused(err, "is drained")
+		c.boot(1, true)
+		c.change(wire.BucketChange{Name: "late"})
+		equal(c, "routes that name s1 after a restart", c.naming(1), 0)
+		equal(c, "drained", must(c.admin.Status())(c).Servers[0].Drained, true)
+
+		c.kill(1)
+		equal(c, "the first server in status", must(c.admin.Status())(c).Servers[0].Name, "s2")
+		_, err = c.admin.Cancel(plan.Plan)
+		c.refused(err, "now down")
+		c.boot(1, false)
+		c.change(wire.BucketChange{Name: "later"})
+		equal(c, "routes that name the new s1", c.naming(1), 1)
+	})
+}
+
+func TestDrainDryRunCancelAndRefusal(t *testing.T) {
+	withCluster(t, 4, Options{}, func(c *cluster) {
+		c.create(10)
+		c.measure(100, 0)
+		drain := func(server string, o admin.Order) (*admin.Moved, error) {
+			return c.admin.Drain(admin.Drain{Server: server, Order: o})
+		}
+		dry := must(drain("s1", admin.Order{DryRun: true}))(c)
+		equal(c, "routes and bytes", [2]int{dry.Routes, int(dry.Bytes)}, [2]int{5, 500})
+		equal(c, "leaves, after a dry run", c.config().Server(1).Leaves, 0)
+
+		plan := must(drain("s1", admin.Order{In: time.Minute}))(c)
+		_, err := drain("s2", admin.Order{})
+		c.refused(err, "needs three")
+		c.refused(c.admin.Undrain("s1"), "cancel that")
+		c.cancel(plan)
+		_, err = c.admin.Follow(c.Context(), plan.Plan, time.Hour, nil)
+		c.refused(err, "was cancelled")
+		c.work(true)
+		time.Sleep(2 * time.Minute)
+		equal(c, "routes that name s1", c.naming(1), 5)
+
+		c.follow(must(drain("s1", admin.Order{}))(c))
+		must(0, c.admin.Undrain("s1"))(c)
+		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
+		equal(c, "routes that name s1 after a rebalance", c.naming(1), 5)
+	})
+}
+
+func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(1)
+		// The owners pull at once, and would need two minutes to finish.
+		for range 2 * maxChain {
+			_, err := c.admin.Move(admin.Move{Bucket: "b0"})
+			if r := c.route(); err == nil {
+				for _, id := range r.Last().Owners {
+					c.report(id, wire.RouteProgress{Route: r.ID, Pulled: r.Last().Num})
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		equal(c, "windows", len(c.route().Windows), maxChain+1)
+		if s := must(c.admin.Status())(c); s.FloorAge < 2*maxChain*time.Second || s.FloorBucket != "b0" {
+			c.Errorf("the floor is %v old, in %q", s.FloorAge, s.FloorBucket)
+		}
+		c.complete()
+	})
+}

@@ -1,0 +1,121 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/local"
+)
+
+// typed runs an operator's command line, and returns its stdout.
+func (c *cluster) typed(line string) (string, error) {
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(c.t.Context(), binary, append(strings.Fields(line), "--cluster", c.File)...)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	if err := cmd.Run(); err != nil {
+		return "", fmt.Errorf("baton %s: %w: %s", line, err, &stderr)
+	}
+	return stdout.String(), nil
+}
+
+// prints expects a command line to succeed and to print something.
+func (c *cluster) prints(line, want string) {
+	c.t.Helper()
+	out, err := c.typed(line)
+	if must(c.t, err); !strings.Contains(out, want) {
+		c.t.Fatalf("baton %s: want %q in:\n%s", line, want, out)
+	}
+}
+
+// scripted runs a command line with --json.
+func scripted[Result any](c *cluster, line string) (result Result) {
+	c.t.Helper()
+	out, err := c.typed(line + " --json")
+	must(c.t, err)
+	must(c.t, json.Unmarshal([]byte(out), &result))
+	return result
+}
+
+func TestOperatorCommandsUnderLoad(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 4})
+	l := c.startLoad()
+	routes := func() int { return len(scripted[[]admin.Route](c, "routes --bucket "+l.hot)) }
+
+	for _, line := range []string{"move --routes 2", "split " + l.hot, "rebalance", "drain s1"} {
+		c.prints(line+" --dry-run", "Dry run")
+	}
+	if plans := scripted[admin.Status](c, "status").Plans; len(plans) > 0 {
+		t.Fatalf("dry runs made plans: %+v", plans)
+	}
+	for _, line := range []string{"move --routes 2", "split " + l.hot, "drain s1 --wait=false"} {
+		c.prints("cancel "+scripted[admin.Moved](c, line+" --in 1h").Plan, "is cancelled")
+	}
+	if c.prints("split "+l.hot, "is complete"); routes() != 2 {
+		t.Fatalf("a split left %d routes", routes())
+	}
+
+	c.prints("drain s1 --in 1s", "may be destroyed")
+	c.kill("s1")
+	c.wipe("s1")
+	if s := scripted[admin.Status](c, "wait --until complete"); s.Routes.Short > 0 {
+		t.Errorf("%d routes are short of copies without the drained server", s.Routes.Short)
+	}
+	c.restart("s1")
+	if moved := scripted[admin.Moved](c, "rebalance --in 1s --wait"); moved.Routes == 0 || moved.Bytes == 0 {
+		t.Errorf("the new s1 was given nothing: %+v", moved)
+	}
+	c.prints("status", "0 routes short of three")
+	for line, want := range map[string]string{
+		"drain s9": `no server "s9"`, "split nothing": `no bucket "nothing"`, "cancel p99": "no plan p99", "salvage s2": "s2 is up",
+	} {
+		if _, err := c.typed(line); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	l.verifyUnharmed()
+}
+
+// The survivor misses the second write, so salvage loses it. It must stay lost when a disk that has it comes back.
+func TestSalvageServesWhatIsLeftAndNeverCountsTheOldDisks(t *testing.T) {
+	share(t)
+	const bucket = "salvaged"
+	c := startCluster(t, local.Options{Servers: 6})
+	must(t, c.user("s1").createBucket(bucket))
+	owners := c.owners(bucket)
+	lost, survivor, u := owners[:2], owners[2], c.user(c.serversBut(owners...)[0])
+	first := content(1, 100<<10)
+	must(t, u.put(bucket, "file", first))
+	c.eventually(func() error {
+		if at := scripted[admin.Location](c, "locate "+bucket+" file"); !slices.Contains(at.Bytes, survivor) || len(at.Record) < 3 {
+			return fmt.Errorf("not on all three yet: %+v", at)
+		}
+		return nil
+	})
+	c.kill(survivor)
+	must(t, u.put(bucket, "file", content(2, 100<<10)))
+	c.kill(lost...)
+	c.restart(survivor)
+	if err := u.expect(bucket, "file", first); errorCode(err) != "ServiceUnavailable" {
+		t.Fatalf("want a refusal, got %v", err)
+	}
+
+	line := "salvage " + strings.Join(lost, " ")
+	c.eventually(func() error { _, err := c.typed(line); return err })
+	c.prints(line, "had not reached "+survivor)
+	c.prints("status", "1 refusing")
+	c.prints(line+" --accept-data-loss", "Salvaged: 1 route")
+	c.restart(lost...)
+	for _, server := range c.serversBut() {
+		must(t, c.user(server).expect(bucket, "file", first))
+	}
+	c.awaitComplete()
+	must(t, u.expect(bucket, "file", first))
+	must(t, u.put(bucket, "file", nil))
+}
