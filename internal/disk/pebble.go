@@ -27,7 +27,7 @@ type pebbleIndex struct {
 func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (Index, error) {
 	o := &pebble.Options{
 		FS:                 files,
-		DisableWAL:         false,
+		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
 		CacheSize:          cacheBytes,
 		MemTableSize:       memTableBytes,
@@ -153,7 +153,7 @@ func (t *pebbleTxn) Commit() error {
 	if t.err != nil {
 		return t.err
 	}
-	return t.batch.Commit(pebble.Sync)
+	return t.batch.Commit(pebble.NoSync)
 }
 
 func (t *pebbleTxn) Abort() {
