@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,8 +20,11 @@ import (
 	"baton.example/baton/internal/store"
 )
 
-// drainTimeout is how long requests in flight get after SIGTERM.
-const drainTimeout = 5 * time.Second
+const (
+	// drainTimeout is how long requests in flight get after SIGTERM.
+	drainTimeout = 5 * time.Second
+	heapFloor    = 128 << 20
+)
 
 type serverFlags struct {
 	name, zone, dir               string
@@ -107,6 +111,10 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
+	// The live heap is a few tens of MiB, so the collector would run many times a second. Counting this untouched
+	// block as live spaces the cycles out, at the price of as much garbage again.
+	defer runtime.KeepAlive(make([]byte, heapFloor))
+
 	rt := env.Real(f.clockOffset)
 	st, err := openStore(rt, f.dir, log)
 	if err != nil {
