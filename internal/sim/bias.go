@@ -20,6 +20,13 @@ type biases struct {
 	lagsUntil time.Duration
 	// spreads says where each write's record and bytes may go for now.
 	spreads map[spreadID]*spread
+	// starved says until when a coordinator's queries of a key are lost, so that bytes wait long for their record.
+	starved map[asker]time.Duration
+}
+
+type asker struct {
+	from string
+	key  record.Key
 }
 
 type spreadID struct {
@@ -125,6 +132,11 @@ func (s *sim) steerRequest(p *world.Packet) {
 		s.confine(p, spreadID{from: p.From, window: c.Under.Window, version: c.Record.Version}, c.Key, s.pLone)
 	case req.Stage != nil:
 		s.confine(p, spreadID{from: p.From, window: req.Stage.Tag, blob: req.Stage.Chunk.Blob}, req.Stage.Chunk.Key, 0)
+		if who := (asker{p.From, req.Stage.Chunk.Key}); s.starved[who] == 0 && s.Chance(s.pDoze/2) {
+			s.starved[who] = s.Elapsed() + s.Between(0, s.long)
+		}
+	case req.Query != nil && s.Elapsed() < s.starved[asker{p.From, req.Query.Key}]:
+		p.Reset = true
 	case req.Query != nil, req.List != nil, req.Scan != nil && req.Scan.Pull:
 		if p.To == s.shunned.name && s.Chance(s.pShun) {
 			s.drop(p)
@@ -169,9 +181,6 @@ func (s *sim) confine(p *world.Packet, id spreadID, k record.Key, pLone float64)
 	r := s.config.RouteOf(k)
 	if r == nil || r.Window(id.window) == nil {
 		return
-	}
-	if s.spreads == nil {
-		s.spreads = map[spreadID]*spread{}
 	}
 	if s.spreads[id] == nil {
 		s.spreads[id] = s.drawSpread(s.nodeNamed(p.From), r.Window(id.window).Owners, pLone)

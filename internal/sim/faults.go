@@ -39,7 +39,7 @@ const (
 // storm runs clients and the operator under the profile's faults and biases.
 func (s *sim) storm() {
 	s.Logf("the storm begins")
-	s.storming, s.ledger.Unsure, s.shunned = true, s.pUnsure, s.victim()
+	s.storming, s.ledger.Unsure, s.ledger.Slow, s.shunned = true, s.pUnsure, s.slowLedger, s.victim()
 	s.request()
 	s.repeat(s.think, s.request)
 	s.repeat(s.churn, s.operate)
@@ -54,7 +54,7 @@ func (s *sim) storm() {
 	}
 	s.Run(s.length)
 	s.Logf("the storm ends")
-	s.storming, s.ledger.Unsure = false, 0
+	s.storming, s.ledger.Unsure, s.ledger.Slow = false, 0, 0
 	// On every disk at once, the slowest syncs cannot keep up with a storm's writes. That is a fault, and it ends too.
 	s.syncTime = min(s.syncTime, healthySync)
 	for _, n := range s.nodes {

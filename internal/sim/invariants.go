@@ -92,13 +92,21 @@ func (h *holding) leftover(k record.Key, r *config.Route) bool {
 // scanning is told of every scan that a server sends.
 func (s *sim) scanning(n *node, scan *wire.Scan) {
 	for _, sr := range scan.Routes {
-		r := n.coord.Config().Route(sr.Under.Route)
-		for _, name := range s.keys {
-			if k := (record.Key{Bucket: s.bucketID(name), Name: name.Name}); r != nil && r.Span.Has(k) {
-				n.scanned[k] = max(n.scanned[k], sr.Under.Floor)
-			}
+		for _, k := range s.keysUnder(n, sr.Under) {
+			n.scanned[k] = max(n.scanned[k], sr.Under.Floor)
 		}
 	}
+}
+
+// keysUnder returns the keys of a route, as far as a server that is serving still knows that route.
+func (s *sim) keysUnder(n *node, u wire.Under) (keys []record.Key) {
+	r := n.coord.Config().Route(u.Route)
+	for _, name := range s.keys {
+		if k := (record.Key{Bucket: s.bucketID(name), Name: name.Name}); r != nil && r.Span.Has(k) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
 }
 
 func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destroyed *node) {

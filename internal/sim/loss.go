@@ -102,7 +102,7 @@ func (s *sim) wentBack(n *node) {
 		s.failf(Restart, "the log of %s no longer reaches %v, which it has shown", n.name, n.shown)
 	}
 	n.unregistered, n.lostStep = &loss{left: s.synced(n, n.disk)}, s.Steps()
-	clear(n.scanned)
+	n.forgetShown()
 }
 
 func (n *node) see(from wire.Sender) {

@@ -32,7 +32,7 @@ type mutant struct {
 }
 
 // edit replaces text that occurs exactly once in a file under internal/.
-type edit struct{ file, old, new string }
+type edit struct{ file, from, to string }
 
 // overlay writes the edited files, and returns the file that tells the compiler of them.
 func (m mutant) overlay(t *testing.T) string {
@@ -46,11 +46,11 @@ func (m mutant) overlay(t *testing.T) string {
 		}
 		text, err := os.ReadFile(source)
 		must(t, err)
-		if n := strings.Count(string(text), e.old); n != 1 {
-			t.Fatalf("the mutant no longer applies: %s has %d of %q", e.file, n, e.old)
+		if n := strings.Count(string(text), e.from); n != 1 {
+			t.Fatalf("the mutant no longer applies: %s has %d of %q", e.file, n, e.from)
 		}
 		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
-		must(t, os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o600))
+		must(t, os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.from, e.to, 1)), 0o600))
 	}
 	encoded, err := json.Marshal(struct{ Replace map[string]string }{replace})
 	must(t, err)

@@ -17,7 +17,7 @@ func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants())
 }
 
-func one(file, old, new string) []edit { return []edit{{file, old, new}} }
+func one(file, from, to string) []edit { return []edit{{file, from, to}} }
 
 // handoverMutants break rules 1, 2 and 5.
 func handoverMutants() []mutant {
@@ -32,7 +32,7 @@ func handoverMutants() []mutant {
 		{"the-brief-taken-literally", safety, common, slices.Concat(noFence, queryNewOnly, previousOnly, fixedSpan,
 			one("owner/scan.go", "s.owner.Feed.Current().Settings.LookBack", "3600e9"))},
 		{"no-fence", safety, common, noFence},
-		{"volatile-fence", safety, rare, one("owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
+		{"volatile-fence", "fence", rare, one("owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
 		{"only-pulls-fence", safety, rare, one("owner/admit.go", "how != follow &&", "how == pull &&")},
 		{"fence-overtakes-commit", safety, rare, one("owner/admit.go", "a.synced = o.Store.Submit(*b)",
 			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(store.Batch{Values: []store.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
@@ -49,7 +49,7 @@ func handoverMutants() []mutant {
 				"if r.Last().Num > max(r.Settled, r.Opened) { r.Windows = r.Windows[:len(r.Windows)-1] }\n"+
 					"r.Windows = append(slices.Clip(r.Windows), Window{"),
 			one("owner/admit.go", " || window.FixedAt != u.FixedAt", ""))},
-		{"split-forgets-the-fence", safety, rare, one("owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
+		{"split-forgets-the-fence", "fence", rare, one("owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
 	}
 }
 
@@ -59,7 +59,9 @@ func requestMutants() []mutant {
 		{"no-fsync", safety, common, one("store/seglog/writer.go", "\treturn w.file.Sync()", "return nil")},
 		{"acknowledge-unsynced", safety, common, one("owner/admit.go", "return a, a.synced.Wait()", "return a, nil")},
 		{"record-before-bytes", safety, common, one("coord/upload.go", "err := sending.quorum(", "err := func(...any) error { return nil }(sending, ")},
-		{"no-restage", safety, rare, one("coord/upload.go", "if u.lastIn != here {", "if u.lastIn == (place{}) {")},
+		{"no-restage", safety, rare, slices.Concat(
+			one("coord/upload.go", "u.lastIn == here || u.sending != nil && u.sendingTo == here", "u.lastIn != (place{}) || u.sending != nil"),
+			one("coord/upload.go", "if u.lastIn != here {", "if u.lastIn == (place{}) {"))},
 		{"no-write-back", safety, common, one("coord/read.go", "if confirmed {", "if confirmed || q.ballot.IsZero() {")},
 		{"write-back-record-only", safety, rare, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
 		{"confirmed-by-any-window", safety, rare, one("coord/read.go", "confirmed = t.confirmed(r.window)",
@@ -71,7 +73,7 @@ func requestMutants() []mutant {
 		{"read-ignores-promise", safety, rare, one("coord/query.go", "return t.promise.Above(t.winner.Version)", "return false")},
 		{"fail-without-commit", safety, rare, one("coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
 		{"abandoned-write-goes-on", "abandoned", common, one("coord/write.go", "w.Abandoned != nil &&", "false &&")},
-		{"list-past-a-truncated-answer", safety, rare, one("coord/list.go", "into.whole || next < into.next", "into.whole || next > into.next")},
+		{"list-past-a-truncated-answer", safety, rare, one("coord/list.go", "if r.More {", "if false {")},
 		{"delete-bucket-unfenced", safety, rare, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif ")},
 	}
 }
@@ -90,7 +92,8 @@ func forgettingMutants() []mutant {
 			one("store/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
 		{"sweep-ignores-tag", safety, common, one("reclaim/reclaim.go", "b.Tag >= floor || ", "")},
 		{"sweep-unconfirmed", safety, rare, one("reclaim/reclaim.go", "if j.mine.Stamp >= floor {", "if false {")},
-		{"superseded-by-a-lone-record", safety, common, one("reclaim/reclaim.go", "if !named && j.confirmed.Origin.Above(b.NamedBy) {", "if named || true {")},
+		{"superseded-by-a-lone-record", safety, common, one("reclaim/reclaim.go", "j.mine.Origin.Above(b.NamedBy) {",
+			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},
 		{"drop-by-version", safety, rare, slices.Concat(
 			one("reclaim/reclaim.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
 			one("reclaim/reclaim.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},

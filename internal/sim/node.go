@@ -41,12 +41,18 @@ type node struct {
 	frozen *store.Store
 	// scanned is the highest floor under which it has scanned for each key, since it got this disk.
 	scanned map[record.Key]record.WindowNum
+	fences  map[record.Key]fence
 	// unplugged undoes the silence of a machine without power.
 	unplugged func()
 }
 
 func (n *node) up() bool      { return !n.process.Dead() }
 func (n *node) serving() bool { return n.coord != nil }
+
+// forgetShown stops holding the server to what it has shown, since its disk has gone back.
+func (n *node) forgetShown() {
+	n.shown, n.scanned, n.fences = record.Position{}, map[record.Key]record.WindowNum{}, map[record.Key]fence{}
+}
 
 func (s *sim) node(id config.ServerID) *node { return s.nodes[id-1] }
 
@@ -70,7 +76,8 @@ func (s *sim) startNodes() {
 }
 
 func (s *sim) insertDisk(n *node, d *disk.Mem) {
-	n.disk, n.frozen, n.shown, n.scanned = d, nil, record.Position{}, map[record.Key]record.WindowNum{}
+	n.disk, n.frozen = d, nil
+	n.forgetShown()
 	d.SetCapacity(roomy)
 	d.SetSyncTime(s.syncTime)
 	d.OnSync(func() {
@@ -98,7 +105,7 @@ func (s *sim) boot(n *node) {
 		})
 		s.net.Listen(p, func(req *wire.Request) *wire.Reply {
 			n.see(req.From)
-			return srv.Handle(req)
+			return s.guardFences(n, req, srv.Handle)
 		})
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)

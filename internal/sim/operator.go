@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/sim/world"
 )
 
@@ -20,6 +22,12 @@ func (s *sim) operate() {
 	case s.Chance(s.pSplit) && len(slices.Collect(s.config.Routes())) < maxRoutes:
 		split := admin.Split{Order: admin.Order{In: in}, Bucket: world.Pick(s.World, s.buckets()...)}
 		s.order(func(c *admin.Client) (*admin.Moved, error) { return c.Split(split) })
+	case s.Chance(s.pDrain) && s.drained == nil:
+		s.drain(s.victim(), in)
+	case s.Chance(s.pDrain):
+		s.order(func(c *admin.Client) (*admin.Moved, error) {
+			return c.Rebalance(admin.Rebalance{Order: admin.Order{In: in}})
+		})
 	case len(r.Planned) <= 1 && (r.Floor() == r.Last().Num || r.Last().Periodic || s.Chance(s.pHasty)):
 		s.move(in)
 	}
@@ -39,9 +47,32 @@ func (s *sim) move(in time.Duration) {
 	s.order(func(c *admin.Client) (*admin.Moved, error) { return c.Move(m) })
 }
 
+func (s *sim) operator() *admin.Client {
+	return admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames())
+}
+
+// drain is never undone, so that the server may be destroyed from the moment when it returns.
+func (s *sim) drain(n *node, in time.Duration) {
+	s.drained = n
+	s.outside.Go(func() {
+		client := s.operator()
+		moved, err := client.Drain(admin.Drain{Order: admin.Order{In: in}, Server: n.name})
+		if err == nil {
+			_, err = client.Follow(context.Background(), moved.Plan, time.Hour, nil)
+		}
+		if s.Logf("operator: drain %s: error %v", n.name, err); err != nil {
+			return
+		}
+		s.reach(serverDrained)
+		if !s.everyRoute(func(r *config.Route) bool { return !slices.Contains(config.OwnersOf(r.Windows), n.id) }) {
+			s.failf(Drained, "the drain of %s has returned\n%s", n.name, s.describeRoutes())
+		}
+	})
+}
+
 // order makes a plan, and sometimes undoes it soon after. The controller may refuse either.
 func (s *sim) order(plan func(*admin.Client) (*admin.Moved, error)) {
-	client := admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames())
+	client := s.operator()
 	s.outside.Go(func() {
 		moved, err := plan(client)
 		s.Logf("operator: plan %+v, error %v", moved, err)

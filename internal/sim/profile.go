@@ -36,8 +36,8 @@ type profile struct {
 	pBlob, pLarge, pSlowUpload, pAbandon, pBoundary float64
 
 	// The operator.
-	churn                        time.Duration
-	pHasty, pLoan, pUndo, pSplit float64
+	churn                                time.Duration
+	pHasty, pLoan, pUndo, pSplit, pDrain float64
 
 	// The network and the scheduler.
 	pLoss, pSlow, pRepeat, pStall, pDoze     float64
@@ -46,6 +46,7 @@ type profile struct {
 	pSilent                                  float64 // that a message is lost without the caller being told
 
 	// Faults.
+	slowLedger       time.Duration // keeps windows unsettled for longer
 	faultGap         time.Duration
 	faults           []fault
 	pJolt, pLoseDisk float64
@@ -61,7 +62,7 @@ func drawProfile(w *world.World) profile {
 		servers: world.Pick(w, 5, 6, 6, 7), zones: world.Pick(w, 3, 7, 7), controls: world.Pick(w, 1, 1, 2, 3),
 		settings: config.Settings{
 			LookBack: span(0, 0, 0, 200*ms, 5*time.Second), RenewEvery: span(300*ms, time.Second, 3*time.Second),
-			Grace: span(0, 0, 0, 0, 1500*ms), ReplaceAfter: time.Hour,
+			Grace: span(0, 0, 0, 0, 1500*ms), ReplaceAfter: span(time.Second, time.Hour, time.Hour), ReplaceRoutes: world.Pick[int64](w, 1, 256),
 		},
 		tuning: store.Tuning{
 			SegmentSize: world.Pick[int64](w, 8<<10, 16<<10, 64<<10), Reserve: 256 << 10,
@@ -81,6 +82,7 @@ func drawProfile(w *world.World) profile {
 
 		churn:  span(400*ms, 1500*ms, 4*time.Second),
 		pHasty: chance(0.05, 0.3, 1), pLoan: chance(0, 0, 0.3), pUndo: chance(0, 0.1, 0.4), pSplit: chance(0, 0, 0.3),
+		pDrain: chance(0, 0, 0, 0.3),
 
 		pLoss: chance(0, 0, 0.02, 0.1), pSlow: chance(0, 0.01, 0.05, 0.15), pRepeat: chance(0, 0.02, 0.2), pStall: chance(0, 0.001, 0.01),
 		pDoze: chance(0, 0.1, 0.4),
@@ -88,8 +90,8 @@ func drawProfile(w *world.World) profile {
 		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0, 0.1), pLag: chance(0, 0.2, 0.7),
 		pLoneCrash: chance(0, 0.2, 0.9), pSilent: chance(0, 0.2, 1),
 
-		faultGap: span(400*ms, 1500*ms, 5*time.Second),
-		pJolt:    chance(0, 0, 0.01, 0.05), pLoseDisk: chance(0, 0.5), pUnsure: chance(0, 0, 0.1),
+		slowLedger: span(0, 0, 500*ms), faultGap: span(400*ms, 1500*ms, 5*time.Second),
+		pJolt: chance(0, 0, 0.01, 0.05), pLoseDisk: chance(0, 0.5), pUnsure: chance(0, 0, 0.1),
 	}
 	if w.Chance(0.6) { // a quiet network and a few writes, most of them partial and at a boundary
 		p.writes, p.think, p.files = 3+w.IntN(10), span(500*ms, 2*time.Second), world.Pick(w, 1, 1, 2, 3)

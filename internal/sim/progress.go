@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -104,7 +105,12 @@ func (s *sim) outlastOneFault() {
 		s.disable(p.faulty)
 	}
 	p.everyKey(p.read)
-	s.awaitSettled()
+	// Until a restarted server has been given a window and that has settled, it is a second fault.
+	s.await("booting", restartLimit, func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n != p.faulty && !n.serving() })
+	})
+	p.everyKey(p.read)
+	p.awaitSettled()
 	p.limit = refusalLimit
 	p.everyKey(p.read)
 	if s.Chance(0.5) { // or else the storm's last writes stay, to be checked after the floor has risen
@@ -132,12 +138,16 @@ func (s *sim) disable(n *node) {
 	}
 }
 
-// awaitSettled waits until every window that is fixed by now, or a later one, has settled.
-func (s *sim) awaitSettled() {
-	fixed := s.config.Version
-	s.await("settling", settleLimit, func() bool {
-		return s.everyRoute(func(r *config.Route) bool {
-			return r.Settled == r.Last().Num || r.Window(r.Settled+1).FixedAt > fixed
+// awaitSettled waits until each route has settled the last window that is fixed by now, or a later one,
+// and one that its sound owners all count for without a vouch.
+func (p *prober) awaitSettled() {
+	fixed := p.config.Version
+	p.await("settling", settleLimit, func() bool {
+		return p.everyRoute(func(r *config.Route) bool {
+			settled, next := r.Window(r.Settled), r.Window(r.Settled+1)
+			return (next == nil || next.FixedAt > fixed) && !slices.ContainsFunc(settled.Owners[:], func(id config.ServerID) bool {
+				return p.node(id) != p.faulty && settled.FixedAt <= p.config.Server(id).Boot
+			})
 		})
 	})
 }
@@ -204,6 +214,6 @@ func (s *sim) drill() {
 	}
 	s.Run(drillLength)
 	if p.finish(); settles {
-		s.awaitSettled()
+		p.awaitSettled()
 	}
 }

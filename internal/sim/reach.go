@@ -53,6 +53,8 @@ const (
 	splitUnsettled Mark = "route split before its last window had settled"
 	splitOnLoan    Mark = "route split during a loan"
 	splitWhileDown Mark = "route split while an owner was down"
+	serverDrained  Mark = "server drained"
+	serverReplaced Mark = "dead server replaced"
 	loanFixed      Mark = "loan"
 	cancelledPlan  Mark = "plan cancelled"
 	handedBack     Mark = "plan handed back"
@@ -85,6 +87,7 @@ func Expected() []Mark {
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
 		bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
+		serverDrained, serverReplaced,
 		powerLoss, everythingRestarted, diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,
 	}
 }
@@ -108,6 +111,9 @@ func (s *sim) countDelta(before *config.Config, d *config.Delta) {
 	s.reachIf(vouch, len(d.Vouch) > 0)
 	s.reachIf(bucketDeleted, len(d.DeleteBuckets) > 0)
 	s.reachIf(bucketRemade, len(d.CreateBuckets) > 0 && int(s.config.LastBucket) > len(s.buckets()))
+	for _, p := range d.Plan {
+		s.reachIf(serverReplaced, p.Planned.Plan == 0 && s.drained == nil)
+	}
 	for _, id := range d.Split {
 		if r := before.Route(id); r != nil {
 			s.reach(routeSplit)

@@ -47,6 +47,7 @@ type sim struct {
 	config   *config.Config
 	keys     []*key
 	calls    []*call
+	drained  *node
 	requests int
 	puts     map[string]*call // by ETag
 	facts    map[record.Key]*fact
@@ -66,6 +67,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	s := &sim{
 		World: w, profile: drawProfile(w), net: world.NewNetwork(w), outside: w.NewProcess("operator"),
 		config: &config.Config{}, puts: map[string]*call{}, facts: map[record.Key]*fact{}, reached: Reached{},
+		biases: biases{spreads: map[spreadID]*spread{}, starved: map[asker]time.Duration{}},
 	}
 	s.Logf("seed %d: %+v", seed, s.profile)
 	s.net.Meddle, s.Stall = s.meddle, s.stall
@@ -114,8 +116,10 @@ const (
 	Synced    Check = "synced"    // an acknowledged write would survive a power loss on two servers
 	Value     Check = "value"     // no quorum could return a value older than an acknowledged one
 	Bytes     Check = "bytes"     // no quorum could pick a record whose bytes are gone
+	Fence     Check = "fence"     // nothing from an earlier window lands on a server that has answered under a later one
 	Abandoned Check = "abandoned" // no new version is sent for a client that has gone
 	Restart   Check = "restart"   // an intact disk opens with all that it showed, and a lost one is noticed
+	Drained   Check = "drained"   // no route needs a server whose drain has returned
 	Stuck     Check = "stuck"     // the cluster makes progress
 	Untidy    Check = "untidy"    // in the end there are three copies of each file, and nothing else
 )

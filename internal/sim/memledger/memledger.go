@@ -25,6 +25,8 @@ type Ledger struct {
 	Down bool
 	// Unsure is the chance that an Append fails although it may take effect, before or after it returns.
 	Unsure float64
+	// Slow is the longest that an Append takes to reach a quorum, beyond the usual.
+	Slow time.Duration
 	// Leaders are the names of the members that think that they lead.
 	Leaders []string
 	// Appended, if set, sees each delta at the moment when it takes effect.
@@ -87,6 +89,9 @@ func (m member) Append(v config.Version, delta []byte) error {
 		}
 		env.Sleep(m.p, w.UpTo(patience))
 		return ErrUnavailable
+	}
+	if m.l.Slow > 0 {
+		env.Sleep(m.p, m.l.w.Between(0, m.l.Slow))
 	}
 	outcome := m.l.append(v, delta)
 	if err := m.hop(); err != nil {
