@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -51,15 +52,46 @@ func TestOneCopyIsNeverEnough(t *testing.T) {
 			t.Errorf("want a refusal that changed nothing, got %v", err)
 		}
 	}
+}
 
-	// s3 never had the files, and s1 is gone for good. So they can only come from s2.
-	c.kill("s1")
-	c.wipe("s1")
-	c.restart("s2", "s3")
-	u = c.user("s3")
-	files["alone"] = nil
-	for key, body := range files {
-		c.eventually(func() error { return u.expect(bucket, key, body) })
+// Files are written to s1 and s2 while s3 is down. Then s2 goes down, and s1 returns without them, together with s3.
+// Those two agree that there are no such files, and must not say so. Once s2 is back, its one copy is enough.
+func TestALostDiskDoesNotOutvoteTheLastCopy(t *testing.T) {
+	t.Parallel()
+	for _, f := range []fault{oldDisk, emptyDisk} {
+		t.Run(string(f), func(t *testing.T) {
+			share(t)
+			const bucket = "outvoted"
+			c := startCluster(t, local.Options{Servers: 3})
+			u := c.user("s1")
+			must(t, u.createBucket(bucket))
+			must(t, u.put(bucket, "deleted", content(3, 100)))
+			backup := c.copyDisk("s1")
+			c.kill("s3")
+			files := map[string][]byte{"inline": content(1, 100), "blob": content(2, 2<<20+1), "deleted": nil}
+			must(t, errors.Join(u.put(bucket, "inline", files["inline"]), u.put(bucket, "blob", files["blob"]), u.delete(bucket, "deleted")))
+			time.Sleep(2 * time.Second) // for s1 to report how far its log has come: see the limits in docs/guarantees.md
+
+			c.kill("s1", "s2")
+			c.wipe("s1")
+			if f == oldDisk {
+				must(t, os.CopyFS(c.Process("s1").Dir, os.DirFS(backup)))
+			}
+			c.restart("s1", "s3")
+			time.Sleep(3 * time.Second) // for the controller to find s2 down, and vouch if it will
+			for key, body := range files {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				err := user{sdk: c.user("s3").sdk, ctx: ctx}.expect(bucket, key, body)
+				if cancel(); !errors.Is(err, context.DeadlineExceeded) && errorCode(err) != "ServiceUnavailable" {
+					t.Errorf("%s: want no answer, got %v", key, err)
+				}
+			}
+			c.restart("s2")
+			c.awaitComplete()
+			for key, body := range files {
+				must(t, c.user("s1").expect(bucket, key, body))
+			}
+		})
 	}
 }
 

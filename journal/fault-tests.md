@@ -1,0 +1,55 @@
+# Faults on real processes
+
+All runs were on a 32-vCPU AMD EPYC VM (one virtio disk, ext4) that other work kept overloaded, mostly on 8 of its cores.
+
+## Partitions without root
+
+| Option | Verdict |
+|---|---|
+| Network namespaces and packet filters (reasoned) | Needs privileges that a fresh machine may not give, so it could not be in the plain test command. Dropping packets one way also stops TCP both ways. |
+| A switch inside the product (reasoned) | The shipped binary would carry it, and it would not reach etcd's own connections. |
+| A TCP proxy in front of each peer port | Chosen. It holds bytes in one direction or both, and delivers them when the cut heals, so old messages arrive late. |
+
+Every caller on loopback has the same address, so the proxy must ask the kernel who is calling. The first version read
+`/proc/net/tcp`. With 42,000 sockets on the machine one read took 3.2 s, under the lock that every proxy shared, and whole
+clusters looked dead. For some minutes we took that for a bug in the control plane. One `sock_diag` query for each connection
+replaced it. A trial fails unless its cut held up connections both from and to the victim.
+
+## When is "at the boundary"?
+
+The first trials struck at the boundary's true time, and one second after it. But with 2 s of skew the fastest clock opens the
+window a second early, and a small bucket was complete 140 ms later, before the boundary. Those faults would have missed the
+handover altogether. Moments now count from when the fastest clock reaches the boundary, and so do the demo's times.
+
+## Can they fail?
+
+The simulator's mutants were built into the real binary (`GOFLAGS=-overlay=FILE go test ./test`), one run each:
+
+| Mutant | Caught by |
+|---|---|
+| the brief taken literally | the matrix: lost writes and a resurrection |
+| no fence | the matrix: lost writes, a resurrection and versions out of order |
+| an abandoned write goes on | `TestAnAbandonedRequestDoesNotLandOnTop` |
+| a bucket is deleted without a fence | `TestDeletingABucketRacesWithWrites`, in its fifth round |
+| a restarted server counts at once | **not** by the three disk trials that we ran |
+| the controller vouches blindly | not tried on the matrix |
+
+With all three owners healthy the third copy lands within milliseconds, so one lost disk leaves two good copies and the matrix cannot
+tell whether rule 8 works. `TestALostDiskDoesNotOutvoteTheLastCopy` was written for that, and catches both of the last two.
+
+## What they found
+
+No run of the unmodified product broke a promise about data. They found calls that failed, and stalls:
+
+- Half of the matrix (42 of 84 trials) failed on routed writes that ended as indeterminate. Most needed no faulty server. Owners raise
+  their marks at different times, so a write with an old reservation passed its query on two owners, sent its record, and was refused
+  by the third. The coordinator now gives up an old reservation before it sends the record, and one refusal no longer ends a commit.
+- A hedged write was called indeterminate when one attempt was refused while another was still on its way. The client now hears them out.
+- An upload that sent nothing for 3 s, with `grace` at 1 s, lost its staged chunks to the sweep and was refused. That is safe, and is a
+  documented limit. The test of long transfers now streams steadily.
+- On 2 cores, `baton demo --share 0.7` never recovered from the pre-copy of 5,000 routes: capacity was 1,461 operations a second, the
+  routes settled after 61 s, and one key went unanswered for 57 s. The demo and `TestStorm` now send a quarter of the measured capacity.
+  At that load the routes settled after 11 s there.
+
+One finding was the generator's own. A conditional write through the routing client is not failed over, but was given the time of four
+attempts. Stuck on a mute server, on a key that nobody else was writing, it showed as a refusal of 6.2 s. It now gets one attempt's time.
