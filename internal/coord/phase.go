@@ -53,11 +53,9 @@ type call struct {
 func (o *op) start(servers []config.ServerID, eager int, request func(rank int) wire.Request) *phase {
 	p := &phase{op: o, request: request, box: env.NewMailbox[peers.Answer](o.Runtime), calls: make([]call, len(servers))}
 	for i, id := range servers {
-		p.calls[i].server = id
-	}
-	// The best is asked last. It is often this server, which answers on the spot while the other calls travel.
-	for i := eager - 1; i >= 0; i-- {
-		p.ask(i)
+		if p.calls[i].server = id; i < eager {
+			p.ask(i)
+		}
 	}
 	return p
 }

@@ -117,14 +117,6 @@ func (o *Owner) enter(u wire.Under, write func(admission) *store.Batch) (admissi
 	return a, a.synced.Wait()
 }
 
-// Prompt reports whether a query would be answered without waiting for a sync or a config.
-func (o *Owner) Prompt(q *wire.Query) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	h, ok := o.held.Get(q.Under.Route)
-	return ok && q.Ballot.IsZero() && q.Under.Window <= h.Fence && h.saved.Done()
-}
-
 // recheck decides again after a read, which runs outside the lock. If the fence or the mark has risen meanwhile,
 // the read may have seen what a later window merged, or missed what a later floor dropped.
 func (o *Owner) recheck(u wire.Under, verdict *wire.ScanVerdict) {

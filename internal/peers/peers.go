@@ -29,9 +29,7 @@ type Options struct {
 	Boot    config.Version
 	Head    func() record.Position
 	Local   wire.Handler
-	// Prompt says which queries to this server are cheaper to answer on the spot than in a task of their own.
-	Prompt func(*wire.Query) bool
-	Pacer  *pace.Pacer
+	Pacer   *pace.Pacer
 	// Behind is told of a server whose config is newer. It must not block.
 	Behind func(config.Version, config.ServerID)
 }
@@ -114,15 +112,12 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		}
 		done(reply, err)
 	}
-	switch {
-	case to != p.Self:
-		req.From = p.Sender()
-		p.Network.Send(server.Address, &req, timeout, answered)
-	case req.Query != nil && p.Prompt(req.Query):
-		answered(p.Local(&req), nil)
-	default:
+	if to == p.Self {
 		p.Runtime.Go(func() { answered(p.Local(&req), nil) })
+		return
 	}
+	req.From = p.Sender()
+	p.Network.Send(server.Address, &req, timeout, answered)
 }
 
 // Call sends a request and waits for an answer of status OK.

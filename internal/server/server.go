@@ -89,8 +89,7 @@ func (s *Server) Boot() error {
 	r := &running{changed: handover.NewChanges(s.tasks)}
 	r.peers = peers.New(peers.Options{
 		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
-		Head: s.Store.Head, Local: s.Handle, Prompt: func(q *wire.Query) bool { return r.owner.Prompt(q) },
-		Pacer: pace.New(s.Runtime), Behind: s.follower.behind,
+		Head: s.Store.Head, Local: s.Handle, Pacer: pace.New(s.Runtime), Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
