@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -15,6 +16,8 @@ import (
 type biases struct {
 	// shunned tends to miss queries and pulls, so it stays unfenced.
 	shunned *node
+	// idler does no pre-copy or repair.
+	idler *node
 	// laggard hears of no new config until lagsUntil, and coordinates more than its share of the requests.
 	laggard   *node
 	lagsUntil time.Duration
@@ -51,20 +54,42 @@ func (s *sim) fixed(before *config.Route, f config.Fix) {
 	if old := before.Last().Owners; !old.Has(s.shunned.id) {
 		s.shun(old)
 	}
-	if s.Elapsed() > s.lagsUntil && s.Chance(s.pLag) {
-		s.laggard, s.lagsUntil = world.Pick(s.World, s.shunned, world.Pick(s.World, s.nodes...)), s.Elapsed()+s.Between(0, s.long)
-		s.Logf("%s lags until %.6f", s.laggard.name, s.lagsUntil.Seconds())
-	}
+	s.lag(world.Pick(s.World, s.shunned, world.Pick(s.World, s.nodes...)))
 	opens := max(f.Start.Std().Sub(s.Now())-s.skew/2, 0)
 	for s.Chance(s.pBoundary) {
 		s.during(opens+s.UpTo(s.skew+time.Second)-s.UpTo(200*ms), s.request)
 	}
 }
 
-// completed is told of each rise of a floor.
-func (s *sim) completed(r *config.Route) {
-	if s.storming && r != nil && s.Chance(0.5) {
-		s.shun(r.Last().Owners)
+// completed is told of each rise of a floor. It sometimes keeps the news from a server that must drop its records.
+func (s *sim) completed(before *config.Route) {
+	if !s.storming || before == nil {
+		return
+	}
+	floor := before.Last().Owners
+	if s.Chance(0.5) {
+		s.shun(floor)
+	}
+	holders := config.OwnersOf(before.Windows)
+	for _, p := range before.Planned {
+		holders = append(holders, p.Owners[:]...)
+	}
+	if holders = slices.DeleteFunc(holders, floor.Has); len(holders) > 0 {
+		s.lag(s.node(world.Pick(s.World, holders...)))
+	}
+}
+
+// planned is told of each new plan. One of its owners sometimes stops pre-copying halfway.
+func (s *sim) planned(p config.Planned) {
+	if s.Chance(s.pShun) {
+		s.during(s.Between(0, 2*time.Second), func() { s.idler = s.node(p.Owners[s.IntN(len(p.Owners))]) })
+	}
+}
+
+func (s *sim) lag(n *node) {
+	if s.Elapsed() > s.lagsUntil && s.Chance(s.pLag) {
+		s.laggard, s.lagsUntil = n, s.Elapsed()+s.Between(0, s.long)
+		s.Logf("%s lags until %.6f", n.name, s.lagsUntil.Seconds())
 	}
 }
 
@@ -142,9 +167,11 @@ func (s *sim) steerRequest(p *world.Packet) {
 			s.drop(p)
 		}
 	case req.Scan != nil:
-		if !s.finishing(req.Scan) && s.Chance(s.pNoRepair) {
+		if !s.finishing(req.Scan) && (s.nodeNamed(p.From) == s.idler || s.Chance(s.pNoRepair)) {
 			p.Reset = true
 		}
+	case req.Fetch != nil:
+		p.Reset = p.Reset || s.Chance(s.pNoFetch)
 	}
 }
 

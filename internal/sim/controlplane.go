@@ -111,7 +111,10 @@ func (s *sim) appended(encoded []byte) {
 		s.fixed(before.Route(f.Route), f)
 	}
 	for _, p := range d.Complete {
-		s.completed(next.Route(p.Route))
+		s.completed(before.Route(p.Route))
+	}
+	for _, p := range d.Plan {
+		s.planned(p.Planned)
 	}
 	s.checkInvariants()
 }

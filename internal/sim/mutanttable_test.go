@@ -100,7 +100,7 @@ func forgettingMutants() []mutant {
 		{"no-retag", safety, rare, slices.Concat(
 			one("store/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
 			one("store/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
-		{"complete-no-merge", safety, rare, one("handover/duty.go", "== len(d.windows[0].Owners)-1", ">= 1")},
+		{"complete-no-merge", safety, rare, one("handover/page.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
 		{"complete-no-bytes", safety, common, one("handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
 		{"no-barrier", safety, rare, slices.Concat(
 			one("handover/duty.go", "r.AllPulled == w.Num && ", ""))},

@@ -16,7 +16,7 @@ const maxRoutes = 4
 // operate gives an order. Unless it is hasty, a move waits for the last to complete, so that floors rise too.
 func (s *sim) operate() {
 	// A window is fixed a few seconds ahead, so only a later start leaves time to pre-copy as a plan, or to cancel it.
-	in := world.Pick(s.World, 0, 0, s.UpTo(time.Second), s.Between(0, s.length/2))
+	in := s.ahead + world.Pick(s.World, 0, 0, s.UpTo(time.Second), s.Between(0, s.length/2))
 	switch r := s.route(); {
 	case r == nil:
 	case s.Chance(s.pSplit) && len(slices.Collect(s.config.Routes())) < maxRoutes:

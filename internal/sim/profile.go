@@ -30,20 +30,23 @@ type profile struct {
 
 	// Clients. The chances of the kinds of request are tried in the order of the fields.
 	files, scratchFiles                             int
-	writes                                          int // how many more may begin
+	prefilled                                       bool // every key has a file before the storm
+	writes                                          int  // how many more may begin
 	think                                           time.Duration
 	pList, pRead, pDelete, pConditional, pReserved  float64
 	pBlob, pLarge, pSlowUpload, pAbandon, pBoundary float64
 
 	// The operator.
+	// ahead, if not zero, is the least notice of an order. Floors rise under a plan only if that is several seconds.
+	ahead                                time.Duration
 	churn                                time.Duration
 	pHasty, pLoan, pUndo, pSplit, pDrain float64
 
 	// The network and the scheduler.
-	pLoss, pSlow, pRepeat, pStall, pDoze     float64
-	pShun, pLone, pPartial, pNoRepair        float64
-	pSlowScan, pSlowConfig, pLag, pLoneCrash float64
-	pSilent                                  float64 // that a message is lost without the caller being told
+	pLoss, pSlow, pRepeat, pStall, pDoze        float64
+	pShun, pLone, pPartial, pNoRepair, pNoFetch float64
+	pSlowScan, pSlowConfig, pLag, pLoneCrash    float64
+	pSilent                                     float64 // that a message is lost without the caller being told
 
 	// Faults.
 	slowLedger       time.Duration // keeps windows unsettled for longer
@@ -74,7 +77,7 @@ func drawProfile(w *world.World) profile {
 		length: span(3*time.Second, 6*time.Second, 12*time.Second), long: span(500*ms, 2*time.Second, 6*time.Second),
 
 		files: world.Pick(w, 1, 1, 2, 3, 5), scratchFiles: world.Pick(w, 0, 0, 0, 1, 2),
-		writes: 60, think: span(100*ms, 400*ms, 1500*ms),
+		prefilled: w.Chance(0.5), writes: 60, think: span(100*ms, 400*ms, 1500*ms),
 		pList: chance(0, 0.1, 0.3), pRead: chance(0.3, 0.6), pDelete: chance(0.1, 0.35, 0.6),
 		pConditional: chance(0, 0, 0.3, 0.9), pReserved: chance(0, 0, 0.2, 0.7),
 		pBlob: chance(0, 0.5, 1, 1), pLarge: chance(0, 0, 0, 0, 0, 0, 0, 0, 0, 0.15), pSlowUpload: chance(0, 0.1, 0.4),
@@ -87,6 +90,7 @@ func drawProfile(w *world.World) profile {
 		pLoss: chance(0, 0, 0.02, 0.1), pSlow: chance(0, 0.01, 0.05, 0.15), pRepeat: chance(0, 0.02, 0.2), pStall: chance(0, 0.001, 0.01),
 		pDoze: chance(0, 0.1, 0.4),
 		pShun: chance(0, 0.7, 0.95), pLone: chance(0, 0.2, 0.6), pPartial: chance(0, 0.3, 0.9), pNoRepair: chance(0, 0.9, 1),
+		pNoFetch:  chance(0, 0, 0.9),
 		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0, 0.1), pLag: chance(0, 0.2, 0.7),
 		pLoneCrash: chance(0, 0.2, 0.9), pSilent: chance(0, 0.2, 1),
 
@@ -96,8 +100,13 @@ func drawProfile(w *world.World) profile {
 	if w.Chance(0.6) { // a quiet network and a few writes, most of them partial and at a boundary
 		p.writes, p.think, p.files = 3+w.IntN(10), span(500*ms, 2*time.Second), world.Pick(w, 1, 1, 2, 3)
 		p.pLoss, p.pSlow, p.pStall = 0, chance(0, 0.01), 0
-		p.pShun, p.pLone, p.pPartial, p.pNoRepair = chance(0.7, 0.95), chance(0.3, 0.6), 0.9, chance(0.9, 1)
+		p.pShun, p.pLone, p.pPartial, p.pNoRepair = chance(0.7, 0.95), chance(0.3, 0.6), 0.9, chance(0, 0.9, 1)
 		p.pBoundary, p.pSilent = chance(0.5, 0.75), chance(0, 0.2)
+	}
+	if w.Chance(0.15) { // plans that wait while files are deleted and floors rise
+		p.ahead, p.length, p.long, p.churn = w.Between(7*time.Second, 12*time.Second), 9*time.Second, 6*time.Second, 400*ms
+		p.settings.RenewEvery, p.settings.Grace, p.skew = span(time.Second, 2*time.Second), 0, span(0, 200*ms)
+		p.pDelete, p.pLag, p.pNoRepair, p.pLone, p.pLoneCrash, p.pJolt, p.prefilled = 0.6, 0.7, 0, chance(0, 0.2), 0, 0, true
 	}
 	for f := range numFaults {
 		if w.Chance(0.25) {

@@ -98,6 +98,12 @@ func (s *sim) begin() {
 	}
 	s.await("creating the buckets", 5*time.Second, func() bool { return int(s.config.LastBucket) == len(s.buckets()) })
 	s.watchInvariants()
+	if s.prefilled {
+		p := &prober{sim: s, limit: refusalLimit}
+		p.everyKey(func(k *key, next func()) {
+			p.insist("the first write", func(n *node, done then) { s.write(n, s.newWrite(k, false, false), done) }, next)
+		})
+	}
 }
 
 // await runs the world until done holds, and fails the run if that takes longer than limit.
