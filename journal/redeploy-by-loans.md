@@ -30,7 +30,8 @@ borrower collect 104,392 entries for 60,000 records, and grow by 1,171 MB. Inlin
 
 The two owners that stay can settle the window alone. A borrower that never pulls is, to the protocol, an owner whose pull is slow, so no rule changes. It pulls after all if
 the window has not settled in 5 s. The price is a second round trip for reads that ask it first, so loans of over a minute still copy. Listings under a loan wait briefly
-for the third owner, or each name would need a read of its own.
+for the third owner, or each name would need a read of its own. Reads can still move a file: on 2 busy cores, reading 200 files during each of three loans left 2 MB on the borrower,
+which fits two write-backs after a slow third owner. So the test measures growth in a redeploy with no reads.
 
 With 256 KiB files the same change cut a whole redeploy's growth from 1.5 MB a server to 0.3 MB, and its scans from about 16,000 records a server to none.
 

@@ -183,28 +183,37 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	c.wipe(last)
 	c.restart(last)
 
-	_, err := c.operator.Redeploy(t.Context(), admin.Redeploy{Timeout: patience, Restart: func(turn admin.Turn) error {
-		if turn.Name == borrower { // a restart within a chain that it has borrowed in would make it pull
-			if _, err := c.operator.Wait(t.Context(), admin.Complete, patience, nil); err != nil {
-				return err
-			}
-		}
-		if err := c.Kill(turn.Name); err != nil {
-			return err
-		}
+	c.restartEach(func(string) error {
 		for i := files - 1; i >= 0; i-- { // repair comes to the last names last
 			at, err := c.operator.Locate(bucket, name(i))
 			if err != nil || len(at.Record) < 2 || len(at.Bytes) < 2 {
 				return errors.Join(err, fmt.Errorf("too few copies: %+v", at))
 			}
 		}
-		return c.Restart(turn.Name)
-	}})
-	must(t, err)
-	c.awaitComplete()
-	for _, s := range c.status().Servers {
-		if s.Name == borrower && s.Used >= files/2*inline/2 {
-			t.Errorf("the borrower holds %d bytes", s.Used)
+		return nil
+	})
+
+	// Nothing reads during this one, since a read that finds the third owner slow writes its file to the borrower.
+	before := c.status().Servers
+	c.restartEach(func(server string) (err error) {
+		if server == borrower { // a restart within a chain that it has borrowed in would make it pull
+			_, err = c.operator.Wait(t.Context(), admin.Complete, patience, nil)
+		}
+		return err
+	})
+	for i, s := range c.status().Servers {
+		if grown := s.Used - before[i].Used; grown >= files/2*inline/2 {
+			t.Errorf("%s has grown by %d bytes (the borrower is %s)", s.Name, grown, borrower)
 		}
 	}
+}
+
+// restartEach redeploys, calls whileDown in between, and returns once every route is complete.
+func (c *cluster) restartEach(whileDown func(server string) error) {
+	c.t.Helper()
+	_, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Restart: func(turn admin.Turn) error {
+		return errors.Join(c.Terminate(turn.Name), whileDown(turn.Name), c.Restart(turn.Name))
+	}})
+	must(c.t, err)
+	c.awaitComplete()
 }

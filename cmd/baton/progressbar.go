@@ -12,13 +12,18 @@ import (
 	"baton.example/baton/internal/admin"
 )
 
+// percentBar returns a bar on stderr, or nil if that is no terminal.
+func percentBar() *progressbar.ProgressBar {
+	if !term.IsTerminal(int(os.Stderr.Fd())) {
+		return nil
+	}
+	return progressbar.NewOptions(100, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetPredictTime(false),
+		progressbar.OptionShowDescriptionAtLineEnd(), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
+}
+
 // planProgress draws a bar on a terminal. Elsewhere it writes a line when there is news, once a second at most.
 func planProgress() func(*admin.Progress) {
-	var bar *progressbar.ProgressBar
-	if term.IsTerminal(int(os.Stderr.Fd())) {
-		bar = progressbar.NewOptions(100, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetPredictTime(false),
-			progressbar.OptionShowDescriptionAtLineEnd(), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
-	}
+	bar := percentBar()
 	var most int64
 	var said admin.Progress
 	var saidAt time.Time

@@ -8,9 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
@@ -65,30 +63,25 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 
 // redeployProgress draws a bar on a terminal. Elsewhere it writes a line for each wait that lasts, and each restart.
 func redeployProgress() func(*admin.RedeployState) {
-	var bar *progressbar.ProgressBar
-	var said, waiting string
+	bar := percentBar()
+	var said, latest string
 	var since time.Time
 	return func(s *admin.RedeployState) {
 		done := s.Count(config.Restarted, config.Skipped)
-		line := "waiting for " + s.Waiting
-		if s.Ended || s.Waiting == "" {
-			line = ""
+		line := fmt.Sprintf("%d of %d servers done", done, len(s.Turns))
+		if s.Waiting != "" && !s.Ended {
+			line += "; waiting for " + s.Waiting
 		}
-		if term.IsTerminal(int(os.Stderr.Fd())) {
-			if bar == nil {
-				bar = progressbar.NewOptions(len(s.Turns), progressbar.OptionSetWriter(os.Stderr), progressbar.OptionShowCount(),
-					progressbar.OptionShowDescriptionAtLineEnd(), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
-			}
+		if line != latest {
+			latest, since = line, time.Now()
+		}
+		switch {
+		case bar != nil:
 			bar.Describe(line)
-			_ = bar.Set(done) // a terminal that cannot be written to is no reason to stop
-			return
-		}
-		if line != waiting {
-			waiting, since = line, time.Now()
-		}
-		if line != "" && line != said && (s.Count(config.Stopping) > 0 || time.Since(since) >= time.Second) {
+			_ = bar.Set(100 * done / len(s.Turns)) // a terminal that cannot be written to is no reason to stop
+		case line != said && (s.Count(config.Stopping) > 0 || time.Since(since) >= time.Second):
 			said = line
-			fmt.Fprintf(os.Stderr, "%d of %d servers done; %s\n", done, len(s.Turns), line)
+			fmt.Fprintln(os.Stderr, line)
 		}
 	}
 }
