@@ -44,6 +44,11 @@ No run of the unmodified product broke a promise about data. They found calls th
 - Half of the matrix (42 of 84 trials) failed on routed writes that ended as indeterminate. Most needed no faulty server. Owners raise
   their marks at different times, so a write with an old reservation passed its query on two owners, sent its record, and was refused
   by the third. The coordinator now gives up an old reservation before it sends the record, and one refusal no longer ends a commit.
+- What was left after that fix: a server is paused or cut off just as a routed 3 s upload to it ends, and the second attempt finds the
+  reservation expired. Nobody can tell whether the first attempt will land, and rule 7 calls that indeterminate. With the tests' `grace`
+  of 1 s nearly every slow upload's reservation expires; with the default it takes an upload of minutes. The matrix demanded more than
+  the design promises, so it now allows exactly that failure, once for each trickler. The soak's `grace` is long enough to allow none.
+  Settling such a call by reading the winner looks possible, and was not built.
 - A hedged write was called indeterminate when one attempt was refused while another was still on its way. The client now hears them out.
 - An upload that sent nothing for 3 s, with `grace` at 1 s, lost its staged chunks to the sweep and was refused. That is safe, and is a
   documented limit. The test of long transfers now streams steadily.

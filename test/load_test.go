@@ -22,10 +22,15 @@ type load struct {
 	bench   *bench.Bench
 	running *bench.Load
 	// hot is the bucket that takes a third of the load.
-	hot string
+	hot   string
+	grace time.Duration // the cluster's
 }
 
-const loadBuckets = 12
+const (
+	loadBuckets = 12
+	tricklers   = 3
+	trickleFor  = 3 * time.Second
+)
 
 func (c *cluster) startLoad() *load {
 	c.t.Helper()
@@ -37,7 +42,9 @@ func (c *cluster) startLoad() *load {
 
 func (c *cluster) startWorkload(w bench.Workload) *load {
 	c.t.Helper()
-	w.Tricklers, w.TrickleFor, w.Swappers = 3, 3*time.Second, 3
+	w.Tricklers, w.TrickleFor, w.Swappers = tricklers, trickleFor, 3
+	grace, err := time.ParseDuration(c.status().Settings["grace"])
+	must(c.t, err)
 	target := storm.Target(c.Running, bench.Both)
 	target.Timeout = 2 * time.Second // a plain client leaves a silent server well within singleFaultLimit
 	b, err := bench.New(target, w)
@@ -45,7 +52,7 @@ func (c *cluster) startWorkload(w bench.Workload) *load {
 	c.t.Cleanup(b.Close)
 	must(c.t, b.Prepare(c.t.Context(), nil))
 	c.logf("load with seed %d; the history's time zero is %s", w.Seed, b.Epoch().UTC().Format("15:04:05.000"))
-	return &load{c: c, bench: b, running: b.Start(c.t.Context(), bench.Pace{Rate: 250}), hot: b.Buckets()[0]}
+	return &load{c: c, bench: b, running: b.Start(c.t.Context(), bench.Pace{Rate: 250}), hot: b.Buckets()[0], grace: grace}
 }
 
 // verify stops the load, reads everything back and holds the store to its promises.
@@ -65,11 +72,21 @@ func (l *load) verify(maxRefusal time.Duration) *bench.Result {
 	return result
 }
 
-// verifyUnharmed is verify after a single fault, when no call may fail either. The swappers' writes are exempt:
-// a write that races with conditional writes may end as indeterminate, with or without a fault.
+// expiredInDoubt is how a slow upload through the routing client fails if its server fails just as it ends, and its
+// reservation has expired too. Rule 7 allows that, and the history holds it as a write of unknown outcome.
+const expiredInDoubt = "trickled: baton: the write may or may not have taken effect: the last attempt got 410 Gone"
+
+// verifyUnharmed is verify after a single fault, when no call may fail either. There are two exceptions.
+// A write that races with conditional writes may end as indeterminate, with or without a fault. And if grace is so short
+// that reservations expire during an upload, the fault may catch one upload of each trickler.
 func (l *load) verifyUnharmed() {
 	l.c.t.Helper()
-	if result := l.verify(singleFaultLimit); result.Failed > result.ByKind["swap"].Failed {
+	result := l.verify(singleFaultLimit)
+	allowed := result.ByKind["swap"].Failed
+	if l.grace/2 < trickleFor {
+		allowed += min(result.Failures[expiredInDoubt], tricklers)
+	}
+	if result.Failed > allowed {
 		l.c.t.Errorf("%v\n%v", result.Err(), result)
 	}
 }

@@ -32,7 +32,7 @@ func TestSoak(t *testing.T) {
 	next := filepath.Join(t.TempDir(), "baton")
 	must(t, build(next, "-ldflags", "-X main.version=next"))
 	c := startCluster(t, local.Options{Servers: 12, Skew: storm.Skew,
-		Settings: []string{"renew-every=10s", "grace=5s", "replace-after=" + replaceAfter.String()}})
+		Settings: []string{"renew-every=10s", "grace=10s", "replace-after=" + replaceAfter.String()}})
 	first := c.status().Servers[0].Build
 	w := bench.DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Zipf, w.Size, w.Tail = 100, 20, 20, 0.6, 100_000, 1

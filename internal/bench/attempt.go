@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/history"
@@ -21,38 +18,7 @@ import (
 const (
 	plainAttempts = 4 // at most 1<<attemptBits
 	firstBackoff  = 25 * time.Millisecond
-	maxErrorKinds = 20
 )
-
-// tally counts what happens to the attempts of several callers.
-type tally struct {
-	retries, misses atomic.Int64
-
-	mu     sync.Mutex
-	errors map[string]int
-}
-
-func (t *tally) note(err error) {
-	for errors.Unwrap(err) != nil {
-		err = errors.Unwrap(err)
-	}
-	cause := err.Error()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.errors == nil {
-		t.errors = map[string]int{}
-	}
-	if t.errors[cause] == 0 && len(t.errors) >= maxErrorKinds {
-		cause = "other"
-	}
-	t.errors[cause]++
-}
-
-func (t *tally) causes() map[string]int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return maps.Clone(t.errors)
-}
 
 // caller makes one call at a time.
 type caller struct {
@@ -99,7 +65,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 		if err == nil {
 			return nil
 		}
-		c.tally.note(err)
+		c.tally.attempts.note("", err)
 		if routed || n+1 == plainAttempts || rejected(err) {
 			return err
 		}

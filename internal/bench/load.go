@@ -151,7 +151,8 @@ func (l *Load) Stop() *Result {
 		r.ClientCPU = float64(l.client.sample().Microseconds()) / done
 	}
 	l.side.Wait()
-	r.Retries, r.Misses, r.Errors, r.samples = l.tally.retries.Load(), l.tally.misses.Load(), l.tally.causes(), l.samples
+	r.Retries, r.Misses, r.samples = l.tally.retries.Load(), l.tally.misses.Load(), l.samples
+	r.Errors, r.Failures = l.tally.attempts.all(), l.tally.calls.all()
 	slices.SortFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.due, b.due) })
 	r.summarize()
 	return r
@@ -180,6 +181,7 @@ func (w *worker) record(c class, due time.Duration, err error) {
 	w.samples = append(w.samples, sample{due: due, wait: wait, class: c, failed: err != nil})
 	if err != nil {
 		l.failed.Add(1)
+		l.tally.calls.note(c.String()+": ", err)
 	} else if c < classTrickled {
 		l.done.Add(1)
 	}

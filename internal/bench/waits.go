@@ -85,8 +85,9 @@ type Result struct {
 	Failed  int     `json:"failed"`
 	Retries int64   `json:"retries"` // those of the routing client are not seen
 	Misses  int64   `json:"misses"`  // GETs and HEADs that found no file
-	// Errors counts failed attempts by cause.
-	Errors map[string]int `json:"errors,omitempty"`
+	// Errors counts failed attempts by cause, and Failures counts failed calls by "KIND: CAUSE".
+	Failures map[string]int `json:"failures,omitempty"`
+	Errors   map[string]int `json:"errors,omitempty"`
 
 	Waits    Waits            `json:"waits"` // of GETs and PUTs
 	ByKind   map[string]Waits `json:"by_kind"`
@@ -117,7 +118,7 @@ func (r *Result) summarize() {
 // Err says whether any call failed.
 func (r *Result) Err() error {
 	if r.Failed > 0 {
-		return fmt.Errorf("%d calls failed; attempts by cause: %v", r.Failed, r.Errors)
+		return fmt.Errorf("%d calls failed: %v", r.Failed, r.Failures)
 	}
 	return nil
 }
