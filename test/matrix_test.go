@@ -56,9 +56,8 @@ type trial struct {
 // quickTrials run without the build tag "faults". They cover every fault, role and moment.
 func quickTrials() []trial {
 	return []trial{
-		{killed, newOwner, at}, {killed, controller, before}, {paused, oldOwner, before}, {paused, coordinator, at},
-		{cutOff, oldOwner, at}, {cutOff, controller, at}, {deafened, newOwner, before}, {muted, newOwner, after},
-		{oldDisk, oldOwner, at}, {oldDisk, controller, after}, {emptyDisk, newOwner, after}, {emptyDisk, oldOwner, before},
+		{killed, newOwner, at}, {killed, controller, before}, {paused, coordinator, at}, {cutOff, oldOwner, at},
+		{deafened, newOwner, before}, {muted, newOwner, after}, {oldDisk, oldOwner, at}, {emptyDisk, oldOwner, before},
 	}
 }
 
