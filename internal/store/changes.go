@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/record"
@@ -9,7 +10,8 @@ import (
 const (
 	// tickLength is the grain at which the change log knows the time.
 	tickLength = 250 * time.Millisecond
-	keptEpochs = 64
+	// keptEpochs outlasts many hours of starts that fail at once. The disk check needs the last one that registered.
+	keptEpochs = 1 << 16
 )
 
 func tickOf(clock time.Duration) uint64 { return uint64(max(clock, 0)/tickLength) + 1 }
@@ -26,7 +28,7 @@ func (s *Store) Continues(p record.Position) bool {
 	if head := s.Head(); p.Epoch == head.Epoch {
 		return p.Seq <= head.Seq
 	}
-	for _, e := range s.view.Load().epochs {
+	for _, e := range slices.Backward(s.view.Load().epochs) {
 		if e.Epoch == p.Epoch {
 			return p.Seq <= e.End
 		}
@@ -38,7 +40,7 @@ func (s *Store) Continues(p record.Position) bool {
 func (s *Store) Trimmed() record.Seq { return s.view.Load().trimmed }
 
 // SeqBefore returns a place in the change log from at least d ago, but not below Trimmed.
-// Time for which the store was closed does not count.
+// A change dates from its Submit, and time for which the store was closed does not count.
 func (s *Store) SeqBefore(d time.Duration) record.Seq {
 	seq := s.Head().Seq
 	v, err := scan(s, marks.number(tickOf(s.clock()-d)), marks.end(), func(_ *view, _ []byte, m *markRow) bool {

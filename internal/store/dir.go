@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -53,8 +54,7 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Stor
 }
 
 // SetAside moves a store that failed with ErrCorrupt out of the way, so that OpenDir starts an empty one.
-// It replaces any store that was set aside before. If the device could not hold the same bytes twice more, it
-// deletes the damaged store instead, since the new one must fetch them all again.
+// It deletes nothing: the same fault may have struck the other copies, and only an operator can know.
 func SetAside(dir string) (err error) {
 	from, to := filepath.Join(dir, storeDir), filepath.Join(dir, damagedDir)
 	files, err := disk.OpenDir(from)
@@ -62,29 +62,8 @@ func SetAside(dir string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, files.Close()) }()
-	if err := os.RemoveAll(to); err != nil {
-		return err
+	if err = os.Rename(from, to); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("the store is damaged again: delete or move %s, which holds the last damaged one", to)
 	}
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	free, _, err := files.Space()
-	if err != nil {
-		return err
-	}
-	size, err := treeSize(to)
-	if err != nil || free > 2*size {
-		return err
-	}
-	return os.RemoveAll(to)
-}
-
-func treeSize(dir string) (size int64, err error) {
-	err = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			size += info.Size()
-		}
-		return err
-	})
-	return size, err
+	return err
 }

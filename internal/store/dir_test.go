@@ -73,7 +73,7 @@ func TestADirectoryHasOneStore(t *testing.T) {
 
 func TestALostIndexIsCorruptionAndCanBeSetAside(t *testing.T) {
 	dir := t.TempDir()
-	for range 2 {
+	for round := range 2 {
 		s, err := openReal(dir, Tuning{})
 		must(t, err)
 		if e, err := s.Get(key(1), false); err != nil || !e.Record.Version.IsZero() {
@@ -82,6 +82,12 @@ func TestALostIndexIsCorruptionAndCanBeSetAside(t *testing.T) {
 		must(t, errors.Join(file{1, 1, 100}.put(s), s.Close(), os.RemoveAll(filepath.Join(dir, storeDir, indexDir))))
 		if _, err := openReal(dir, Tuning{}); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("Open gives %v", err)
+		}
+		if round == 1 {
+			if SetAside(dir) == nil {
+				t.Fatal("the first damaged store was overwritten")
+			}
+			must(t, os.RemoveAll(filepath.Join(dir, damagedDir)))
 		}
 		must(t, SetAside(dir))
 	}

@@ -34,6 +34,12 @@ func (s *Store) Size(b record.BucketID) (files, bytes int64) {
 	return r.Files, r.Bytes
 }
 
+// Erasing reports whether Size still counts voided records of the bucket.
+func (s *Store) Erasing(b record.BucketID) bool {
+	voids, _ := s.view.Load().voids.Get(b)
+	return len(voids) > 0
+}
+
 func sizeOf(r *record.Record) sizeRow {
 	if !r.Live {
 		return sizeRow{}
