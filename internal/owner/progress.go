@@ -45,10 +45,8 @@ func (o *Owner) Progress(all bool) ([]wire.RouteProgress, error) {
 			news = append(news, wire.RouteProgress{Route: id, Pulled: s.Pulled, Finished: s.Finished})
 		}
 	}
-	if len(news) == 0 {
-		return nil, nil
-	}
 	// Finished must be on disk before it is reported. So must a third source's merge that was queued as the pull ended:
 	// the other owners finish on the belief that nothing from earlier windows will appear here any more.
+	// With no news the wait still counts: a server whose disk has stalled must fall silent, so that it is taken to be down.
 	return news, o.Store.Submit(store.Batch{}).Wait()
 }
