@@ -70,19 +70,22 @@ func (s *sim) completed(before *config.Route) {
 	if s.Chance(0.5) {
 		s.shun(floor)
 	}
-	holders := config.OwnersOf(before.Windows)
-	for _, p := range before.Planned {
-		holders = append(holders, p.Owners[:]...)
+	holders := config.OwnersOf(append(plannedWindows(before), before.Windows...))
+	if s.idler != nil && slices.Contains(holders, s.idler.id) {
+		holders = []config.ServerID{s.idler.id}
 	}
 	if holders = slices.DeleteFunc(holders, floor.Has); len(holders) > 0 {
 		s.lag(s.node(world.Pick(s.World, holders...)))
 	}
+	if s.idler = nil; len(before.Planned) > 0 {
+		s.planned(before.Planned[0])
+	}
 }
 
-// planned is told of each new plan. One of its owners sometimes stops pre-copying halfway.
+// planned is told of a plan whose owners begin to pre-copy. One of them sometimes stops soon after.
 func (s *sim) planned(p config.Planned) {
 	if s.Chance(s.pShun) {
-		s.during(s.Between(0, 2*time.Second), func() { s.idler = s.node(p.Owners[s.IntN(len(p.Owners))]) })
+		s.during(s.Between(0, 500*ms), func() { s.idler = s.node(p.Owners[s.IntN(len(p.Owners))]) })
 	}
 }
 

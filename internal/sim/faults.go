@@ -58,6 +58,10 @@ func (s *sim) storm() {
 	// On every disk at once, the slowest syncs cannot keep up with a storm's writes. That is a fault, and it ends too.
 	s.syncTime = min(s.syncTime, healthySync)
 	for _, n := range s.nodes {
+		if n.failing { // the sync that fails must not come after the storm, and a copy of the disk has no such fault
+			s.kill(n)
+			s.connect(n, n.disk.Clone(s.Rand))
+		}
 		n.disk.SetSyncTime(s.syncTime)
 	}
 }
@@ -130,6 +134,7 @@ func (s *sim) inject(f fault) {
 	case failSync:
 		s.Logf("the next sync of %s fails", n.name)
 		n.disk.FailSync()
+		n.failing = true
 	case rot:
 		if s.mayLose(n) && n.disk.Rot() {
 			s.Logf("a bit flips on %s", n.name)

@@ -24,7 +24,7 @@ func (s *sim) checkInvariants() {
 	}
 }
 
-// holding is what one owner would show for a key.
+// holding is what one owner, or planned owner, would show for a key.
 type holding struct {
 	*node
 	record.Record
@@ -42,6 +42,7 @@ func (s *sim) checkKey(name *key) {
 	}
 	held := s.holdings(k, r)
 	s.checkQuorums(k, r, held, nil)
+	s.checkFloor(k, r, held)
 	if s.degraded() == nil {
 		for _, h := range held {
 			s.checkQuorums(k, r, held, h.node)
@@ -50,7 +51,7 @@ func (s *sim) checkKey(name *key) {
 }
 
 func (s *sim) holdings(k record.Key, r *config.Route) []holding {
-	owners, f := config.OwnersOf(r.Windows), s.fact(k)
+	owners, f := config.OwnersOf(append(plannedWindows(r), r.Windows...)), s.fact(k)
 	held := make([]holding, len(owners))
 	for i, id := range owners {
 		h := &held[i]
@@ -66,6 +67,7 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 			f.forgettable = f.forgettable.Max(h.Version)
 		}
 	}
+	askable := config.OwnersOf(r.Windows)
 	for i := range held {
 		h := &held[i]
 		if j := slices.IndexFunc(held[:i], func(o holding) bool { return o.Version == h.Version }); j >= 0 {
@@ -73,12 +75,40 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 			continue
 		}
 		for _, other := range held {
-			if len(h.Blobs) > 0 && other.known && s.hasBytes(s.view(other.node), k, &h.Record) {
+			if len(h.Blobs) > 0 && other.known && slices.Contains(askable, other.id) && s.hasBytes(s.view(other.node), k, &h.Record) {
 				h.hasBytes = append(h.hasBytes, other.node)
 			}
 		}
 	}
 	return held
+}
+
+func plannedWindows(r *config.Route) (windows []config.Window) {
+	for _, p := range r.Planned {
+		windows = append(windows, config.Window{Owners: p.Owners})
+	}
+	return windows
+}
+
+// checkFloor holds what forgetting rests on. The floor's owners all have whatever anyone keeps from before the floor,
+// and nobody keeps a file whose tombstone may be forgotten. A breach is a loss that is waiting for its turn.
+func (s *sim) checkFloor(k record.Key, r *config.Route, held []holding) {
+	floor, forgettable := &r.Windows[0], s.fact(k).forgettable
+	for _, h := range held {
+		problem := ""
+		if h.Live && forgettable.Above(h.Version) {
+			problem = "keeps a file whose tombstone may be forgotten"
+		}
+		for _, owner := range held {
+			finished := owner.known && floor.Owners.Has(owner.id) && !owner.lacks(floor)
+			if finished && h.Stamp < floor.Num && h.Version.Above(owner.Version.Max(forgettable)) {
+				problem = "has a record from before the floor that " + owner.name + " lacks"
+			}
+		}
+		if problem != "" {
+			s.failf(Floor, "%s: %s %s\n%s%s", k.Name, h.name, problem, describeHoldings(held), s.describeRoutes())
+		}
+	}
 }
 
 // leftover reports whether the record predates a floor that its server did not finish and may not have heard of.

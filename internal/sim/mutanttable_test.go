@@ -5,7 +5,7 @@ package sim_test
 import "slices"
 
 const (
-	safety   = "history,synced,value,bytes"
+	safety   = "history,synced,value,bytes,floor"
 	liveness = "stuck,untidy"
 
 	// Budgets, in seeds.

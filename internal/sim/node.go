@@ -26,6 +26,7 @@ type node struct {
 	name    string
 	skew    time.Duration
 	disk    *disk.Mem
+	failing bool // a sync has been set to fail, and has not yet
 	backups []*disk.Mem
 	losses
 
@@ -76,8 +77,12 @@ func (s *sim) startNodes() {
 }
 
 func (s *sim) insertDisk(n *node, d *disk.Mem) {
-	n.disk, n.frozen = d, nil
 	n.forgetShown()
+	s.connect(n, d)
+}
+
+func (s *sim) connect(n *node, d *disk.Mem) {
+	n.disk, n.frozen, n.failing = d, nil, false
 	d.SetCapacity(roomy)
 	d.SetSyncTime(s.syncTime)
 	d.OnSync(func() {
@@ -144,6 +149,7 @@ func (s *sim) exit(n *node, err error) {
 	}
 	s.Logf("%s exits: %v", n.name, err)
 	s.reach(diskErrorStoppedServer)
+	n.failing = n.failing && !errors.Is(err, disk.ErrIO)
 	s.After(respawn, func() { s.boot(n) })
 	s.kill(n)
 }

@@ -106,6 +106,7 @@ func drawProfile(w *world.World) profile {
 	if w.Chance(0.15) { // plans that wait while files are deleted and floors rise
 		p.ahead, p.length, p.long, p.churn = w.Between(7*time.Second, 12*time.Second), 9*time.Second, 6*time.Second, 400*ms
 		p.settings.RenewEvery, p.settings.Grace, p.skew = span(time.Second, 2*time.Second), 0, span(0, 200*ms)
+		p.writes, p.think, p.pShun, p.pRead, p.pList = 60, 700*ms, 0.7, 0.3, 0
 		p.pDelete, p.pLag, p.pNoRepair, p.pLone, p.pLoneCrash, p.pJolt, p.prefilled = 0.6, 0.7, 0, chance(0, 0.2), 0, 0, true
 	}
 	for f := range numFaults {

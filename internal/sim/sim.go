@@ -122,6 +122,7 @@ const (
 	Synced    Check = "synced"    // an acknowledged write would survive a power loss on two servers
 	Value     Check = "value"     // no quorum could return a value older than an acknowledged one
 	Bytes     Check = "bytes"     // no quorum could pick a record whose bytes are gone
+	Floor     Check = "floor"     // what is forgotten can no longer be needed, and cannot come back
 	Fence     Check = "fence"     // nothing from an earlier window lands on a server that has answered under a later one
 	Abandoned Check = "abandoned" // no new version is sent for a client that has gone
 	Restart   Check = "restart"   // an intact disk opens with all that it showed, and a lost one is noticed
