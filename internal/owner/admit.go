@@ -72,6 +72,12 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 		}
 		return a
 	}
+	if how == follow && u.Floor > v.route.Floor() {
+		// A planned owner that has yet to hear of the floor still has records that it is about to drop,
+		// and the reader may have forgotten the tombstones that cancel them.
+		a.Status = wire.NotReady
+		return a
+	}
 	window := v.route.Window(u.Window)
 	if window == nil || window.FixedAt != u.FixedAt {
 		a.Status = wire.Conflict // the sender's config and ours have forked
