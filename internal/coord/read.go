@@ -10,6 +10,8 @@ import (
 type reader struct {
 	*op
 	inline inline
+	// displace commits the winner under a new ballot even if it is confirmed.
+	displace bool
 	// rival is the last promise seen above the winner. The reader leaves its round alone until yieldUntil.
 	rival      record.Version
 	yield      time.Duration
@@ -34,7 +36,7 @@ func (r *reader) stalled(promise record.Version) bool {
 func (r *reader) pass() (record.Record, error) {
 	q := question{inline: r.inline, confirm: true}
 	t, err := r.query(q)
-	if err == nil && t.contested() && r.stalled(t.promise) {
+	if err == nil && (r.displace || t.contested() && r.stalled(t.promise)) {
 		q = question{inline: fromAll, ballot: r.choose(r.newWriteID(), 0)}
 		t, err = r.query(q)
 	}
@@ -76,6 +78,15 @@ func (c *Coordinator) Confirmed(k record.Key, timeout time.Duration) (record.Rec
 	r := reader{op: c.newOp("", k)}
 	r.deadline = c.Runtime.Elapsed() + timeout
 	return r.resolve()
+}
+
+// Displace commits a key's winner again, above a version whose body has been lost. If that version was never confirmed,
+// no other server can supply it, and this is the only way to be rid of it.
+func (c *Coordinator) Displace(k record.Key, lost record.Version, timeout time.Duration) error {
+	r := reader{op: c.newOp("", k), inline: fromAll, displace: true}
+	r.deadline, r.counter, r.opened = c.Runtime.Elapsed()+timeout, lost.Counter, lost.Window
+	_, err := r.resolve()
+	return err
 }
 
 // Read returns a file. The first of its bytes are in hand by then.

@@ -1,8 +1,8 @@
 package handover
 
 import (
-	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -21,8 +21,17 @@ const (
 	wantsPage = 256
 )
 
+// tenure is whether this server has had a route since its floor.
+type tenure bool
+
+const (
+	resident tenure = true
+	incoming tenure = false
+)
+
 // fetch makes bytes follow records: it walks the keys whose bytes are missing here, and gets them from other owners.
-func (h *Handover) fetch() {
+func (h *Handover) fetch(of tenure) {
+	var nextWarning atomic.Int64
 	aged := h.Store.Head().Seq
 	for pause := fetchEvery; h.Tasks.Sleep(pause); {
 		head := h.Store.Head().Seq
@@ -30,11 +39,12 @@ func (h *Handover) fetch() {
 		for from, more := (record.Key{}), true; more && !h.Tasks.Stopped(); {
 			began := h.Runtime.Elapsed()
 			var keys []record.Key
-			keys, from, more = h.wants(from, aged)
+			keys, from, more = h.wants(of, from, aged)
 			walking += h.Runtime.Elapsed() - began
 			env.Each(h.Runtime, keys, fetchers, func(k record.Key) {
-				if err := h.fetchKey(k); err != nil {
-					h.Log.Debug("bytes not fetched", "bucket", k.Bucket, "key", k.Name, "error", err)
+				if err, now := h.fetchKey(k), h.Runtime.Elapsed(); err != nil && int64(now) >= nextWarning.Load() {
+					nextWarning.Store(int64(now + warnEvery))
+					h.Log.Warn("cannot fetch a file's bytes", "bucket", k.Bucket, "key", k.Name, "error", err)
 				}
 			})
 		}
@@ -44,7 +54,7 @@ func (h *Handover) fetch() {
 }
 
 // wants looks at one page of wants, and returns those that this server should fetch.
-func (h *Handover) wants(from record.Key, aged record.Seq) (keys []record.Key, next record.Key, more bool) {
+func (h *Handover) wants(of tenure, from record.Key, aged record.Seq) (keys []record.Key, next record.Key, more bool) {
 	var page []store.Want
 	if err := h.Store.Wanted(from, func(w store.Want) bool {
 		page = append(page, w)
@@ -55,7 +65,13 @@ func (h *Handover) wants(from record.Key, aged record.Seq) (keys []record.Key, n
 	cfg := h.Feed.Current()
 	for _, w := range page {
 		next = w.Key.Next()
-		if r := cfg.RouteOf(w.Key); r != nil && w.Since <= aged && h.shouldHave(r, w.Key) {
+		switch r := cfg.RouteOf(w.Key); {
+		case r == nil:
+		case tenure(r.Windows[0].Owners.Has(h.self)) != of:
+			if r.Span.Whole() {
+				next = record.Key{Bucket: w.Key.Bucket + 1}
+			}
+		case w.Since <= aged && h.shouldHave(r, w.Key):
 			keys = append(keys, w.Key)
 		}
 	}
@@ -125,9 +141,9 @@ func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.Serve
 	h.Peers.Rank(holders)
 	for _, id := range holders {
 		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
-		if err == nil && len(reply.Entries) == 1 && reply.Entries[0].Record.Version == e.Record.Version {
+		if err == nil && len(reply.Entries) == 1 && reply.Entries[0].Record.Version == e.Record.Version && !reply.Entries[0].Record.LacksInline() {
 			return h.Store.Heal(reply.Entries[0]).Wait()
 		}
 	}
-	return errors.New("no other server has that version")
+	return h.Displace(e.Key, e.Record.Version, scanTimeout)
 }

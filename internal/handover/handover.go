@@ -38,7 +38,9 @@ type Options struct {
 	Owner   *owner.Owner
 	Peers   *peers.Peers
 	Changed *Changes
-	Log     *slog.Logger
+	// Displace is the coordinator's.
+	Displace func(record.Key, record.Version, time.Duration) error
+	Log      *slog.Logger
 }
 
 // Handover is safe for concurrent use. Its lock is taken before the owner's, never after.
@@ -75,7 +77,9 @@ func New(o Options) *Handover {
 // Start begins the background work.
 func (h *Handover) Start() {
 	h.Tasks.Go(h.plan)
-	h.Tasks.Go(h.fetch)
+	// A missing third copy must not wait for a whole route to arrive.
+	h.Tasks.Go(func() { h.fetch(resident) })
+	h.Tasks.Go(func() { h.fetch(incoming) })
 	h.Tasks.Go(h.finish)
 	h.Tasks.Go(func() {
 		for h.Tasks.Sleep(saveCursorsEvery) {

@@ -2,7 +2,7 @@ package handover
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -15,7 +15,7 @@ import (
 // page is one exchange with a source: it shows digests, and this server collects the entries that it lacks.
 // Most entries are here already, since writes go to all three owners, so their bodies are not sent again.
 type page struct {
-	source config.ServerID
+	source *source
 	boot   config.Version // of the source, when it showed the digests
 	// links, request.Routes and verdicts line up. A verdict turns bad when the route's answer must be discarded.
 	links    []*link
@@ -33,7 +33,7 @@ func (h *Handover) read(p *page) error {
 	if err := h.prepare(p); err != nil || len(p.links) == 0 {
 		return err
 	}
-	reply, err := h.Peers.Call(p.source, wire.Request{Scan: &p.request}, scanTimeout)
+	reply, err := h.Peers.Call(p.source.id, wire.Request{Scan: &p.request}, scanTimeout)
 	if err != nil {
 		return err
 	}
@@ -43,45 +43,16 @@ func (h *Handover) read(p *page) error {
 	p.verdicts = append(p.verdicts, reply.Scan.Routes...)
 	p.discardUncounted()
 	p.boot = reply.From.Boot
+	worked := h.Runtime.Elapsed() - began
 	if err := h.catchUp(p, reply.Scan.Digests); err != nil {
 		return err
 	}
-	h.conclude(p, h.Peers.Pacer.Rest(h.Runtime.Elapsed()-began))
+	var rest time.Duration
+	if !p.request.Pull && slices.ContainsFunc(p.verdicts, func(v wire.ScanVerdict) bool { return v.Status == wire.OK && !v.Done }) {
+		rest = h.Peers.Pacer.Rest(worked)
+	}
+	h.conclude(p, rest)
 	return nil
-}
-
-// catchUp returns once this server has synced all that the digests show, or something higher.
-func (h *Handover) catchUp(p *page, digests []record.Digest) error {
-	wanted, err := h.lacking(p, digests)
-	if err != nil {
-		return err
-	}
-	mine, theirs, others, release := h.claims.claim(wanted)
-	err = h.collectAll(p, mine)
-	if release(); err != nil {
-		return err
-	}
-	deadline := h.Runtime.Elapsed() + claimWait
-	for _, other := range others {
-		if left := deadline - h.Runtime.Elapsed(); left > 0 {
-			other.Wait(h.Runtime, left)
-		}
-	}
-	if wanted, err = h.lacking(p, theirs); err != nil {
-		return err
-	}
-	return h.collectAll(p, wanted)
-}
-
-func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
-	keys := make([]record.Key, len(wanted))
-	for i, d := range wanted {
-		keys[i] = d.Key
-	}
-	for err == nil && len(keys) > 0 {
-		keys, err = h.collect(p, keys)
-	}
-	return err
 }
 
 // prepare fills in the request. A pull's own fence is synced before it asks anyone (rule 5).
@@ -101,7 +72,10 @@ func (h *Handover) prepare(p *page) error {
 		}
 		p.index[u.Route] = len(p.links)
 		p.links, tickets = append(p.links, l), append(tickets, ticket)
-		p.request.Routes = append(p.request.Routes, wire.ScanRoute{Under: u, Cursor: h.Owner.Cursor(u.Route, p.source)})
+		if l.cramped = l.cramped && h.Store.Full(); !l.cramped {
+			l.scout = h.Owner.Cursor(u.Route, p.source.id)
+		}
+		p.request.Routes = append(p.request.Routes, wire.ScanRoute{Under: u, Cursor: l.scout})
 	}
 	return waitAll(tickets)
 }
@@ -124,7 +98,7 @@ func (p *page) discardUncounted() {
 			continue
 		}
 		w := r.Window(l.duty.under.Window)
-		if v := &p.verdicts[i]; v.Status == wire.OK && w != nil && w.Owners.Has(p.source) && !w.Counts(p.source, v.Since) {
+		if v := &p.verdicts[i]; v.Status == wire.OK && w != nil && w.Owners.Has(p.source.id) && !w.Counts(p.source.id, v.Since) {
 			v.Status = wire.NotReady
 		}
 	}
@@ -140,100 +114,22 @@ func (p *page) place(k record.Key) (int, bool) {
 	return i, ok && p.verdicts[i].Status == wire.OK
 }
 
-// lacking returns the digests that show something higher than this server has.
-func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
-	for _, d := range digests {
-		if _, ok := p.place(d.Key); !ok {
-			continue
-		}
-		mine, err := h.Store.Get(d.Key, false)
-		if err != nil {
-			return nil, err
-		}
-		if d.Version.Above(mine.Record.Version) || d.Promise.Above(mine.Promise) {
-			wanted = append(wanted, d)
-		}
-	}
-	return wanted, nil
-}
-
-// collect fetches and merges the entries of some of the keys, and returns the others.
-func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
-	req := &wire.Collect{}
-	var places []int
-	slots := map[int]int{} // from a place in the page to one in req.Routes
-	for _, k := range keys {
-		i, ok := p.place(k)
-		if !ok {
-			continue
-		}
-		if _, ok := slots[i]; !ok {
-			slots[i] = len(places)
-			places, req.Routes = append(places, i), append(req.Routes, p.links[i].duty.under)
-		}
-		req.Keys = append(req.Keys, k)
-	}
-	if len(req.Keys) == 0 {
-		return nil, nil
-	}
-	reply, err := h.Peers.Call(p.source, wire.Request{Collect: req}, scanTimeout)
-	switch {
-	case err != nil:
-		return nil, err
-	case reply.From.Boot != p.boot:
-		return nil, fmt.Errorf("server %d has restarted", p.source)
-	case reply.Scan == nil || len(reply.Scan.Routes) != len(places) || len(reply.Entries) == 0 || len(reply.Entries) > len(req.Keys):
-		return nil, errMalformed
-	}
-	for slot, v := range reply.Scan.Routes {
-		if v.Status != wire.OK {
-			p.verdicts[places[slot]] = v
-		}
-	}
-	entries := make([][]record.Entry, len(places))
-	for _, e := range reply.Entries {
-		if i, ok := p.place(e.Key); ok {
-			entries[slots[i]] = append(entries[slots[i]], e)
-		}
-	}
-	var tickets []*store.Ticket
-	for slot, i := range places {
-		if len(entries[slot]) == 0 {
-			continue
-		}
-		if ticket := h.merge(p.links[i].duty, entries[slot]); ticket != nil {
-			tickets = append(tickets, ticket)
-		} else {
-			p.verdicts[i].Status = wire.NotReady
-		}
-	}
-	return req.Keys[len(reply.Entries):], waitAll(tickets)
-}
-
-// merge queues entries unless their duty has ended. The lock keeps a pull from ending in between.
-func (h *Handover) merge(d *duty, entries []record.Entry) *store.Ticket {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if d.ended {
-		return nil
-	}
-	return h.Owner.Merge(d.under, entries)
-}
-
-// conclude moves the cursors, and decides when each link is next due. Unless it is a pull, it rests before its next page.
+// conclude moves the cursors, and decides when each link is next due. One that has more to read rests first.
 func (h *Handover) conclude(p *page, rest time.Duration) {
 	for i, l := range p.links {
 		v, d := p.verdicts[i], l.duty
 		h.mu.Lock()
 		switch {
-		case v.Status != wire.OK || !h.Owner.Advance(d.under, p.source, v.Cursor):
+		case v.Status == wire.OK && l.cramped:
+			if l.scout, l.lookedBack = v.Cursor, true; v.Done {
+				l.due = h.Runtime.Elapsed() + repairEvery
+			}
+		case v.Status != wire.OK || !h.Owner.Advance(d.under, p.source.id, v.Cursor):
 			d.opened = max(d.opened, v.Fence)
 			h.setBack(l)
 		case d.ended || !v.Done:
-			if l.lookedBack = true; d.stage != pulling {
-				l.due = h.Runtime.Elapsed() + rest
-			}
-		case h.hear(d, config.Voter{Server: p.source, Since: v.Since}):
+			l.lookedBack, l.due = true, h.Runtime.Elapsed()+rest
+		case h.hear(d, config.Voter{Server: p.source.id, Since: v.Since}):
 			l.lookedBack, l.due, l.reached = true, env.Forever, v.Cursor.Log
 		default:
 			l.lookedBack, l.due = true, h.Runtime.Elapsed()+retryAfter

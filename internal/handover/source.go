@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -19,6 +20,7 @@ const (
 	// scanTimeout is generous for one page, yet short enough that a lost message does not hold up a restart for long.
 	scanTimeout = 2 * time.Second
 	scanRoutes  = 4096
+	warnEvery   = time.Minute
 )
 
 // source is another server whose change log this one follows.
@@ -36,6 +38,10 @@ type link struct {
 	reached record.Position
 	// lookedBack is set once a pull has asked for the look-back span.
 	lookedBack bool
+	// cramped is set when a full disk has turned entries away. Until there is room the link reads on from scout,
+	// to hear of deletes, while the real cursor stays behind the gap. Only the source's task touches these two.
+	cramped bool
+	scout   wire.Cursor
 }
 
 // source returns the server's source, starting its task on first use. The caller holds the lock.
@@ -51,7 +57,7 @@ func (h *Handover) source(id config.ServerID) *source {
 
 // follow scans one source for every route that needs it, a page at a time.
 func (h *Handover) follow(s *source) {
-	var nextRepair time.Duration
+	var nextRepair, nextWarning time.Duration
 	for !h.Tasks.Stopped() {
 		p, nextDue, idle := h.nextPage(s)
 		now := h.Runtime.Elapsed()
@@ -64,8 +70,11 @@ func (h *Handover) follow(s *source) {
 		case p == nil:
 			s.wake.Wait(min(nextDue, nextRepair) - now)
 		default:
-			if err := h.read(p); err != nil {
-				h.Log.Debug("scan failed", "source", s.id, "error", err)
+			if err := h.read(p); err != nil && !errors.Is(err, errYield) {
+				if now >= nextWarning {
+					h.Log.Warn("cannot read a server's changes", "server", s.id, "error", err)
+					nextWarning = now + warnEvery
+				}
 				h.Tasks.Sleep(retryAfter)
 			}
 		}
@@ -121,7 +130,7 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 		return true
 	})
 	if len(due) > 0 {
-		p = &page{source: s.id, links: due, request: wire.Scan{Pull: best != other, LookBack: best == newPull}}
+		p = &page{source: s, links: due, request: wire.Scan{Pull: best != other, LookBack: best == newPull}}
 	}
 	return p, nextDue, s.links.Len() == 0
 }

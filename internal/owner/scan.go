@@ -1,10 +1,12 @@
 package owner
 
 import (
+	"errors"
 	"slices"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
 )
 
@@ -173,6 +175,14 @@ func (s *scan) readLog(head record.Position) error {
 	return err
 }
 
+func (s *scan) fail(k record.Key) {
+	for i, span := range s.spans {
+		if span.Has(k) {
+			s.reply.Routes[i].Status = wire.Failed
+		}
+	}
+}
+
 // Collect answers with the whole entries of keys that a scan showed.
 func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 	s, err := o.begin(req.Routes, follow)
@@ -182,7 +192,9 @@ func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 	var entries []record.Entry
 	for size := 0; len(entries) < len(req.Keys) && size < o.Page*bytesPerKey; {
 		e, err := o.Store.Get(req.Keys[len(entries)], true)
-		if err != nil {
+		if errors.Is(err, store.ErrCorrupt) {
+			s.fail(e.Key) // only its own route has to wait for the body to be healed
+		} else if err != nil {
 			return Failure(err)
 		}
 		entries, size = append(entries, e), size+e.Msgsize()

@@ -8,16 +8,17 @@ import (
 	"baton.example/baton/internal/env"
 )
 
-// Strain is how long background work rests for each unit of time that it works.
+// Strain is how far background work must hold back.
 type Strain uint8
 
 const (
-	// maxStrain leaves background work a sixteenth of the time, so that repair is never starved.
+	// maxStrain still leaves background work a share, so that repair is never starved.
 	maxStrain Strain = 15
 
 	interval = 100 * time.Millisecond
 	// memory is how long a strain holds without news. A cluster with no requests has none.
-	memory = time.Second
+	memory      = time.Second
+	longestRest = 2 * time.Second
 	// An interval with fewer requests than this is extended, since one slow request says little.
 	leastSamples = 8
 	// slack keeps the noise in very short waits from counting as strain.
@@ -36,6 +37,7 @@ type Pacer struct {
 	// most: the background is then too small to be the cause. So a long copy cannot pass its own effect off as normal.
 	calm       time.Duration
 	own, heard level
+	restUntil  time.Duration
 }
 
 type level struct {
@@ -95,10 +97,16 @@ func (p *Pacer) Hear(s Strain) {
 	}
 }
 
-// Rest returns how long background work should pause after working for a time. It is at most a second.
+// Rest returns how long a background task should pause after working for a time. All tasks draw on one allowance,
+// so their number does not matter: it shrinks from about fifteen tasks' worth of work to a sixteenth of one.
 func (p *Pacer) Rest(worked time.Duration) time.Duration {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(worked*time.Duration(max(p.own.at(now), p.heard.at(now))), memory)
+	strain := time.Duration(max(p.own.at(now), p.heard.at(now)))
+	if strain == 0 {
+		return 0
+	}
+	p.restUntil = min(max(p.restUntil, now)+worked*strain*strain/time.Duration(maxStrain), now+longestRest)
+	return p.restUntil - now
 }

@@ -102,7 +102,8 @@ func (s *Server) Boot() error {
 		Runtime: s.Runtime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp,
 	})
 	r.handover = handover.New(handover.Options{
-		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed, Log: s.Log,
+		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
+		Displace: r.coord.Displace, Log: s.Log,
 	})
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)

@@ -1,0 +1,163 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/wire"
+)
+
+// errYield ends a page of background work because a pull is waiting for its source. What it has merged stays merged.
+var errYield = errors.New("a pull comes first")
+
+// catchUp returns once this server has synced all that the digests show, or something higher,
+// for each route whose verdict is still good and that is not cramped.
+func (h *Handover) catchUp(p *page, digests []record.Digest) error {
+	wanted, err := h.lacking(p, digests)
+	if err != nil {
+		return err
+	}
+	mine, theirs, others, release := h.claims.claim(wanted)
+	err = h.collectAll(p, mine)
+	if release(); err != nil {
+		return err
+	}
+	deadline := h.Runtime.Elapsed() + claimWait
+	for _, other := range others {
+		if left := deadline - h.Runtime.Elapsed(); left > 0 {
+			other.Wait(h.Runtime, left)
+		}
+	}
+	if wanted, err = h.lacking(p, theirs); err != nil {
+		return err
+	}
+	return h.collectAll(p, wanted)
+}
+
+// lacking returns the digests that show something higher than this server has.
+func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
+	for _, d := range digests {
+		if _, ok := p.place(d.Key); !ok {
+			continue
+		}
+		mine, err := h.Store.Get(d.Key, false)
+		if err != nil {
+			return nil, err
+		}
+		if d.Version.Above(mine.Record.Version) || d.Promise.Above(mine.Promise) {
+			wanted = append(wanted, d)
+		}
+	}
+	return wanted, nil
+}
+
+// collectAll collects the entries a batch at a time. Unless it is a pull, it rests between batches.
+func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
+	keys := make([]record.Key, len(wanted))
+	for i, d := range wanted {
+		keys[i] = d.Key
+	}
+	for len(keys) > 0 {
+		began := h.Runtime.Elapsed()
+		if keys, err = h.collect(p, keys); err != nil {
+			return err
+		}
+		if p.request.Pull {
+			continue
+		}
+		if rest := h.Peers.Pacer.Rest(h.Runtime.Elapsed() - began); rest > 0 {
+			p.source.wake.Wait(rest)
+		}
+		if next, _, _ := h.nextPage(p.source); len(keys) > 0 && (h.Tasks.Stopped() || next != nil && next.request.Pull) {
+			return errYield
+		}
+	}
+	return nil
+}
+
+// collect fetches and merges the entries of some of the keys, and returns the others.
+func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
+	req := &wire.Collect{}
+	var places []int
+	slots := map[int]int{} // from a place in the page to one in req.Routes
+	for _, k := range keys {
+		i, ok := p.place(k)
+		if !ok {
+			continue
+		}
+		if _, ok := slots[i]; !ok {
+			slots[i] = len(places)
+			places, req.Routes = append(places, i), append(req.Routes, p.links[i].duty.under)
+		}
+		req.Keys = append(req.Keys, k)
+	}
+	if len(req.Keys) == 0 {
+		return nil, nil
+	}
+	reply, err := h.Peers.Call(p.source.id, wire.Request{Collect: req}, scanTimeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.From.Boot != p.boot:
+		return nil, fmt.Errorf("server %d has restarted", p.source.id)
+	case reply.Scan == nil || len(reply.Scan.Routes) != len(places) || len(reply.Entries) == 0 || len(reply.Entries) > len(req.Keys):
+		return nil, errMalformed
+	}
+	for slot, v := range reply.Scan.Routes {
+		if v.Status != wire.OK {
+			p.verdicts[places[slot]] = v
+		}
+	}
+	entries := make([][]record.Entry, len(p.links))
+	for _, e := range reply.Entries {
+		if i, ok := p.place(e.Key); ok {
+			entries[i] = append(entries[i], e)
+		}
+	}
+	return req.Keys[len(reply.Entries):], h.mergeAll(p, places, entries)
+}
+
+// mergeAll syncs the entries of the routes at some places in the page. One route's trouble leaves the others alone.
+// If a route's inline bodies do not fit, the rest still goes in: its tombstones are what will make room.
+func (h *Handover) mergeAll(p *page, places []int, entries [][]record.Entry) error {
+	tickets := make([]*store.Ticket, len(places))
+	for n, i := range places {
+		if len(entries[i]) == 0 {
+			continue
+		}
+		if tickets[n] = h.merge(p.links[i].duty, entries[i]); tickets[n] == nil {
+			p.verdicts[i].Status = wire.NotReady
+		}
+	}
+	var again []int
+	for n, i := range places {
+		if tickets[n] == nil {
+			continue
+		}
+		err := tickets[n].Wait()
+		if errors.Is(err, store.ErrFull) && slices.ContainsFunc(entries[i], hasBody) {
+			p.links[i].cramped, entries[i], again = true, slices.DeleteFunc(entries[i], hasBody), append(again, i)
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(again) == 0 {
+		return nil
+	}
+	return h.mergeAll(p, again, entries)
+}
+
+func hasBody(e record.Entry) bool { return len(e.Record.Inline) > 0 }
+
+// merge queues entries unless their duty has ended. The lock keeps a pull from ending in between.
+func (h *Handover) merge(d *duty, entries []record.Entry) *store.Ticket {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if d.ended {
+		return nil
+	}
+	return h.Owner.Merge(d.under, entries)
+}
