@@ -23,6 +23,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		servers: *c.servers.Copy(), names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), Redeploy: c.Redeploy,
 	}}
+	e.succeed(c)
 	err := cmp.Or(
 		e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),

@@ -2985,9 +2985,9 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "Version"
-	o = append(o, 0x8b, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8c, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
@@ -3078,6 +3078,12 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Redeploy")
 			return
 		}
+	}
+	// string "Earlier"
+	o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+	for za0006 := range z.Earlier {
+		o = msgp.AppendUint64(o, z.Earlier[za0006])
 	}
 	return
 }
@@ -3305,6 +3311,29 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Earlier":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier")
+				return
+			}
+			if zb0009 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Earlier) >= int(zb0009) {
+				z.Earlier = (z.Earlier)[:zb0009]
+			} else {
+				z.Earlier = make([]uint64, zb0009)
+			}
+			for za0006 := range z.Earlier {
+				z.Earlier[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3357,6 +3386,7 @@ func (z *Snapshot) Msgsize() (s int) {
 	} else {
 		s += z.Redeploy.Msgsize()
 	}
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size))
 	return
 }
 

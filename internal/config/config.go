@@ -84,6 +84,7 @@ type Config struct {
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]
 	plans   btree.Map[PlanID, *Plan]
+	earlier btree.Map[Version, uint64] // the short hashes of the versions just before this one
 }
 
 // Server returns nil for an unknown id.

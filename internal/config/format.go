@@ -26,6 +26,7 @@ type Snapshot struct {
 	Routes     []*Route
 	Plans      []*Plan
 	Redeploy   *Redeploy
+	Earlier    []uint64 // short hashes, ending with that of the version before this one
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -56,6 +57,7 @@ func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
+		c.earlier.Values(),
 	})
 }
 
@@ -72,6 +74,12 @@ func Decode(b []byte) (*Config, error) {
 	c := &Config{
 		Version: s.Version, Hash: s.Hash, Settings: s.Settings, Redeploy: s.Redeploy,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan,
+	}
+	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {
+		return nil, errors.New("config snapshot: too many earlier versions")
+	}
+	for i, h := range s.Earlier {
+		c.earlier.Set(s.Version-Version(len(s.Earlier)-i), h)
 	}
 	for _, v := range s.Servers {
 		c.servers.Set(v.ID, v)

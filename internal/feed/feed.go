@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	keptDeltas = 1 << 16
+	keptDeltas = config.KeptHashes
 	keptBytes  = 32 << 20
 	replyBytes = 4 << 20 // a reply stops at the first delta past this
 	maxWait    = 30 * time.Second
@@ -25,19 +25,13 @@ type Feed struct {
 	state atomic.Pointer[state]
 
 	mu     sync.Mutex
-	recent []step // consecutive, and the last leads to the current config
+	recent [][]byte // consecutive, and the last leads to the current config
 	bytes  int
 }
 
 type state struct {
 	config   *config.Config
 	replaced env.Latch
-}
-
-// step is a delta, with the hash of the config that it applies to.
-type step struct {
-	base  config.Hash
-	delta []byte
 }
 
 // New returns a feed that starts at c.
@@ -57,9 +51,9 @@ func (f *Feed) Publish(next *config.Config, delta []byte) {
 	if delta == nil {
 		f.recent, f.bytes = nil, 0
 	} else {
-		f.recent = append(f.recent, step{old.config.Hash, delta})
+		f.recent = append(f.recent, delta)
 		for f.bytes += len(delta); len(f.recent) > keptDeltas || f.bytes > keptBytes; f.recent = f.recent[1:] {
-			f.bytes -= len(f.recent[0].delta)
+			f.bytes -= len(f.recent[0])
 		}
 	}
 	f.mu.Unlock()
@@ -83,23 +77,23 @@ func (f *Feed) Await(v config.Version, timeout time.Duration) (*config.Config, b
 // Answer serves a Watch. A watcher that is ahead gets nothing: this process may simply be late.
 func (f *Feed) Answer(w *wire.Watch) *wire.Reply {
 	f.Await(w.Have+1, min(w.Wait, maxWait))
-	c, steps := f.since(w.Have)
+	c, deltas := f.since(w.Have)
 	reply := &wire.Reply{Version: c.Version, Watch: &wire.WatchReply{}}
 	switch {
-	case c.Version == w.Have && c.Hash != w.Hash, len(steps) > 0 && steps[0].base != w.Hash:
+	case c.Contradicts(w.Have, w.Hash):
 		return &wire.Reply{Status: wire.Conflict, Version: c.Version}
-	case c.Version > w.Have && len(steps) == 0:
+	case c.Version > w.Have && len(deltas) == 0:
 		reply.Watch.Snapshot = c.Encode()
 	}
-	for size := 0; len(steps) > 0 && size < replyBytes; steps = steps[1:] {
-		reply.Watch.Deltas = append(reply.Watch.Deltas, steps[0].delta)
-		size += len(steps[0].delta)
+	for size := 0; len(deltas) > 0 && size < replyBytes; deltas = deltas[1:] {
+		reply.Watch.Deltas = append(reply.Watch.Deltas, deltas[0])
+		size += len(deltas[0])
 	}
 	return reply
 }
 
-// since returns the current config and the steps from version have to it, or none if they are not all kept.
-func (f *Feed) since(have config.Version) (*config.Config, []step) {
+// since returns the current config and the deltas from version have to it, or none if they are not all kept.
+func (f *Feed) since(have config.Version) (*config.Config, [][]byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c := f.Current()

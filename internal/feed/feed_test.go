@@ -24,7 +24,11 @@ func TestAWatchGetsWhatExtendsItsConfig(t *testing.T) {
 	first, other := boot(t, f, "a"), boot(t, fork, "z")
 	boot(t, f, "b")
 	last := boot(t, f, "c")
-	late := New(env.Real(0), last)
+	stored, err := config.Decode(last.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	late := New(env.Real(0), stored)
 	for name, c := range map[string]struct {
 		feed     *Feed
 		have     *config.Config
@@ -37,6 +41,7 @@ func TestAWatchGetsWhatExtendsItsConfig(t *testing.T) {
 		"ahead":               {feed: fork, have: last},
 		"behind what is kept": {feed: late, have: first, snapshot: true},
 		"forked and behind":   {feed: f, have: other, status: wire.Conflict},
+		"forked, no deltas":   {feed: late, have: other, status: wire.Conflict},
 		"forked and level":    {feed: fork, have: first, status: wire.Conflict},
 	} {
 		reply := c.feed.Answer(&wire.Watch{Have: c.have.Version, Hash: c.have.Hash})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -137,6 +138,9 @@ func (f *follower) absorb(base *config.Config, news *wire.WatchReply) error {
 		next, err := config.Decode(news.Snapshot)
 		if err != nil || next.Version <= cfg.Version {
 			return err
+		}
+		if next.Contradicts(cfg.Version, cfg.Hash) {
+			return errors.New("it does not extend this server's own")
 		}
 		if err := f.disk.saveSnapshot(next); err != nil {
 			return err
