@@ -38,7 +38,9 @@ func (o *Owner) load(id config.RouteID, period time.Duration) (load wire.RouteLo
 	load = wire.RouteLoad{
 		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share), Ops: float64(h.served) / period.Seconds(),
 	}
-	h.served = 0
+	if h.served = 0; o.Store.Erasing(h.Span.Bucket) {
+		load.Files, load.Bytes = h.reported.Files, h.reported.Bytes
+	}
 	const noticeableOps = 10
 	was := h.reported
 	news = was.Route == 0 || differ(float64(load.Files), float64(was.Files), 0.02) || differ(float64(load.Bytes), float64(was.Bytes), 0.02) ||

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	fetchHedge   = 20 * time.Millisecond
-	fetchTimeout = 2 * time.Second
+	// leastFetchHedge gives way to a multiple of the usual time, or slow links would carry every chunk three times.
+	leastFetchHedge = 20 * time.Millisecond
+	fetchTimeout    = 2 * time.Second
 )
 
 // ErrNoHolder means that no server handed the chunk over. That does not prove that none has it.
@@ -45,7 +46,15 @@ func (p *Peers) Download(k record.Key, b record.Blob, index uint32, holders []co
 func (d *Download) askNext() {
 	if len(d.unasked) > 0 {
 		d.waiting++
-		d.peers.Post(d.box, d.unasked[0], d.request, fetchTimeout)
+		p, to, began := d.peers, d.unasked[0], d.peers.Runtime.Elapsed()
+		p.Send(to, d.request, fetchTimeout, func(reply *wire.Reply, err error) {
+			if took := p.Runtime.Elapsed() - began; err == nil && reply.Status == wire.OK {
+				// One straggler moves the average little, so it does not switch hedging off for the others.
+				usual := time.Duration(p.fetchTime.Load())
+				p.fetchTime.Add(int64(min(took, 3*usual+leastFetchHedge)-usual) / 16)
+			}
+			d.box.Put(Answer{to, reply, err})
+		})
 		d.unasked = d.unasked[1:]
 	}
 }
@@ -54,7 +63,7 @@ func (d *Download) askNext() {
 func (d *Download) Wait() ([]byte, record.WindowNum, error) {
 	problem := wire.ErrTimeout
 	for d.waiting > 0 {
-		patience := fetchHedge
+		patience := max(leastFetchHedge, 3*time.Duration(d.peers.fetchTime.Load()))
 		if len(d.unasked) == 0 {
 			patience = fetchTimeout
 		}

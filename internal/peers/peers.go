@@ -4,9 +4,11 @@ package peers
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -17,8 +19,11 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-// shunFor is how long a failed call puts a server last, unless it answers another.
-const shunFor = time.Second
+const (
+	// shunFor is how long a failed call puts a server last, unless it answers another.
+	shunFor       = time.Second
+	maxLocalCalls = 8192
+)
 
 // Options are the parts of a booted server that Peers needs.
 type Options struct {
@@ -37,6 +42,8 @@ type Options struct {
 // Peers is safe for concurrent use.
 type Peers struct {
 	Options
+
+	fetchTime atomic.Int64 // a moving average of what the holder that supplied a chunk took
 
 	mu    sync.Mutex
 	known map[config.ServerID]*peer
@@ -101,7 +108,7 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		done(nil, fmt.Errorf("server %d is unknown", to))
 		return
 	}
-	began := p.asked(to)
+	began, waiting := p.asked(to)
 	answered := func(reply *wire.Reply, err error) {
 		p.answered(to, began, req.Query != nil, err)
 		if err == nil {
@@ -112,12 +119,15 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		}
 		done(reply, err)
 	}
-	if to == p.Self {
+	switch {
+	case to != p.Self:
+		req.From = p.Sender()
+		p.Network.Send(server.Address, &req, timeout, answered)
+	case waiting > maxLocalCalls:
+		answered(nil, errors.New("too many calls are waiting for this server's disk"))
+	default:
 		p.Runtime.Go(func() { answered(p.Local(&req), nil) })
-		return
 	}
-	req.From = p.Sender()
-	p.Network.Send(server.Address, &req, timeout, answered)
 }
 
 // Call sends a request and waits for an answer of status OK.
@@ -154,7 +164,7 @@ func (p *Peers) Post(box *env.Mailbox[Answer], to config.ServerID, req wire.Requ
 	p.Send(to, req, timeout, func(reply *wire.Reply, err error) { box.Put(Answer{to, reply, err}) })
 }
 
-func (p *Peers) asked(id config.ServerID) time.Duration {
+func (p *Peers) asked(id config.ServerID) (began time.Duration, waiting int) {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -162,7 +172,7 @@ func (p *Peers) asked(id config.ServerID) time.Duration {
 	if k.waiting++; k.waiting == 1 {
 		k.heard = now
 	}
-	return now
+	return now, k.waiting
 }
 
 func (p *Peers) answered(id config.ServerID, began time.Duration, timed bool, err error) {

@@ -7,7 +7,7 @@ package reclaim
 
 import (
 	"log/slog"
-	"slices"
+	"sync"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -44,13 +44,56 @@ type pass struct {
 	Options
 	aged     *config.Config
 	agedHead record.Seq
+
+	mu sync.Mutex
+	// By the routes of the aged config: those whose marks have been raised, and why others could not be read.
+	marked      map[config.RouteID]bool
+	unreachable map[config.RouteID]error
+}
+
+// raiseMark comes before anything of a key is dropped under its route's floor.
+func (p *pass) raiseMark(k record.Key, r *config.Route) error {
+	p.mu.Lock()
+	marked := p.marked[r.ID]
+	p.mu.Unlock()
+	if marked {
+		return nil
+	}
+	if err := p.Owner.RaiseMark(k, r.Floor()); err != nil {
+		return err
+	}
+	// If the route has been split since, that was the mark of only one part.
+	whole := p.Feed.Current().Route(r.ID) != nil
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.marked[r.ID] = whole
+	return nil
+}
+
+// read returns a key's confirmed record. A route that fails is left for the next pass, so that it holds up no other.
+func (p *pass) read(k record.Key, r *config.Route) (confirmed record.Record, err error) {
+	p.mu.Lock()
+	err = p.unreachable[r.ID]
+	p.mu.Unlock()
+	if err != nil {
+		return confirmed, err
+	}
+	if confirmed, err = p.Confirmed(k, confirmTimeout); err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.unreachable[r.ID] = err
+	}
+	return confirmed, err
 }
 
 // Start begins reclaiming in the background.
 func Start(o Options) {
 	o.Tasks.Go(func() {
 		for {
-			p := &pass{Options: o, aged: o.Feed.Current(), agedHead: o.Store.Head().Seq}
+			p := &pass{
+				Options: o, aged: o.Feed.Current(), agedHead: o.Store.Head().Seq,
+				marked: map[config.RouteID]bool{}, unreachable: map[config.RouteID]error{},
+			}
 			for began := o.Runtime.Elapsed(); ; {
 				if !o.Tasks.Sleep(tick) {
 					return
@@ -84,7 +127,7 @@ func (p *pass) forgetLitter() error {
 		}
 		for _, k := range keys {
 			r := p.aged.RouteOf(k)
-			if err := p.Owner.RaiseMark(k, r.Floor()); err != nil {
+			if err := p.raiseMark(k, r); err != nil {
 				return err
 			}
 			if err := p.Store.Forget(k, r.Floor()); err != nil {
@@ -152,58 +195,4 @@ func (p *pass) dropOfKey(blobs []store.LooseBlob) error {
 		}
 	}
 	return nil
-}
-
-// judge decides on the blobs of one key.
-type judge struct {
-	*pass
-	key       record.Key
-	mine      record.Record
-	route     *config.Route
-	confirmed *record.Record // read at most once
-}
-
-func (j *judge) mayDrop(b store.LooseBlob) (bool, error) {
-	if j.route == nil {
-		return b.Key.Bucket <= j.aged.LastBucket, nil // deleted, rather than not yet heard of
-	}
-	// A record that replaced this blob's may be a lone write that never wins. Only a confirmed one supersedes it.
-	if !b.NamedBy.IsZero() && j.mine.Origin.Above(b.NamedBy) {
-		if err := j.confirm(); err != nil {
-			return false, err
-		}
-		named := slices.ContainsFunc(j.confirmed.Blobs, func(c record.Blob) bool { return c.ID == b.ID })
-		if !named && j.confirmed.Origin.Above(b.NamedBy) {
-			return true, nil
-		}
-	}
-	floor := j.route.Floor()
-	if b.Tag >= floor || j.incoming() {
-		return false, nil
-	}
-	if j.mine.Stamp >= floor {
-		if err := j.confirm(); err != nil || j.confirmed.Version != j.mine.Version {
-			return false, err
-		}
-	}
-	return true, j.Owner.RaiseMark(j.key, floor)
-}
-
-func (j *judge) confirm() error {
-	if j.confirmed != nil {
-		return nil
-	}
-	r, err := j.Confirmed(j.key, confirmTimeout)
-	if err == nil {
-		j.confirmed = &r
-	}
-	return err
-}
-
-// incoming reports whether the route is on its way to this server, whose loose blobs are then pre-copied ones:
-// a floor rise drops a planned owner's records, and it need not fetch their bytes again.
-func (j *judge) incoming() bool {
-	r := j.Feed.Current().RouteOf(j.key)
-	return r != nil && !r.Windows[0].Owners.Has(j.Self) && (r.Last().Owners.Has(j.Self) ||
-		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Owners.Has(j.Self) }))
 }
