@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -134,7 +135,9 @@ func (r *Running) grow() (string, error) {
 
 // start needs mu.
 func (r *Running) start(p *Process) error {
-	c, err := startChild(*p, func(err error) {
+	// Processes that each plan for the whole machine spend a fifth of their time looking for work.
+	cores := runtime.GOMAXPROCS(0)
+	c, err := startChild(*p, min(cores, max(2, 3*cores/(2*len(r.Servers)))), func(err error) {
 		r.mu.Lock()
 		died := r.died
 		r.mu.Unlock()
