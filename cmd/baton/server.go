@@ -85,7 +85,7 @@ func openStore(rt env.Runtime, dir string, log *slog.Logger) (*store.Store, erro
 	if !errors.Is(err, store.ErrCorrupt) {
 		return st, err
 	}
-	log.Error("the stored data is damaged; setting it aside and starting empty", "error", err)
+	log.Error("the stored data is damaged; starting empty; delete store.damaged once every route is complete", "error", err)
 	if err := store.SetAside(dir); err != nil {
 		return nil, err
 	}
@@ -111,6 +111,10 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
+	peerListener, err := net.Listen("tcp", f.peerListen)
+	if err != nil {
+		return err
+	}
 	// The live heap is a few tens of MiB, so the collector would run many times a second. Counting this untouched
 	// block as live spaces the cycles out, at the price of as much garbage again.
 	defer runtime.KeepAlive(make([]byte, heapFloor))
@@ -128,11 +132,7 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: "http://" + endpoint, Controls: f.controls,
 	})
-	// This port opens before the boot: a control plane that has lost its disks needs the stored config to start.
-	peerListener, err := net.Listen("tcp", f.peerListen)
-	if err != nil {
-		return err
-	}
+	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
 	defer rpc.Serve(peerListener, key.TLS(), node.Handle).Close()
 	defer node.Stop()
 

@@ -150,3 +150,47 @@ func TestChildrenInheritTheFenceAndCursorsThroughSeveralSplits(t *testing.T) {
 		t.Fatalf("cursor %v, routes %v", got, r.Held())
 	}
 }
+
+// Both rigs play a planned owner of a route that 2, 3 and 4 own.
+func TestAPlannedOwnerBehindOnTheFloorShowsNothing(t *testing.T) {
+	v := func(w record.WindowNum, n uint64) record.Version { return record.Version{Window: w, Counter: n} }
+	live := record.Entry{Key: key("a"), Record: record.Record{Version: v(2, 1), Origin: v(2, 1), Stamp: 2, Live: true}}
+	dead := record.Entry{Key: key("a"), Record: record.Record{Version: v(2, 2), Origin: v(2, 2), Stamp: 2}}
+	merge := func(r *rig, u wire.Under, e ...record.Entry) {
+		r.do(func() { _ = r.Prepare(u, false).Wait(); _ = r.Merge(u, e).Wait() })
+	}
+	source, reader := newRig(t), newRig(t)
+	for _, r := range []*rig{source, reader} {
+		r.complete(r.fix(config.Owners{2, 3, 4}))
+		merge(r, r.under(""), live)   // pre-copy, before the delete
+		r.fix(config.Owners{2, 3, 4}) // a renewal
+	}
+	reader.complete(reader.under("")) // the source has not applied this yet
+	u := reader.under("")
+	var scan, collect *wire.Reply
+	source.do(func() {
+		scan = source.Scan(&wire.Scan{Routes: []wire.ScanRoute{{Under: u}}})
+		collect = source.Collect(&wire.Collect{Routes: []wire.Under{u}, Keys: []record.Key{key("a")}})
+	})
+	if scan.Scan.Routes[0].Status == wire.OK && len(scan.Scan.Digests) > 0 && collect.Scan.Routes[0].Status == wire.OK {
+		merge(reader, u, collect.Entries...)
+	}
+	merge(reader, u, dead) // from a real owner, which has not even swept it yet
+	if e := reader.want(reader.query(reader.fix(config.Owners{1, 2, 3}), "a"), wire.OK).Entries[0]; e.Record.Live {
+		t.Fatalf("the deleted file is back, at version %v", e.Record.Version)
+	}
+}
+
+func TestStartsThatNeverRegisterKeepTheDiskIntact(t *testing.T) {
+	r := newRig(t)
+	r.commit(r.under(""), "a", 1)
+	registered := r.Store.Head()
+	for i := 1; i <= 100; i++ {
+		r.process.Kill()
+		r.disk.PowerLoss()
+		r.open()
+		if !r.Store.Continues(registered) {
+			t.Fatalf("the disk check fails after %d starts", i)
+		}
+	}
+}
