@@ -54,7 +54,7 @@ func (s *sim) fixed(before *config.Route, f config.Fix) {
 	if old := before.Last().Owners; !old.Has(s.shunned.id) {
 		s.shun(old)
 	}
-	s.lag(world.Pick(s.World, s.shunned, world.Pick(s.World, s.nodes...)))
+	s.lag(world.Pick(s.World, s.shunned, world.Pick(s.World, s.nodes...)), s.pLagAtFix)
 	opens := max(f.Start.Std().Sub(s.Now())-s.skew/2, 0)
 	for s.Chance(s.pBoundary) {
 		s.during(opens+s.UpTo(s.skew+time.Second)-s.UpTo(200*ms), s.request)
@@ -75,7 +75,7 @@ func (s *sim) completed(before *config.Route) {
 		holders = []config.ServerID{s.idler.id}
 	}
 	if holders = slices.DeleteFunc(holders, floor.Has); len(holders) > 0 {
-		s.lag(s.node(world.Pick(s.World, holders...)))
+		s.lag(s.node(world.Pick(s.World, holders...)), s.pLagAtFloor)
 	}
 	if s.idler = nil; len(before.Planned) > 0 {
 		s.planned(before.Planned[0])
@@ -89,8 +89,8 @@ func (s *sim) planned(p config.Planned) {
 	}
 }
 
-func (s *sim) lag(n *node) {
-	if s.Elapsed() > s.lagsUntil && s.Chance(s.pLag) {
+func (s *sim) lag(n *node, chance float64) {
+	if s.Elapsed() > s.lagsUntil && s.Chance(chance) {
 		s.laggard, s.lagsUntil = n, s.Elapsed()+s.Between(0, s.long)
 		s.Logf("%s lags until %.6f", n.name, s.lagsUntil.Seconds())
 	}

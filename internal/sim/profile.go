@@ -45,7 +45,8 @@ type profile struct {
 	// The network and the scheduler.
 	pLoss, pSlow, pRepeat, pStall, pDoze        float64
 	pShun, pLone, pPartial, pNoRepair, pNoFetch float64
-	pSlowScan, pSlowConfig, pLag, pLoneCrash    float64
+	pSlowScan, pSlowConfig, pLoneCrash          float64
+	pLagAtFix, pLagAtFloor                      float64
 	pSilent                                     float64 // that a message is lost without the caller being told
 
 	// Faults.
@@ -91,7 +92,7 @@ func drawProfile(w *world.World) profile {
 		pDoze: chance(0, 0.1, 0.4),
 		pShun: chance(0, 0.7, 0.95), pLone: chance(0, 0.2, 0.6), pPartial: chance(0, 0.3, 0.9), pNoRepair: chance(0, 0.9, 1),
 		pNoFetch:  chance(0, 0, 0.9),
-		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0, 0.1), pLag: chance(0, 0.2, 0.7),
+		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0, 0.1), pLagAtFix: chance(0, 0.2, 0.7), pLagAtFloor: chance(0, 0.7),
 		pLoneCrash: chance(0, 0.2, 0.9), pSilent: chance(0, 0.2, 1),
 
 		slowLedger: span(0, 0, 500*ms), faultGap: span(400*ms, 1500*ms, 5*time.Second),
@@ -103,14 +104,20 @@ func drawProfile(w *world.World) profile {
 		p.pShun, p.pLone, p.pPartial, p.pNoRepair = chance(0.7, 0.95), chance(0.3, 0.6), 0.9, chance(0, 0.9, 1)
 		p.pBoundary, p.pSilent = chance(0.5, 0.75), chance(0, 0.2)
 	}
-	if w.Chance(0.15) { // plans that wait while files are deleted and floors rise
-		p.ahead, p.length, p.long, p.churn = w.Between(7*time.Second, 12*time.Second), 9*time.Second, 6*time.Second, 400*ms
-		p.settings.RenewEvery, p.settings.Grace, p.skew = span(time.Second, 2*time.Second), 0, span(0, 200*ms)
-		p.writes, p.think, p.pShun, p.pRead, p.pList = 60, 700*ms, 0.7, 0.3, 0
-		p.pDelete, p.pLag, p.pNoRepair, p.pLone, p.pLoneCrash, p.pJolt, p.prefilled = 0.6, 0.7, 0, chance(0, 0.2), 0, 0, true
+	pFault := 0.25
+	if w.Chance(0.3) { // little that keeps a window from completing, so that floors rise under late requests and plans
+		p.ahead, p.length, p.long = span(0, w.Between(8*time.Second, 12*time.Second)), 6*time.Second, span(2*time.Second, 4*time.Second)
+		p.settings.RenewEvery, p.settings.Grace, p.skew, p.syncTime = span(300*ms, 600*ms), 0, span(0, 200*ms), ms
+		p.prefilled, p.writes, p.think, p.files, p.pRead, p.pDelete = true, 40, span(300*ms, time.Second), 1+w.IntN(3), 0.3, 0.5
+		p.churn, p.pHasty, p.pLoan, p.pUndo, p.pDrain, p.slowLedger = span(400*ms, 1500*ms), 0.05, 0, 0, 0, 0
+		p.pLoss, p.pSlow, p.pStall, p.pSilent, p.pSlowConfig, p.pNoFetch, p.pSlowScan = 0, 0, 0, 0, 0, 0, chance(0, 0, 0.1)
+		p.pLagAtFix, p.pLagAtFloor, p.pShun, p.pLoneCrash, p.pJolt, p.pUnsure, pFault = 0, 0.7, 0.7, 0, 0, 0, 0.03
+		if p.ahead > 0 {
+			p.pNoRepair, p.pLone = 0, chance(0, 0.2)
+		}
 	}
 	for f := range numFaults {
-		if w.Chance(0.25) {
+		if w.Chance(pFault) {
 			p.faults = append(p.faults, f)
 		}
 	}
