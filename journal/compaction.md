@@ -46,3 +46,8 @@ does not pay for two more lanes.
 
 Compaction is not paced by foreground waits. The lanes take turns at the index, so a commit waits for at most 32 moves. Its effect on the
 tail has not been measured, because the machine's own noise was larger.
+
+## A disk that refused writes because it was making room
+With 25 times its usual seeds, `TestAFullDiskRefusesBytesAndRecovers` failed in 3 of 100. Compaction had stopped just above its low mark. When writes resumed, it woke
+late, and its own copies then pushed the free space under the reserve. It is now woken by the write that finds the disk low, and its copies are charged to the
+reserve, which exists for them. 2,400 seeds pass.

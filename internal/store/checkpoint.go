@@ -85,5 +85,6 @@ func (s *Store) checkpoint() error {
 		}
 	}
 	s.space.measure()
+	s.space.copied.Store(0)
 	return nil
 }

@@ -176,6 +176,7 @@ func (m *mover) move(p piece) bool {
 	if op != nil {
 		var data []byte
 		if data, err = m.s.readPiece(p); err == nil {
+			m.s.space.copied.Add(int64(len(data) + pieceOverhead))
 			m.tickets = append(m.tickets, m.s.submitPiece(movedLane, op, data))
 			m.bytes += len(data) + pieceOverhead
 		} else if errors.Is(err, errMoved) || errors.Is(err, ErrCorrupt) {

@@ -208,7 +208,9 @@ func (l *lane) append(group []*write) error {
 	if err := l.log.Reserve(size, l.segmentLimit()); err != nil {
 		return err
 	}
-	l.s.space.wrote(size)
+	if l.s.space.wrote(size) {
+		l.s.wakePack.Notify()
+	}
 	return l.log.Append(frames)
 }
 

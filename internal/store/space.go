@@ -29,6 +29,7 @@ type space struct {
 	queued     atomic.Int64 // in the lanes
 	logBytes   atomic.Int64 // in all segments
 	unmeasured atomic.Int64 // written since the last measurement
+	copied     atomic.Int64 // by compaction, since segments were last unlinked
 	closing    atomic.Bool
 
 	mu      sync.Mutex
@@ -42,21 +43,26 @@ func (s *Store) Usage() (used, free int64) {
 
 // Full reports whether the disk has reached its reserve, and Stage refuses. Submit takes inline bodies for a little
 // longer, so that writes in flight and merges still fit.
-func (s *Store) Full() bool { return s.space.room() < s.tuning.Reserve }
+func (s *Store) Full() bool { return s.space.offered() < s.tuning.Reserve }
 
-func (p *space) refusesInline() bool { return p.room() < p.tuning.Reserve-p.tuning.Reserve/4 }
+func (p *space) refusesInline() bool { return p.offered() < p.tuning.Reserve-p.tuning.Reserve/4 }
 
 // room returns what will be free once the queued writes are on disk.
 func (p *space) room() int64 { return p.free.Load() - p.unmeasured.Load() - p.queued.Load() }
 
+// offered is room as new writes see it. Compaction's copies come out of the reserve, so that making room refuses no one.
+func (p *space) offered() int64 { return p.room() + min(p.copied.Load(), p.tuning.Reserve/4) }
+
 // low reports whether the disk is so nearly full that any garbage is worth compacting.
 func (p *space) low() bool { return p.free.Load() < p.tuning.Reserve+p.tuning.Reserve/2 }
 
-// wrote accounts for bytes that a lane has allocated.
-func (p *space) wrote(n int64) {
-	if p.unmeasured.Add(n) >= p.tuning.SegmentSize/8 {
-		p.measure()
+// wrote accounts for bytes that a lane has allocated, and reports whether it has just found the disk low.
+func (p *space) wrote(n int64) (low bool) {
+	if p.unmeasured.Add(n) < p.tuning.SegmentSize/8 {
+		return false
 	}
+	p.measure()
+	return p.low()
 }
 
 // measure asks the device how much is free.

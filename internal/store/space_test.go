@@ -15,7 +15,7 @@ func (r *rig) delete(f file) error {
 }
 
 func TestAFullDiskRefusesBytesAndRecovers(t *testing.T) {
-	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+	eachSeed(t, 24, func(t *testing.T, seed uint64) {
 		r := started(t, seed, func(r *rig) { r.mem.SetCapacity(256 << 10) })
 		var files []file
 		for n := 0; n < 1000; n++ {
