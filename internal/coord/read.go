@@ -97,6 +97,7 @@ func (c *Coordinator) Read(req Read) (*File, error) {
 	}
 	file := &File{}
 	err := r.run(func() (err error) {
+		file.Body = nil // an earlier pass may have begun to read a file that has been replaced since
 		if file.Record, err = r.pass(); err != nil {
 			return err
 		}
