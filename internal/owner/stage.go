@@ -1,49 +1,54 @@
 package owner
 
 import (
-	"slices"
-
-	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
 
 // Stage syncs a chunk. Bytes are harmless until a record names them, so no fence, mark or restart stands in the way.
-// A repeat waits for the write that is under way: a disk that is slow enough to cause retries must not get more to do.
+// A chunk that is here or on its way is only retagged: a disk that is slow enough to cause retries must not get more to do.
 func (o *Owner) Stage(s *wire.Stage, data []byte) *wire.Reply {
-	c := s.Chunk
 	for {
-		o.stagingMu.Lock()
-		ticket, repeat := o.staging[c]
-		if repeat = repeat && !ticket.Done(); !repeat {
-			ticket = o.Store.Stage(c.Key, c.Blob, c.Index, s.Tag, data)
-			o.staging[c] = ticket
-		}
-		o.stagingMu.Unlock()
-
-		err, held := ticket.Wait(), true
-		if !repeat {
-			o.stagingMu.Lock()
-			delete(o.staging, c)
-			o.stagingMu.Unlock()
-		} else if err == nil {
-			held, err = o.retag(s)
+		done, err := o.retag(s)
+		if err == nil && !done {
+			done, err = o.write(s, data)
 		}
 		if err != nil {
 			return Failure(err)
 		}
-		if held {
+		if done {
 			return &wire.Reply{}
 		}
 	}
 }
 
-// retag raises the tag of a chunk that was written under another, and reports whether no sweep took it in between.
+// retag raises the tag of a chunk that is here. It reports false if it is not, or if a sweep took it in between.
 func (o *Owner) retag(s *wire.Stage) (bool, error) {
 	c := s.Chunk
+	if has, err := o.Store.Has(c.Key, c.Blob, c.Index); !has {
+		return false, err
+	}
 	ticket := o.Store.Retag(c.Key, c.Blob, s.Tag)
 	if err := ticket.Wait(); err != nil || ticket.Refused() {
 		return false, err
 	}
-	missing, err := o.Store.Missing(c.Key, record.Blob{ID: c.Blob, Size: int64(c.Index)*record.ChunkSize + 1})
-	return !slices.Contains(missing, c.Index), err
+	return o.Store.Has(c.Key, c.Blob, c.Index)
+}
+
+// write syncs a chunk. It reports false if it only waited for another request's write, which may have had a lower tag.
+func (o *Owner) write(s *wire.Stage, data []byte) (bool, error) {
+	c := s.Chunk
+	o.stagingMu.Lock()
+	if other := o.staging[c]; other != nil && !other.Done() {
+		o.stagingMu.Unlock()
+		return false, other.Wait()
+	}
+	ticket := o.Store.Stage(c.Key, c.Blob, c.Index, s.Tag, data)
+	o.staging[c] = ticket
+	o.stagingMu.Unlock()
+
+	err := ticket.Wait()
+	o.stagingMu.Lock()
+	delete(o.staging, c)
+	o.stagingMu.Unlock()
+	return true, err
 }

@@ -27,13 +27,18 @@ func (s *Store) Wanted(from record.Key, yield func(Want) bool) error {
 func (s *Store) Missing(k record.Key, b record.Blob) ([]uint32, error) {
 	var missing []uint32
 	for i := range b.Chunks() {
-		if found, err := s.get(chunkKey(k, b.ID, i), &place{}); err != nil {
+		if found, err := s.Has(k, b.ID, i); err != nil {
 			return nil, err
 		} else if !found {
 			missing = append(missing, i)
 		}
 	}
 	return missing, nil
+}
+
+// Has reports whether the store has a chunk.
+func (s *Store) Has(k record.Key, id record.BlobID, index uint32) (bool, error) {
+	return s.get(chunkKey(k, id, index), &place{})
 }
 
 // Heal rewrites the inline body of a key's record, if that still has e's version.
