@@ -64,17 +64,17 @@ func (c *Coordinator) HeadBucket(name string) error {
 }
 
 // change asks the controller to act on a bucket. If no answer comes, it may have acted all the same.
-func (c *Coordinator) change(b wire.BucketChange) (*wire.Reply, *config.Config, error) {
-	reply, cfg, err := c.ask(&wire.Request{Bucket: &b})
+func (c *Coordinator) change(b wire.BucketChange) (*wire.Reply, error) {
+	reply, _, err := c.ask(&wire.Request{Bucket: &b})
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrIndeterminate, err)
 	}
-	return reply, cfg, err
+	return reply, err
 }
 
 // CreateBucket returns once this server can serve the bucket. Any other server finds it when it is first asked.
 func (c *Coordinator) CreateBucket(name string) error {
-	reply, _, err := c.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
+	reply, err := c.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
 	if err == nil && reply.Status == wire.Exists {
 		return ErrBucketExists
 	}
@@ -98,7 +98,7 @@ func (c *Coordinator) DeleteBucket(name string) error {
 }
 
 func (c *Coordinator) deleteIfEmpty(id record.BucketID) error {
-	closed, _, err := c.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
+	closed, err := c.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
 	if err != nil {
 		return err
 	}
@@ -110,10 +110,10 @@ func (c *Coordinator) deleteIfEmpty(id record.BucketID) error {
 	o.closing = true
 	if err := o.checkEmpty(); err != nil {
 		// If this is lost, the controller reopens the bucket by itself.
-		_, _, _ = c.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
+		_, _ = c.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
 		return err
 	}
-	reply, _, err := c.change(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
+	reply, err := c.change(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
 	if err == nil && reply.Status == wire.Conflict {
 		return errAgain
 	}

@@ -16,6 +16,7 @@ func TestAFenceOutlivesAPowerCut(t *testing.T) {
 	second := r.fix(config.Owners{2, 3, 4})
 	r.want(r.commit(first, "a", 1), wire.OK) // a window that is only fixed fences nothing
 	r.wantCounter(second, "a", 1)
+	r.wantCounter(second, "b", 0)
 	r.reboot(r.disk)
 	if fence := r.want(r.commit(first, "a", 2), wire.Redirect).Fence; fence != second.Window {
 		t.Fatalf("redirected to window %d", fence)

@@ -103,10 +103,11 @@ func (p *Pacer) Rest(worked time.Duration) time.Duration {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	strain := time.Duration(max(p.own.at(now), p.heard.at(now)))
+	strain := float64(max(p.own.at(now), p.heard.at(now)))
 	if strain == 0 {
 		return 0
 	}
-	p.restUntil = min(max(p.restUntil, now)+worked*strain*strain/time.Duration(maxStrain), now+longestRest)
+	cost := time.Duration(float64(worked) * strain * strain / float64(maxStrain))
+	p.restUntil = min(max(p.restUntil, now)+cost, now+longestRest)
 	return p.restUntil - now
 }
