@@ -235,6 +235,9 @@ func (s *sim) drawSpread(coordinator *node, owners config.Owners, pLone float64)
 		} else if owners.Has(s.shunned.id) && s.Chance(0.6) {
 			sp.only = s.shunned.id
 		}
+		if slices.Contains(s.faults, rot) { // with luck, in the only copy of the record's body
+			s.during(3*s.syncTime+2*ms, func() { s.rot(s.node(sp.only)) })
+		}
 		if s.Chance(s.pLoneCrash) {
 			s.during(2*s.syncTime+2*ms, func() { s.restart(coordinator) })
 		}

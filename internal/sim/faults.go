@@ -136,14 +136,10 @@ func (s *sim) inject(f fault) {
 		n.disk.FailSync()
 		n.failing = true
 	case rot:
-		if s.mayLose(n) && n.disk.Rot() {
-			s.Logf("a bit flips on %s", n.name)
-			s.reach(bitRot)
-			n.rotten, n.frozen = true, nil
-		}
+		s.rot(n)
 	case fillDisk:
-		mend = s.fill(n)
-		s.during(lasting, s.fill(s.victim()))
+		mend = s.fill(n, s.someRoom())
+		s.during(lasting, s.fill(s.victim(), s.someRoom()))
 	case slowDisk:
 		mend = s.slowDown(n, s.UpTo(s.long))
 	case jumpClock:
@@ -233,13 +229,18 @@ func (s *sim) isolate(host string, out, in bool) (mend func()) {
 	})
 }
 
-// fill leaves a disk with less than the store's reserve: most often some, and sometimes nothing at all.
-func (s *sim) fill(n *node) (mend func()) {
+// someRoom is less than the store's reserve: most often some, and sometimes nothing at all.
+func (s *sim) someRoom() int64 {
+	return world.Pick(s.World, s.tuning.Reserve*9/10, s.tuning.Reserve/2, 0)
+}
+
+// fill leaves a disk with so much room.
+func (s *sim) fill(n *node, room int64) (mend func()) {
 	var used int64
 	if n.store != nil {
 		used, _ = n.store.Usage()
 	}
-	capacity := used + world.Pick(s.World, s.tuning.Reserve*9/10, s.tuning.Reserve/2, 0)
+	capacity := used + room
 	s.Logf("the disk of %s shrinks to %d bytes", n.name, capacity)
 	d := n.disk
 	d.SetCapacity(capacity)

@@ -63,6 +63,14 @@ func (s *sim) degraded() *node {
 
 func (s *sim) mayLose(n *node) bool { return cmp.Or(s.degraded(), n) == n }
 
+func (s *sim) rot(n *node) {
+	if s.mayLose(n) && n.disk.Rot() {
+		s.Logf("a bit flips on %s", n.name)
+		s.reach(bitRot)
+		n.rotten, n.frozen = true, nil
+	}
+}
+
 func (s *sim) backUp(n *node) {
 	if len(n.backups) == maxBackups {
 		n.backups = slices.Delete(n.backups, 1, 2) // the oldest stays

@@ -90,20 +90,21 @@ func forgettingMutants() []mutant {
 		{"purge-by-version", safety, rare, slices.Concat(
 			one("store/litter.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
 			one("store/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
-		{"sweep-ignores-tag", safety, common, one("reclaim/reclaim.go", "b.Tag >= floor || ", "")},
-		{"sweep-unconfirmed", safety, rare, one("reclaim/reclaim.go", "if j.mine.Stamp >= floor {", "if false {")},
-		{"superseded-by-a-lone-record", safety, common, one("reclaim/reclaim.go", "j.mine.Origin.Above(b.NamedBy) {",
+		{"sweep-ignores-tag", safety, common, one("reclaim/judge.go", "b.Tag >= floor || ", "")},
+		{"sweep-unconfirmed", safety, rare, one("reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
+		{"superseded-by-a-lone-record", safety, common, one("reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
 			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},
 		{"drop-by-version", safety, rare, slices.Concat(
-			one("reclaim/reclaim.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
-			one("reclaim/reclaim.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
+			one("reclaim/judge.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
+			one("reclaim/judge.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
 		{"no-retag", safety, rare, slices.Concat(
 			one("store/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
 			one("store/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
-		{"complete-no-merge", safety, rare, one("handover/page.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
+		{"complete-no-merge", safety, rare, one("handover/collect.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
 		{"complete-no-bytes", safety, common, one("handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
 		{"no-barrier", safety, rare, slices.Concat(
 			one("handover/duty.go", "r.AllPulled == w.Num && ", ""))},
+		{"scan-ahead-of-the-floor", safety, rare, one("owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
 		{"forgotten-merged-back", liveness, rare, one("owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
@@ -118,6 +119,8 @@ func restartMutants() []mutant {
 		{"no-witnesses", "restart", common, one("server/boot.go", "intact = false", "")},
 		{"serve-before-pull", safety, rare, one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
 		{"cursor-survives-rollback", safety, rare, one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
+		{"full-disk-stops-scans", liveness, rare, one("handover/collect.go", "errors.Is(err, store.ErrFull) &&", "false &&")},
+		{"rotten-lone-body-stays", liveness, rare, one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 		{"no-vouch", liveness, common, one("control/review.go", "d.vouch(r, settled)", "")},
 		{"no-renew", liveness, common, one("control/review.go", "d.renewAfterRestart(r)", "false")},
 	}

@@ -17,8 +17,6 @@ const (
 	// settleLimit bounds the waits for the control plane, on which no request depends.
 	settleLimit = time.Minute
 	retryAfter  = 50 * ms
-	// drillLength is how long clients keep asking after a drill's fault.
-	drillLength = 4 * time.Second
 )
 
 // prober asks for every key, again and again, through any coordinator but the faulty one.
@@ -74,10 +72,14 @@ func (p *prober) read(k *key, next func()) {
 	p.insist(fmt.Sprint("a read of ", k.Key), func(n *node, done then) { p.get(n, k, done) }, next)
 }
 
+func (p *prober) put(k *key, next func()) { p.update(k, false, false, next) }
+
 func (p *prober) change(k *key, next func()) {
-	p.insist(fmt.Sprint("a write of ", k.Key), func(n *node, done then) {
-		p.write(n, p.newWrite(k, p.Chance(p.pDelete), p.Chance(p.pConditional)), done)
-	}, next)
+	p.update(k, p.Chance(p.pDelete), p.Chance(p.pConditional), next)
+}
+
+func (p *prober) update(k *key, remove, conditional bool, next func()) {
+	p.insist(fmt.Sprint("a write of ", k.Key), func(n *node, done then) { p.write(n, p.newWrite(k, remove, conditional), done) }, next)
 }
 
 // everyKey makes one request for each key, and waits for the answers.
@@ -159,61 +161,4 @@ func (s *sim) everyRoute(holds func(*config.Route) bool) bool {
 		}
 	}
 	return true
-}
-
-// drill brings one fault to a healthy cluster, close to a boundary, while clients read and write every key.
-func (s *sim) drill() {
-	p := &prober{sim: s, limit: refusalLimit}
-	boundary := s.Between(time.Second, 4*time.Second)
-	at := boundary + s.UpTo(time.Second) - s.UpTo(time.Second)
-	everything := s.Chance(0.15)
-	if everything {
-		p.limit = restartLimit
-	}
-	end := s.Elapsed() + at + drillLength
-	for _, k := range s.keys {
-		var again func()
-		again = func() {
-			s.After(s.Between(0, 600*ms), func() {
-				if s.Elapsed() < end {
-					world.Pick(s.World, p.read, p.change)(k, again)
-				}
-			})
-		}
-		p.change(k, again)
-	}
-	s.move(boundary)
-	s.Run(at / 2)
-	n := s.victim()
-	s.backUp(n)
-	s.Run(at - at/2)
-
-	settles := true
-	switch kind := s.IntN(10); {
-	case everything:
-		s.restartEverything()
-	case kind == 0:
-		s.killMember(s.controller())
-		settles = len(s.members) > 1
-	case kind == 1:
-		s.stopLedger()
-		settles = false
-	case kind == 2:
-		s.fill(n)
-		p.faulty = n
-	case kind == 3:
-		s.jump(n.process)
-	case kind <= 5:
-		if s.cutPower(n); s.Chance(0.6) {
-			s.loseDisk(n)
-		}
-		s.After(s.UpTo(3*time.Second), func() { s.boot(n) })
-	default:
-		p.faulty = s.victim()
-		s.disable(p.faulty)
-	}
-	s.Run(drillLength)
-	if p.finish(); settles {
-		p.awaitSettled()
-	}
 }

@@ -68,6 +68,7 @@ const (
 	powerLoss              Mark = "power loss"
 	everythingRestarted    Mark = "restart of everything"
 	diskErrorStoppedServer Mark = "disk error stopped a server"
+	restartedWhileFull     Mark = "restart of a full server"
 	bitRot                 Mark = "bit rot"
 	emptyDisk              Mark = "empty disk"
 	oldDisk                Mark = "old disk"
@@ -88,7 +89,8 @@ func Expected() []Mark {
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
 		bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
 		serverDrained, serverReplaced,
-		powerLoss, everythingRestarted, diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,
+		powerLoss, everythingRestarted, restartedWhileFull,
+		diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,
 	}
 }
 

@@ -74,7 +74,7 @@ func Run(seed uint64, trace io.Writer) Result {
 
 	phases := []func(){s.begin, s.storm, s.outlastOneFault, s.recover}
 	if s.isDrill {
-		phases = []func(){s.begin, s.drill, s.recover}
+		phases = []func(){s.begin, world.Pick(w, s.drill, s.drill, s.drill, s.restartWhileFull), s.recover}
 	}
 	for _, phase := range phases {
 		if s.Err() == nil {
@@ -97,12 +97,9 @@ func (s *sim) begin() {
 		s.createBucket(name)
 	}
 	s.await("creating the buckets", 5*time.Second, func() bool { return int(s.config.LastBucket) == len(s.buckets()) })
-	s.watchInvariants()
-	if s.prefilled {
+	if s.watchInvariants(); s.prefilled {
 		p := &prober{sim: s, limit: refusalLimit}
-		p.everyKey(func(k *key, next func()) {
-			p.insist("the first write", func(n *node, done then) { s.write(n, s.newWrite(k, false, false), done) }, next)
-		})
+		p.everyKey(p.put)
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *sim) newWrite(k *key, remove, conditional bool) *call {
 	case s.Chance(s.pBlob):
 		c.size = record.InlineLimit + 1 + s.Int64N(100)
 	default:
-		c.size = s.Int64N(world.Pick[int64](s.World, 100, 100, record.InlineLimit+1))
+		c.size = s.Int64N(world.Pick[int64](s.World, 1, 100, 100, record.InlineLimit+1, record.InlineLimit+1))
 	}
 	s.puts[etag(c.Value)] = c
 	return c
