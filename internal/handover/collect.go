@@ -40,14 +40,19 @@ func (h *Handover) catchUp(p *page, digests []record.Digest) error {
 // lacking returns the digests that show something higher than this server has.
 func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
 	for _, d := range digests {
-		if _, ok := p.place(d.Key); !ok {
+		i, ok := p.place(d.Key)
+		if !ok {
 			continue
 		}
 		mine, err := h.Store.Get(d.Key, false)
 		if err != nil {
 			return nil, err
 		}
-		if d.Version.Above(mine.Record.Version) || d.Promise.Above(mine.Promise) {
+		switch {
+		case !d.Version.Above(mine.Record.Version) && !d.Promise.Above(mine.Promise):
+		case p.links[i].duty.onlyTracks(h.self, p.source.id):
+			p.verdicts[i].Status = wire.NotReady // until a fellow owner has supplied it, or a floor has dropped it
+		default:
 			wanted = append(wanted, d)
 		}
 	}

@@ -24,11 +24,19 @@ type duty struct {
 	// windows are those from which two owners must be heard, as they were known before anyone was asked.
 	windows []config.Window
 	sources []config.ServerID
+	owners  config.Owners // of its window
 
 	opened record.WindowNum // the latest window that a source has said is open
 	heard  []config.Voter   // the sources that have been read to the end
 	merged record.Seq       // where our own log stood once a finishing duty had heard both other owners
 	ended  bool
+}
+
+// onlyTracks reports whether this server reads a source for the cursor alone, and must take nothing from it.
+// A planned owner may hold a record of an earlier window that never won. If an owner merged that after its pull,
+// the others might already have finished without it, and the floor would rise on owners that disagree (rule 7).
+func (d *duty) onlyTracks(self, source config.ServerID) bool {
+	return d.stage != pulling && d.owners.Has(self) && !d.owners.Has(source)
 }
 
 type terms struct {
@@ -54,7 +62,7 @@ func (h *Handover) assign(id config.RouteID) {
 	w := r.Current(config.TimeOf(h.Runtime.Now()), opened)
 	d := &duty{
 		terms:  terms{under: wire.NewUnder(r, w)},
-		opened: w.Num, sources: h.partners(r, w),
+		opened: w.Num, owners: w.Owners, sources: h.partners(r, w),
 	}
 	if len(d.sources) == 0 {
 		h.replace(id, old, nil)
