@@ -105,11 +105,12 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 }
 
 // intact reports whether a store can read back all the bytes of a put's record.
+// An inline body is part of its record, so a higher record stands in for both.
 func intact(st *store.Store, k record.Key, r *record.Record, value history.Value) bool {
 	got := &verifier{value: value}
 	if len(r.Blobs) == 0 {
 		e, err := st.Get(k, true)
-		if err != nil || e.Record.Version.Above(r.Version) && e.Record.Origin != r.Origin {
+		if err != nil || e.Record.Version.Above(r.Origin) && e.Record.Origin != r.Origin {
 			return err == nil
 		}
 		_, _ = got.Write(e.Record.Inline)

@@ -105,6 +105,7 @@ func forgettingMutants() []mutant {
 		{"no-barrier", safety, rare, slices.Concat(
 			one("handover/duty.go", "r.AllPulled == w.Num && ", ""))},
 		{"scan-ahead-of-the-floor", safety, rare, one("owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
+		{"owner-merges-a-planned-owner", safety, rare, one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
 		{"forgotten-merged-back", liveness, rare, one("owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
