@@ -58,3 +58,9 @@ No run of the unmodified product broke a promise about data. They found calls th
 
 One finding was the generator's own. A conditional write through the routing client is not failed over, but was given the time of four
 attempts. Stuck on a mute server, on a key that nobody else was writing, it showed as a refusal of 6.2 s. It now gets one attempt's time.
+
+## Cost
+
+At a5cd9ea, `go test -tags awscli,faults ./test` took 638 s on 8 cores, and the longest refusal in any test under the shared load was
+2.2 s, nearly all of it a plain client's own 2 s timeout. One trial of 84 failed for a reason outside the product: the shell that had
+launched the run exited while a server was paused, and that server was sent SIGHUP. A stopped `sleep` met the same end.
