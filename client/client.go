@@ -74,7 +74,8 @@ func New(o Options) (*Client, error) {
 	stop := cancel
 	if o.Transport == nil {
 		transport := &http.Transport{
-			DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
+			// A machine that has lost power and come back passes the probe, and resets its old connections only when they speak.
+			DialContext: (&net.Dialer{Timeout: 2 * time.Second, KeepAlive: 2 * time.Second}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
 			MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second,
 			DisableCompression: true,
 		}
