@@ -50,8 +50,9 @@ No run of the unmodified product broke a promise about data. They found calls th
   the design promises, so it now allows exactly that failure, once for each trickler. The soak's `grace` is long enough to allow none.
   Settling such a call by reading the winner looks possible, and was not built.
 - A hedged write was called indeterminate when one attempt was refused while another was still on its way. The client now hears them out.
-- An upload that sent nothing for 3 s, with `grace` at 1 s, lost its staged chunks to the sweep and was refused. That is safe, and is a
-  documented limit. The test of long transfers now streams steadily.
+- An upload that sent nothing for 3 s, with `grace` at 1 s, lost its staged chunks to the sweep and was refused. That was safe, and at
+  first the test was changed to stream steadily, which was the wrong end to fix. An upload now takes its chunks to each new window
+  while it waits for the client, and the test has a stall again, of 12 s.
 - On 2 cores, `baton demo --share 0.7` never recovered from the pre-copy of 5,000 routes: capacity was 1,461 operations a second, the
   routes settled after 61 s, and one key went unanswered for 57 s. The demo and `TestStorm` now send a quarter of the measured capacity.
   At that load the routes settled after 11 s there.

@@ -95,7 +95,7 @@ func TestALostDiskDoesNotOutvoteTheLastCopy(t *testing.T) {
 	}
 }
 
-// An upload and then a download each take 16 s. All the while the bucket changes hands, floors rise, and former owners
+// An upload and then a download each take 16 s, and a second upload stalls for 12 s. All the while the bucket changes hands, floors rise, and former owners
 // sweep what they held.
 func TestTransfersOutlastHandoversAndFloors(t *testing.T) {
 	share(t)
@@ -126,6 +126,12 @@ func TestTransfersOutlastHandoversAndFloors(t *testing.T) {
 	upload := c.signed("s1", http.MethodPut, bucket+"/film", slowly(bytes.NewReader(want)))
 	upload.ContentLength = int64(len(want))
 	amidHandovers(upload, func(io.Reader) error { return nil })
+	clip := want[:5<<20]
+	upload = c.signed("s3", http.MethodPut, bucket+"/clip", io.MultiReader(bytes.NewReader(clip[:5<<19]),
+		&slowReader{bytes.NewReader(clip[5<<19:]), time.Now().Add(12 * time.Second)}))
+	upload.ContentLength = int64(len(clip))
+	amidHandovers(upload, func(io.Reader) error { return nil })
+	must(t, c.user("s1").expect(bucket, "clip", clip))
 	amidHandovers(c.signed("s2", http.MethodGet, bucket+"/film", nil), func(body io.Reader) error {
 		got, err := io.ReadAll(slowly(body))
 		if !bytes.Equal(got, want) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
@@ -49,10 +50,7 @@ func (o *op) upload(body io.Reader, size int64) (*upload, error) {
 	binary.LittleEndian.PutUint64(u.blob.ID[:8], o.Runtime.Uint64())
 	binary.LittleEndian.PutUint64(u.blob.ID[8:], o.Runtime.Uint64())
 	for u.blob.Size < size {
-		if u.last != nil {
-			u.begin()
-		}
-		chunk, err := readBody(body, min(record.ChunkSize, size-u.blob.Size))
+		chunk, err := u.readChunk(body, min(record.ChunkSize, size-u.blob.Size))
 		if err != nil {
 			return nil, err
 		}
@@ -67,6 +65,27 @@ func (o *op) upload(body io.Reader, size int64) (*upload, error) {
 		u.blob.Size += int64(len(chunk))
 	}
 	return u, nil
+}
+
+// tendEvery is how often an upload that is waiting for its client looks for a new window.
+const tendEvery = 250 * time.Millisecond
+
+// readChunk reads on while the last chunk is staged. However long the client takes, what it has sent follows the route.
+func (u *upload) readChunk(body io.Reader, size int64) (chunk []byte, err error) {
+	if u.last == nil {
+		return readBody(body, size)
+	}
+	u.begin()
+	read := u.Runtime.NewSignal()
+	u.Runtime.Go(func() {
+		chunk, err = readBody(body, size)
+		read.Notify()
+	})
+	for !read.Wait(tendEvery) {
+		u.progressed()
+		_ = u.run(u.finish) // it is run again once the chunk is here, and only then does a failure count
+	}
+	return chunk, err
 }
 
 // begin sends the last chunk to the window's owners, unless they have been sent it already.
