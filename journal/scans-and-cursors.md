@@ -22,7 +22,7 @@ arithmetic before anything was built:
   fails a good disk; written before, an old disk that crashes a few times catches up and passes.
 - **Planned owners follow each other.** The model only lets pre-copy read servers that count for the open window, and says that the
   other case is untested. A planned owner holds only what it merged under the same floor, and drops it at a floor rise like anyone
-  else, so it should be as safe a source as any. The simulator runs this.
+  else, so it should be as safe a source as any. That argument was wrong, twice: see `what-reading-found.md`.
 - **Cursors are per route in memory, and saved lazily.** One cursor per peer would be smaller, but a single refused route would then
   hold back, or be skipped by, all the others. An old cursor is always safe, so they are written with the route's next fence, or every
   30 s. A ping each second carries the source's log head; routes are scanned only if it has moved.

@@ -14,7 +14,9 @@ if its floor was too *low*. So:
 
 With two planned owners, a few milliseconds of lag and no fault would do. The protocol's model cannot show this, since it never reads from
 planned owners; this was the one place where the code went beyond it on an argument alone. The fix is one check: a source refuses a scan
-whose floor is above its own. The random simulation had missed it because its servers learned of configs too promptly.
+whose floor is above its own. The random simulation had missed it because floors hardly rose while faults were active; with a profile
+in which they do, it fails about one seed in 700. The simulator then found a second fault in the same departure from the model, which
+`what-the-simulator-found.md` describes.
 
 The lesson: every place where code departs from a checked model needs a fault aimed at it, not just seeds that pass through it.
 
