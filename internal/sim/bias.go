@@ -235,10 +235,13 @@ func (s *sim) drawSpread(coordinator *node, owners config.Owners, pLone float64)
 		} else if owners.Has(s.shunned.id) && s.Chance(0.6) {
 			sp.only = s.shunned.id
 		}
-		if slices.Contains(s.faults, rot) { // with luck, in the only copy of the record's body
+		// With luck this rots the only copy of the record's body, and no retry or later write hides that.
+		rots := slices.Contains(s.faults, rot) && sp.only != coordinator.id && s.Chance(0.5)
+		if rots {
+			sp.late, s.writes = false, 0
 			s.during(3*s.syncTime+2*ms, func() { s.rot(s.node(sp.only)) })
 		}
-		if s.Chance(s.pLoneCrash) {
+		if rots || s.Chance(s.pLoneCrash) {
 			s.during(2*s.syncTime+2*ms, func() { s.restart(coordinator) })
 		}
 	case s.Chance(s.pPartial):

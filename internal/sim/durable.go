@@ -64,7 +64,7 @@ func (s *sim) hasBytes(st *store.Store, k record.Key, r *record.Record) bool {
 
 // checkSynced holds, at the moment when a write is acknowledged, that it would survive a power loss on two servers:
 // two have its record or a higher one, and two have its bytes or a higher record. It reads the bytes from copies of
-// the disks that keep only what was synced. A server that has lost its disk since the write began is the one fault.
+// the disks that keep only what was synced. One copy is excused if a disk has been lost since the write began.
 func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, began int) {
 	k := record.Key{Bucket: bucket, Name: c.Key.Name}
 	r := s.config.RouteOf(k)
@@ -78,11 +78,10 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 		n := s.node(id)
 		if n.rotten || n.lostStep > began {
 			excused = 1
-			continue
 		}
 		st := s.synced(n, n.disk)
 		if st == nil {
-			return
+			continue
 		}
 		disks = append(disks, st)
 		switch held := s.recordOf(st, k); {

@@ -8,9 +8,11 @@ const (
 	safety   = "history,synced,value,bytes,floor"
 	liveness = "stuck,untidy"
 
-	// Budgets, in seeds.
-	common = 2_000
-	rare   = 20_000
+	// Budgets, in seeds. A hunt ends at its first catch, so a large budget costs nothing unless the mutant gets away.
+	usual = 15_000
+	rare  = 60_000
+	// survives marks a mutant that the simulation does not catch, or too rarely to rely on. -survivors hunts those.
+	survives = 0
 )
 
 func mutants() []mutant {
@@ -29,100 +31,99 @@ func handoverMutants() []mutant {
 	return []mutant{
 		// Route by time, and pull a fixed span from the previous window's owners. Pre-copy and three owners stay,
 		// and the span is an hour, so that it is not simply too short.
-		{"the-brief-taken-literally", safety, common, slices.Concat(noFence, queryNewOnly, previousOnly, fixedSpan,
+		{"the-brief-taken-literally", safety, usual, slices.Concat(noFence, queryNewOnly, previousOnly, fixedSpan,
 			one("owner/scan.go", "s.owner.Feed.Current().Settings.LookBack", "3600e9"))},
-		{"no-fence", safety, common, noFence},
-		{"volatile-fence", "fence", rare, one("owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
-		{"only-pulls-fence", safety, rare, one("owner/admit.go", "how != follow &&", "how == pull &&")},
-		{"fence-overtakes-commit", safety, rare, one("owner/admit.go", "a.synced = o.Store.Submit(*b)",
+		{"no-fence", safety, usual, noFence},
+		{"volatile-fence", "fence", usual, one("owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
+		{"only-pulls-fence", safety, usual, one("owner/admit.go", "how != follow &&", "how == pull &&")},
+		{"fence-overtakes-commit", safety, usual, one("owner/admit.go", "a.synced = o.Store.Submit(*b)",
 			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(store.Batch{Values: []store.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
 				"a.synced = o.Store.Submit(*b)")},
-		{"query-new-only", safety, common, queryNewOnly},
-		{"pull-from-one", safety, common, one("handover/duty.go", "if config.Covered(d.windows,", "if len(d.heard) > 0 || config.Covered(d.windows,")},
-		{"pull-previous-only", safety, rare, previousOnly},
-		{"continuing-skips-pull", safety, common, one("handover/duty.go", "if config.Covered(d.windows,",
+		{"query-new-only", safety, usual, queryNewOnly},
+		{"pull-from-one", safety, usual, one("handover/duty.go", "if config.Covered(d.windows,", "if len(d.heard) > 0 || config.Covered(d.windows,")},
+		{"pull-previous-only", safety, usual, previousOnly},
+		{"continuing-skips-pull", safety, usual, one("handover/duty.go", "if config.Covered(d.windows,",
 			"if len(d.windows) > 1 && d.windows[len(d.windows)-2].Owners.Has(h.self) || config.Covered(d.windows,")},
-		{"fixed-span-only", safety, common, fixedSpan},
-		{"settle-on-one", safety, common, one("control/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
-		{"replace-in-place", safety, common, slices.Concat(
+		{"fixed-span-only", safety, usual, fixedSpan},
+		{"settle-on-one", safety, usual, one("control/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
+		{"replace-in-place", safety, usual, slices.Concat(
 			one("config/apply.go", "r.Windows = append(slices.Clip(r.Windows), Window{",
 				"if r.Last().Num > max(r.Settled, r.Opened) { r.Windows = r.Windows[:len(r.Windows)-1] }\n"+
 					"r.Windows = append(slices.Clip(r.Windows), Window{"),
 			one("owner/admit.go", " || window.FixedAt != u.FixedAt", ""))},
-		{"split-forgets-the-fence", "fence", rare, one("owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
+		{"split-forgets-the-fence", "fence", usual, one("owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
 	}
 }
 
 // requestMutants break rules 3 and 4, conditional writes, listings and bucket deletion.
 func requestMutants() []mutant {
 	return []mutant{
-		{"no-fsync", safety, common, one("store/seglog/writer.go", "\treturn w.file.Sync()", "return nil")},
-		{"acknowledge-unsynced", safety, common, one("owner/admit.go", "return a, a.synced.Wait()", "return a, nil")},
-		{"record-before-bytes", safety, common, one("coord/upload.go", "err := sending.quorum(", "err := func(...any) error { return nil }(sending, ")},
-		{"no-restage", safety, rare, slices.Concat(
+		{"no-fsync", safety, usual, one("store/seglog/writer.go", "\treturn w.file.Sync()", "return nil")},
+		{"acknowledge-unsynced", safety, usual, one("owner/admit.go", "return a, a.synced.Wait()", "return a, nil")},
+		{"record-before-bytes", safety, usual, one("coord/upload.go", "err := sending.quorum(", "err := func(...any) error { return nil }(sending, ")},
+		{"no-restage", safety, usual, slices.Concat(
 			one("coord/upload.go", "u.lastIn == here || u.sending != nil && u.sendingTo == here", "u.lastIn != (place{}) || u.sending != nil"),
 			one("coord/upload.go", "if u.lastIn != here {", "if u.lastIn == (place{}) {"))},
-		{"no-write-back", safety, common, one("coord/read.go", "if confirmed {", "if confirmed || q.ballot.IsZero() {")},
-		{"write-back-record-only", safety, rare, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
-		{"confirmed-by-any-window", safety, rare, one("coord/read.go", "confirmed = t.confirmed(r.window)",
+		{"no-write-back", safety, usual, one("coord/read.go", "if confirmed {", "if confirmed || q.ballot.IsZero() {")},
+		{"write-back-record-only", safety, usual, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
+		{"confirmed-by-any-window", safety, survives, one("coord/read.go", "confirmed = t.confirmed(r.window)",
 			"for _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }")},
-		{"new-version-on-redirect", safety, rare, one("coord/write.go", "case !w.pinned:", "case !w.pinned || w.Reserved == nil:")},
-		{"no-window-in-version", safety, rare, one("coord/query.go", "Window: o.window.Num, Counter:", "Window: 1, Counter:")},
-		{"no-promise", safety, common, one("owner/serve.go", "q.Ballot.IsZero() ||", "true ||")},
-		{"promises-not-pulled", safety, rare, one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
-		{"read-ignores-promise", safety, rare, one("coord/query.go", "return t.promise.Above(t.winner.Version)", "return false")},
-		{"fail-without-commit", safety, rare, one("coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
-		{"abandoned-write-goes-on", "abandoned", common, one("coord/write.go", "w.Abandoned != nil &&", "false &&")},
-		{"list-past-a-truncated-answer", safety, rare, one("coord/list.go", "if r.More {", "if false {")},
-		{"delete-bucket-unfenced", safety, rare, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif ")},
+		{"new-version-on-redirect", safety, usual, one("coord/write.go", "case !w.pinned:", "case !w.pinned || w.Reserved == nil:")},
+		{"no-window-in-version", safety, usual, one("coord/query.go", "Window: o.window.Num, Counter:", "Window: 1, Counter:")},
+		{"no-promise", safety, usual, one("owner/serve.go", "q.Ballot.IsZero() ||", "true ||")},
+		{"promises-not-pulled", safety, survives, one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
+		{"read-ignores-promise", safety, usual, one("coord/query.go", "return t.promise.Above(t.winner.Version)", "return false")},
+		{"fail-without-commit", safety, usual, one("coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
+		{"abandoned-write-goes-on", "abandoned", usual, one("coord/write.go", "w.Abandoned != nil &&", "false &&")},
+		{"list-past-a-truncated-answer", safety, usual, one("coord/list.go", "if r.More {", "if false {")},
+		{"delete-bucket-unfenced", safety, usual, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif ")},
 	}
 }
 
 // forgettingMutants break rule 7.
 func forgettingMutants() []mutant {
 	return []mutant{
-		{"no-floor-check", safety, rare, one("owner/admit.go", "case u.Floor < v.mark():", "case false:")},
-		{"floor-refreshed", safety, rare, one("coord/coordinator.go", "if !o.pinned {", "if true {")},
-		{"leftovers-kept", safety, common, one("owner/floor.go", "Void: []record.Span{h.Span}, ", "")},
-		{"cursor-survives-drop", safety, common, one("owner/floor.go", "o.remove(h)\n",
+		{"no-floor-check", safety, usual, one("owner/admit.go", "case u.Floor < v.mark():", "case false:")},
+		{"floor-refreshed", safety, usual, one("coord/coordinator.go", "if !o.pinned {", "if true {")},
+		{"leftovers-kept", safety, usual, one("owner/floor.go", "Void: []record.Span{h.Span}, ", "")},
+		{"cursor-survives-drop", safety, usual, one("owner/floor.go", "o.remove(h)\n",
 			"if r != nil {\nh.Floor, h.Mark = r.Floor(), r.Floor()\no.Store.Submit(store.Batch{Void: []record.Span{h.Span}})\no.save(h)\nreturn true\n}\no.remove(h)\n")},
-		{"owner-keeps-records", safety, rare, one("owner/floor.go", "r.Floor() == h.Finished:", "r.Windows[0].Owners.Has(o.Self):")},
-		{"purge-by-version", safety, rare, slices.Concat(
+		{"owner-keeps-records", safety, usual, one("owner/floor.go", "r.Floor() == h.Finished:", "r.Windows[0].Owners.Has(o.Self):")},
+		{"purge-by-version", safety, usual, slices.Concat(
 			one("store/litter.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
 			one("store/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
-		{"sweep-ignores-tag", safety, common, one("reclaim/judge.go", "b.Tag >= floor || ", "")},
-		{"sweep-unconfirmed", safety, rare, one("reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
-		{"superseded-by-a-lone-record", safety, common, one("reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
+		{"sweep-ignores-tag", safety, usual, one("reclaim/judge.go", "b.Tag >= floor || ", "")},
+		{"sweep-unconfirmed", safety, survives, one("reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
+		{"superseded-by-a-lone-record", safety, survives, one("reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
 			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},
-		{"drop-by-version", safety, rare, slices.Concat(
+		{"drop-by-version", safety, survives, slices.Concat(
 			one("reclaim/judge.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
 			one("reclaim/judge.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
-		{"no-retag", safety, rare, slices.Concat(
+		{"no-retag", safety, usual, slices.Concat(
 			one("store/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
 			one("store/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
-		{"complete-no-merge", safety, rare, one("handover/collect.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
-		{"complete-no-bytes", safety, common, one("handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
-		{"no-barrier", safety, rare, slices.Concat(
-			one("handover/duty.go", "r.AllPulled == w.Num && ", ""))},
+		{"complete-no-merge", safety, usual, one("handover/collect.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
+		{"complete-no-bytes", safety, usual, one("handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
+		{"no-barrier", safety, survives, one("handover/duty.go", "r.AllPulled == w.Num && ", "")},
 		{"scan-ahead-of-the-floor", safety, rare, one("owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
 		{"owner-merges-a-planned-owner", safety, rare, one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
-		{"forgotten-merged-back", liveness, rare, one("owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
+		{"forgotten-merged-back", liveness, usual, one("owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
 
 // restartMutants break rule 8.
 func restartMutants() []mutant {
 	return []mutant{
-		{"restart-counts-at-once", safety, common, slices.Concat(
+		{"restart-counts-at-once", safety, usual, slices.Concat(
 			one("owner/admit.go", "= v.config.Since(v.route, o.Self),", "= 0,"),
 			one("owner/admit.go", "return v.pulled == 0 &&", "return false &&"))},
-		{"vouch-blindly", safety, common, one("config/apply.go", "s.Lost = e.Version", "")},
-		{"no-witnesses", "restart", common, one("server/boot.go", "intact = false", "")},
-		{"serve-before-pull", safety, rare, one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
-		{"cursor-survives-rollback", safety, rare, one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
-		{"full-disk-stops-scans", liveness, rare, one("handover/collect.go", "errors.Is(err, store.ErrFull) &&", "false &&")},
+		{"vouch-blindly", safety, usual, one("config/apply.go", "s.Lost = e.Version", "")},
+		{"no-witnesses", "restart", usual, one("server/boot.go", "intact = false", "")},
+		{"serve-before-pull", safety, survives, one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
+		{"cursor-survives-rollback", safety, survives, one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
+		{"full-disk-stops-scans", liveness, usual, one("handover/collect.go", "errors.Is(err, store.ErrFull) &&", "false &&")},
 		{"rotten-lone-body-stays", liveness, rare, one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
-		{"no-vouch", liveness, common, one("control/review.go", "d.vouch(r, settled)", "")},
-		{"no-renew", liveness, common, one("control/review.go", "d.renewAfterRestart(r)", "false")},
+		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
+		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 type options struct {
 	first, seeds, replay uint64
+	survivors            int
 	failures             int
 	checks               string
 }
@@ -32,9 +33,11 @@ func TestMain(m *testing.M) {
 	flag.Uint64Var(&flags.seeds, "seeds", 400, "how many seeds TestSeeds runs")
 	flag.IntVar(&flags.failures, "failures", 1, "how many failing seeds end TestSeeds")
 	flag.StringVar(&flags.checks, "checks", "", "if set, TestSeeds heeds only these checks, such as value,bytes")
+	flag.IntVar(&flags.survivors, "survivors", 0, "how many seeds TestMutantsAreCaught spends on each known survivor")
 	flag.Uint64Var(&flags.replay, "seed", 0, "the seed that TestReplay traces")
 	// A run allocates fast and keeps little, so by default most of the time goes on collecting a tiny heap.
 	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(1<<30 + int64(runtime.GOMAXPROCS(0))<<27)
 	os.Exit(m.Run())
 }
 
