@@ -53,6 +53,9 @@ func (w *writer) round() error {
 			// so it is the client that must try again.
 			outcome = fmt.Errorf("%w: another conditional write came first", ErrUnavailable)
 		}
+	case overtaken && w.If == nil && w.bytes == nil && !succession[len(succession)-1].Above(w.first):
+		// Every value since ours was chosen is known, so it never took effect. A blob could be dropped as superseded.
+		return w.propose(ballot, succession)
 	case overtaken && !w.sent && w.Reserved != nil:
 		return ErrReservationExpired
 	case overtaken:
