@@ -52,6 +52,9 @@ func TestOneCopyIsNeverEnough(t *testing.T) {
 			t.Errorf("want a refusal that changed nothing, got %v", err)
 		}
 	}
+	c.restart("s2")
+	must(t, u.expect(bucket, "alone", nil))
+	must(t, u.expect(bucket, "inline", files["inline"]))
 }
 
 // Files are written to s1 and s2 while s3 is down. Then s2 goes down, and s1 returns without them, together with s3.
@@ -70,7 +73,9 @@ func TestALostDiskDoesNotOutvoteTheLastCopy(t *testing.T) {
 			c.kill("s3")
 			files := map[string][]byte{"inline": content(1, 100), "blob": content(2, 2<<20+1), "deleted": nil}
 			must(t, errors.Join(u.put(bucket, "inline", files["inline"]), u.put(bucket, "blob", files["blob"]), u.delete(bucket, "deleted")))
-			time.Sleep(2 * time.Second) // for s1 to report how far its log has come: see the limits in docs/guarantees.md
+			if f == oldDisk {
+				time.Sleep(2 * time.Second) // for s1 to report how far its log has come: see the limits in docs/guarantees.md
+			}
 
 			c.kill("s1", "s2")
 			c.wipe("s1")
@@ -95,8 +100,8 @@ func TestALostDiskDoesNotOutvoteTheLastCopy(t *testing.T) {
 	}
 }
 
-// An upload and then a download each take 16 s, and a second upload stalls for 12 s. All the while the bucket changes hands, floors rise, and former owners
-// sweep what they held.
+// An upload and then a download each take 16 s, and a second upload stalls for 12 s.
+// All the while the bucket changes hands, floors rise, and former owners sweep what they held.
 func TestTransfersOutlastHandoversAndFloors(t *testing.T) {
 	share(t)
 	const bucket = "video"

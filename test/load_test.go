@@ -24,6 +24,8 @@ type load struct {
 	// hot is the bucket that takes a third of the load.
 	hot   string
 	grace time.Duration // the cluster's
+	// serverFails is set by a test in which a storage server dies, hangs or is cut off.
+	serverFails bool
 }
 
 const (
@@ -77,13 +79,14 @@ func (l *load) verify(maxRefusal time.Duration) *bench.Result {
 const expiredInDoubt = "trickled: baton: the write may or may not have taken effect: the last attempt got 410 Gone"
 
 // verifyUnharmed is verify after a single fault, when no call may fail either. There are two exceptions.
-// A write that races with conditional writes may end as indeterminate, with or without a fault. And if grace is so short
-// that reservations expire during an upload, the fault may catch one upload of each trickler.
+// A few of the writes on keys with conditional writes may end as indeterminate, with or without a fault. And if grace is
+// so short that reservations expire during an upload, a storage server's fault may catch one upload of each trickler.
 func (l *load) verifyUnharmed() {
 	l.c.t.Helper()
 	result := l.verify(singleFaultLimit)
-	allowed := result.ByKind["swap"].Failed
-	if l.grace/2 < trickleFor {
+	swaps := result.ByKind["swap"]
+	allowed := min(swaps.Failed, swaps.Count/20)
+	if l.serverFails && l.grace/2 < trickleFor {
 		allowed += min(result.Failures[expiredInDoubt], tricklers)
 	}
 	if result.Failed > allowed {

@@ -2,4 +2,8 @@
 
 package test
 
+import "testing"
+
 const fullMatrix = true
+
+func TestStormAtSeventyPercent(t *testing.T) { weatherStorm(t, 0.7) }

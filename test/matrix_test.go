@@ -56,7 +56,7 @@ type trial struct {
 // quickTrials run without the build tag "faults". They cover every fault, role and moment.
 func quickTrials() []trial {
 	return []trial{
-		{killed, newOwner, at}, {killed, controller, before}, {paused, coordinator, at}, {cutOff, oldOwner, at},
+		{killed, newOwner, at}, {killed, controller, before}, {paused, oldOwner, at}, {cutOff, coordinator, at},
 		{deafened, newOwner, before}, {muted, newOwner, after}, {oldDisk, oldOwner, at}, {emptyDisk, oldOwner, before},
 	}
 }
@@ -126,6 +126,7 @@ func (tr trial) run(t *testing.T) {
 	if now := c.owners(l.hot); !slices.Equal(now, heirs) {
 		t.Errorf("the hot bucket is with %v, not %v", now, heirs)
 	}
+	l.serverFails = tr.role != controller
 	l.verifyUnharmed()
 	if tr.role == controller {
 		c.proveMember(victim)

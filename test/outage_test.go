@@ -58,6 +58,7 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 			c.kill(owners[(slices.Index(owners, victim)+1)%3])
 			must(t, c.user(victim).expect(bucket, "doomed", nil))
 			time.Sleep(2 * time.Second)
+			l.serverFails = true
 			l.verifyUnharmed()
 		})
 	}
@@ -106,6 +107,7 @@ func TestStormsSkewAndChurnTogether(t *testing.T) {
 		time.Sleep(time.Duration(500+rng.IntN(1000)) * time.Millisecond)
 	}
 	c.awaitComplete()
+	l.serverFails = true
 	l.verifyUnharmed()
 	if outcomes[admin.Unplanned] == 0 || outcomes[admin.HandedBack] == 0 {
 		t.Errorf("want both kinds of cancellation, got %v", outcomes)

@@ -163,7 +163,8 @@ func TestRedeployToAnotherBuildUnderLoad(t *testing.T) {
 	load.verifyUnharmed()
 }
 
-// An owner has just lost its disk, so at first the bucket's blobs have two holders, and neither may stop.
+// The first redeploy must copy nothing. Before the second an owner loses its disk, so at first the bucket's blobs have
+// two holders, and neither may stop.
 func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	share(t)
 	const bucket, files, inline, blob = "archive", 200, 12 << 10, 1 << 20
@@ -176,26 +177,10 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	}
 	owners := c.owners(bucket)
 	borrower := c.serversBut(owners...)[0]
-	// Turns go in order of id, so the others' come first.
-	last := slices.MaxFunc(slices.DeleteFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == borrower }),
-		func(a, b admin.Server) int { return int(a.ID) - int(b.ID) }).Name
-	c.kill(last)
-	c.wipe(last)
-	c.restart(last)
-
-	c.restartEach(func(string) error {
-		for i := files - 1; i >= 0; i-- { // repair comes to the last names last
-			at, err := c.operator.Locate(bucket, name(i))
-			if err != nil || len(at.Record) < 2 || len(at.Bytes) < 2 {
-				return errors.Join(err, fmt.Errorf("too few copies: %+v", at))
-			}
-		}
-		return nil
-	})
 
 	// Nothing reads during this one, since a read that finds the third owner slow writes its file to the borrower.
 	before := c.status().Servers
-	c.restartEach(func(server string) (err error) {
+	c.restartEach(c.Terminate, func(server string) (err error) {
 		if server == borrower { // a restart within a chain that it has borrowed in would make it pull
 			_, err = c.operator.Wait(t.Context(), admin.Complete, patience, nil)
 		}
@@ -206,13 +191,30 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 			t.Errorf("%s has grown by %d bytes (the borrower is %s)", s.Name, grown, borrower)
 		}
 	}
+
+	// Turns go in order of id, so the others' come first.
+	last := slices.MaxFunc(slices.DeleteFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == borrower }),
+		func(a, b admin.Server) int { return int(a.ID) - int(b.ID) }).Name
+	c.kill(last)
+	c.wipe(last)
+	c.restart(last)
+
+	c.restartEach(c.Kill, func(string) error {
+		for i := files - 1; i >= 0; i-- { // repair comes to the last names last
+			at, err := c.operator.Locate(bucket, name(i))
+			if err != nil || len(at.Record) < 2 || len(at.Bytes) < 2 {
+				return errors.Join(err, fmt.Errorf("too few copies: %+v", at))
+			}
+		}
+		return nil
+	})
 }
 
 // restartEach redeploys, calls whileDown in between, and returns once every route is complete.
-func (c *cluster) restartEach(whileDown func(server string) error) {
+func (c *cluster) restartEach(stop, whileDown func(server string) error) {
 	c.t.Helper()
 	_, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Restart: func(turn admin.Turn) error {
-		return errors.Join(c.Terminate(turn.Name), whileDown(turn.Name), c.Restart(turn.Name))
+		return errors.Join(stop(turn.Name), whileDown(turn.Name), c.Restart(turn.Name))
 	}})
 	must(c.t, err)
 	c.awaitComplete()
