@@ -98,8 +98,11 @@ func (s *byteSize) Type() string   { return "size" }
 
 func (s *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
+	if err != nil {
+		return errors.New("not a size, such as 4KiB or 300KB")
+	}
 	*s = byteSize(min(n, 1<<62))
-	return err
+	return nil
 }
 
 func (o *benchOptions) target() (t bench.Target, err error) {

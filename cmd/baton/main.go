@@ -22,6 +22,16 @@ func main() {
 	}
 }
 
+// arguments is cobra.ExactArgs, with an error that says which are wanted.
+func arguments(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != n {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}
+
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "baton",
@@ -29,6 +39,8 @@ func rootCommand() *cobra.Command {
 		Version:       build(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		// A failure is one line.
+		DisableSuggestions: true,
 	}
 	root.AddCommand(upCommand(), initCommand(), controlCommand())
 	root.AddCommand(benchCommand(), demoCommand())

@@ -71,7 +71,7 @@ func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel PLAN",
 		Short: "Cancel a plan, or hand its routes back if it is already fixed",
-		Args:  cobra.ExactArgs(1),
+		Args:  arguments(1),
 	}
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Cancelled, error) { return client.Cancel(args[0]) }, showCancelled)
 }
@@ -94,6 +94,9 @@ func waitCommand() *cobra.Command {
 	until := (*admin.State)(cmd.Flags().String("until", "", "the `STATE` to wait for: settled or complete"))
 	timeout := cmd.Flags().Duration("timeout", 5*time.Minute, "fail after this long")
 	ask := func(client *admin.Client, _ []string) (*admin.Status, error) {
+		if *timeout < 0 {
+			return nil, errors.New("--timeout must not be negative")
+		}
 		shown, shownAt := 0, time.Now()
 		return client.Wait(cmd.Context(), *until, *timeout, func(s *admin.Status) {
 			if left := s.Awaited.For(*until); left > 0 && left != shown && time.Since(shownAt) >= time.Second {

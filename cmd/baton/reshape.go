@@ -85,7 +85,7 @@ func drainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain SERVER",
 		Short: "Move everything off a server, and return once it may be destroyed",
-		Args:  cobra.ExactArgs(1),
+		Args:  arguments(1),
 	}
 	run := planning(cmd, soon, true)
 	undo := cmd.Flags().Bool("undo", false, "let a drained server take routes again")
@@ -109,7 +109,7 @@ func rebalanceCommand() *cobra.Command {
 }
 
 func splitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "split BUCKET", Short: "Halve each of a bucket's routes, and spread the halves", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "split BUCKET", Short: "Halve each of a bucket's routes, and spread the halves", Args: arguments(1)}
 	run := planning(cmd, 0, false)
 	return operate(cmd, func(client *admin.Client, args []string) (outcome, error) {
 		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Split(admin.Split{Order: o, Bucket: args[0]}) })

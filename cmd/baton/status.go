@@ -114,7 +114,7 @@ func locateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "locate BUCKET KEY",
 		Short: "Show a key's winning version, and the servers that hold its record and its bytes",
-		Args:  cobra.ExactArgs(2),
+		Args:  arguments(2),
 	}
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Location, error) {
 		return client.Locate(args[0], args[1])

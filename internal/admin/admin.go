@@ -212,8 +212,8 @@ type Route struct {
 	ID       config.RouteID  `json:"id"`
 	Bucket   string          `json:"bucket"`
 	BucketID record.BucketID `json:"bucket_id"`
-	From     uint64          `json:"from"`
-	To       uint64          `json:"to"`
+	From     uint64          `json:"from,string"`
+	To       uint64          `json:"to,string"`
 	Windows  []Window        `json:"windows"`
 }
 
