@@ -35,14 +35,12 @@ type Options struct {
 // Coordinator runs requests. Its methods block, and are safe for concurrent use.
 type Coordinator struct {
 	Options
-	writes  atomic.Uint32
-	queries gate
+	writes atomic.Uint32
 }
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
 	c := &Coordinator{Options: o}
-	c.queries.free = 16
 	c.writes.Store(uint32(o.Runtime.Uint64()))
 	return c
 }

@@ -38,8 +38,7 @@ type phase struct {
 	box     *env.Mailbox[peers.Answer]
 	calls   []call
 	// abort, when set, ends a phase that is held up, so that the request queries again.
-	abort  func() bool
-	heldUp func()
+	abort func() bool
 }
 
 type call struct {
@@ -109,7 +108,6 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	o := p.op
 	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
 	defer func() { o.Peers.Pacer.Observe(o.Runtime.Elapsed() - began) }()
-	hedge := max(hedge, 3*o.Peers.Pacer.Usual())
 	wake := began + hedge
 	for hedged := false; ; {
 		a, ok := p.box.Take(wake - o.Runtime.Elapsed())
@@ -125,9 +123,6 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
 			case hedged && (o.outdated() || p.abort != nil && p.abort()):
 				return errAgain
-			}
-			if p.heldUp != nil && hedged && p.count(func(c call) bool { return c.tries > 1 }) > 1 {
-				p.heldUp()
 			}
 			p.askIdle(1 << 30)
 			hedged, wake = true, o.Runtime.Elapsed()+reconsider

@@ -2,7 +2,6 @@ package coord
 
 import (
 	"slices"
-	"sync"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
@@ -40,9 +39,6 @@ func (t *tally) confirmed(w *config.Window) bool {
 // It asks the fewest and quickest servers that could do, and the rest when one of those is slow or no use.
 // Once that much has been heard, done says whether it is enough.
 func (o *op) consult(request func(spare, best bool) wire.Request, take func(config.Voter, *wire.Reply), done func() verdict) error {
-	o.queries.enter(o.Runtime)
-	leave := sync.OnceFunc(o.queries.leave)
-	defer leave()
 	windows := o.chain.Consulted(o.window.Num)
 	servers := config.OwnersOf(windows)
 	o.Peers.Rank(servers)
@@ -50,7 +46,6 @@ func (o *op) consult(request func(spare, best bool) wire.Request, take func(conf
 
 	voters := make([]config.Voter, 0, len(servers))
 	p := o.start(servers, eager, func(rank int) wire.Request { return request(rank >= eager, rank == 0) })
-	p.heldUp = leave
 	return p.wait(func(id config.ServerID, r *wire.Reply) verdict {
 		// A server's own word says for which windows it counts: our config may predate its restart (rule 8).
 		voter, owned, counted := config.Voter{Server: id, Since: r.Since}, 0, 0

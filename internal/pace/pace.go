@@ -35,9 +35,9 @@ type Pacer struct {
 	samples int
 	// calm is the mean wait without background work. It follows the mean down, but up only while the strain is at its
 	// most: the background is then too small to be the cause. So a long copy cannot pass its own effect off as normal.
-	calm, usual time.Duration
-	own, heard  level
-	restUntil   time.Duration
+	calm       time.Duration
+	own, heard level
+	restUntil  time.Duration
 }
 
 type level struct {
@@ -65,7 +65,7 @@ func (p *Pacer) Observe(wait time.Duration) {
 		return
 	}
 	mean, strain := p.sum/time.Duration(p.samples), p.own.at(now)
-	p.began, p.sum, p.samples, p.usual = now, 0, 0, min(mean, 100*time.Millisecond)
+	p.began, p.sum, p.samples = now, 0, 0
 	switch {
 	case p.calm == 0:
 		p.calm = mean
@@ -85,12 +85,6 @@ func (p *Pacer) Strain() Strain {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.own.at(p.rt.Elapsed())
-}
-
-func (p *Pacer) Usual() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.usual
 }
 
 // Hear takes the strain of a server that this one copies from. A new server has no requests of its own to go by.
