@@ -54,11 +54,16 @@ No run of the unmodified product broke a promise about data. They found calls th
   first the test was changed to stream steadily, which was the wrong end to fix. An upload now takes its chunks to each new window
   while it waits for the client, and the test has a stall again, of 12 s.
 - On 2 cores, `baton demo --share 0.7` never recovered from the pre-copy of 5,000 routes: capacity was 1,461 operations a second, the
-  routes settled after 61 s, and one key went unanswered for 57 s. The demo and `TestStorm` now send a quarter of the measured capacity.
-  At that load the routes settled after 11 s there.
+  routes settled after 61 s, and one key went unanswered for 57 s. `TestStorm` was cut to a quarter of the measured capacity. That eased a
+  test that was not wrong. The pacing has since been fixed (`pacing-background-copies.md`), and `TestStormAtSeventyPercent` holds the full load.
 
 One finding was the generator's own. A conditional write through the routing client is not failed over, but was given the time of four
 attempts. Stuck on a mute server, on a key that nobody else was writing, it showed as a refusal of 6.2 s. It now gets one attempt's time.
+
+An audit of every change made to a test after a failure, by a model that had written none of them, found four more that were looser than
+before. The exemption for conditional writes had no bound, and the one for slow uploads applied even when no server failed. The redeploy
+test took its baseline after a first redeploy, and so missed a borrower that copied all 106 MB. A check that refused writes change nothing had
+been cut. All four are restored.
 
 ## Cost
 

@@ -28,8 +28,16 @@ Two more costs turned up in measuring a loan, and by review:
 - One walk in key order served both repair and pre-copy. A missed third copy waited 47 s of simulated time behind another bucket's move
   (`TestRepairDoesNotWaitForAPreCopy`). They are two walks now.
 
-## What it does not do
-It cannot help when the requests alone are too many. At 70% of the capacity of those 2 cores, the storm pushed the cluster over and it did
-not recover until the load stopped: waits of 30 to 60 s and 1,825 failed calls, though no wrong answer. Nothing limits how many requests
-run at once, so hedges and retries multiply the work, and the pulls that would halve it starve. That needs admission control.
-Compaction and the scrubber are not paced by waits either.
+## At 70% of capacity on two cores
+`taskset -c 0,1 baton demo --share 0.7`, on two cores of a 32-vCPU AMD EPYC VM that other work shared. The first row ran while that was far
+more crowded, so some of the gain below it is the machine's.
+
+| Version | Requests a second | Failed calls | Settled after | Longest that a key went unanswered |
+|---|---|---|---|---|
+| Each task rests by itself | 1,023 | 1,825 | 61 s | 57 s |
+| One allowance, two runs | 1,809; 1,875 | 0; 0 | 4.0 s; 11.1 s | 3.5 s; 5.3 s |
+| The same, with a gate of 16 queries at a time and a hedge that adapts (commit 8dc176f), one run | 1,724 | 0 | 4.6 s | 23.8 s |
+
+The guess was that requests in flight starve the pulls and set off hedges, so that a queue in front of the queries would help. It made the
+waits far worse. The likely reason is that each server has its own queue while all share the cores, so the busiest queue gets no more CPU than the rest;
+that was not confirmed. It was removed. Nothing sheds load yet, and compaction and the scrubber are not paced by waits.
