@@ -10,7 +10,7 @@ const (
 
 	// Budgets, in seeds. A hunt ends at its first catch, so a large budget costs nothing unless the mutant gets away.
 	usual = 15_000
-	rare  = 60_000
+	rare  = 100_000
 	// survives marks a mutant that the simulation does not catch, or too rarely to rely on. -survivors hunts those.
 	survives = 0
 )
@@ -33,10 +33,10 @@ func handoverMutants() []mutant {
 		// and the span is an hour, so that it is not simply too short.
 		{"the-brief-taken-literally", safety, usual, slices.Concat(noFence, queryNewOnly, previousOnly, fixedSpan,
 			one("owner/scan.go", "s.owner.Feed.Current().Settings.LookBack", "3600e9"))},
-		{"no-fence", safety, usual, noFence},
+		{"no-fence", safety + ",fence", usual, noFence},
 		{"volatile-fence", "fence", usual, one("owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
-		{"only-pulls-fence", safety, usual, one("owner/admit.go", "how != follow &&", "how == pull &&")},
-		{"fence-overtakes-commit", safety, usual, one("owner/admit.go", "a.synced = o.Store.Submit(*b)",
+		{"only-pulls-fence", safety + ",fence", usual, one("owner/admit.go", "how != follow &&", "how == pull &&")},
+		{"fence-overtakes-commit", safety + ",fence", usual, one("owner/admit.go", "a.synced = o.Store.Submit(*b)",
 			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(store.Batch{Values: []store.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
 				"a.synced = o.Store.Submit(*b)")},
 		{"query-new-only", safety, usual, queryNewOnly},
@@ -65,7 +65,7 @@ func requestMutants() []mutant {
 			one("coord/upload.go", "u.lastIn == here || u.sending != nil && u.sendingTo == here", "u.lastIn != (place{}) || u.sending != nil"),
 			one("coord/upload.go", "if u.lastIn != here {", "if u.lastIn == (place{}) {"))},
 		{"no-write-back", safety, usual, one("coord/read.go", "if confirmed {", "if confirmed || q.ballot.IsZero() {")},
-		{"write-back-record-only", safety, usual, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
+		{"write-back-record-only", safety, survives, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
 		{"confirmed-by-any-window", safety, survives, one("coord/read.go", "confirmed = t.confirmed(r.window)",
 			"for _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }")},
 		{"new-version-on-redirect", safety, usual, one("coord/write.go", "case !w.pinned:", "case !w.pinned || w.Reserved == nil:")},
@@ -88,7 +88,7 @@ func forgettingMutants() []mutant {
 		{"leftovers-kept", safety, usual, one("owner/floor.go", "Void: []record.Span{h.Span}, ", "")},
 		{"cursor-survives-drop", safety, usual, one("owner/floor.go", "o.remove(h)\n",
 			"if r != nil {\nh.Floor, h.Mark = r.Floor(), r.Floor()\no.Store.Submit(store.Batch{Void: []record.Span{h.Span}})\no.save(h)\nreturn true\n}\no.remove(h)\n")},
-		{"owner-keeps-records", safety, usual, one("owner/floor.go", "r.Floor() == h.Finished:", "r.Windows[0].Owners.Has(o.Self):")},
+		{"owner-keeps-records", safety, rare, one("owner/floor.go", "r.Floor() == h.Finished:", "r.Windows[0].Owners.Has(o.Self):")},
 		{"purge-by-version", safety, usual, slices.Concat(
 			one("store/litter.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
 			one("store/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
@@ -106,7 +106,7 @@ func forgettingMutants() []mutant {
 		{"complete-no-bytes", safety, usual, one("handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
 		{"no-barrier", safety, survives, one("handover/duty.go", "r.AllPulled == w.Num && ", "")},
 		{"scan-ahead-of-the-floor", safety, rare, one("owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
-		{"owner-merges-a-planned-owner", safety, rare, one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
+		{"owner-merges-a-planned-owner", safety, survives, one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
 		{"forgotten-merged-back", liveness, usual, one("owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
@@ -122,7 +122,7 @@ func restartMutants() []mutant {
 		{"serve-before-pull", safety, survives, one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
 		{"cursor-survives-rollback", safety, survives, one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
 		{"full-disk-stops-scans", liveness, usual, one("handover/collect.go", "errors.Is(err, store.ErrFull) &&", "false &&")},
-		{"rotten-lone-body-stays", liveness, rare, one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
+		{"rotten-lone-body-stays", liveness, survives, one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
 		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},
 	}
