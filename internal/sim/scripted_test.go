@@ -61,27 +61,48 @@ func getOf(bucket, name string) func(*coord.Coordinator) error {
 	return func(c *coord.Coordinator) error { _, err := c.Read(coord.Read{Bucket: bucket, Key: name}); return err }
 }
 
-// The planned owner of an ordinary move is paused across a floor rise, and wakes with a file that has since been deleted.
-func TestAPlannedOwnerBringsNoDeletedFileBack(t *testing.T) {
-	s := scripted(t, 4, 30*time.Second, "b")
-	route := func() *config.Route { return s.config.Route(1) }
-	a := s.node(route().Last().Owners[0])
-	s.do(t, a, putOf("b", "k", 10))
+// planMove plans to replace one owner of bucket "b" much later. It returns an owner that stays, and the planned one.
+func (s *sim) planMove(t *testing.T) (staying, planned *node) {
 	s.outside.Do(time.Minute, func() {
-		m := admin.Move{Bucket: "b", Replace: 1}
-		m.In = 10 * time.Minute
+		m := admin.Move{Bucket: "b", Replace: 1, In: 10 * time.Minute}
 		if _, err := admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames()).Move(m); err != nil {
 			t.Error(err)
 		}
 	})
-	var n *node
-	for _, id := range route().Planned[0].Owners {
-		if !route().Last().Owners.Has(id) {
-			n = s.node(id)
+	r := s.config.Route(1)
+	for _, id := range r.Planned[0].Owners {
+		if r.Last().Owners.Has(id) {
+			staying = s.node(id)
 		} else {
-			a = s.node(id)
+			planned = s.node(id)
 		}
 	}
+	return staying, planned
+}
+
+// A planned owner that once owned the route can hold a write that never won. Finishing assumes that no owner gains one.
+func TestAnOwnerTakesNothingFromAPlannedOwner(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	_, planned := s.planMove(t)
+	s.Run(2 * time.Second)
+	key, v := record.Key{Bucket: 1, Name: "k"}, record.Version{Window: 1, Counter: 1}
+	planned.process.Do(time.Second, func() {
+		_ = planned.store.Submit(store.Batch{Merge: []record.Entry{{Key: key, Record: record.Record{Version: v, Origin: v, Stamp: 1, Live: true}}}}).Wait()
+	})
+	s.Run(10 * time.Second)
+	for _, n := range s.nodes {
+		if e, err := n.store.Get(key, false); err != nil || e.Record.Live != (n == planned) {
+			t.Errorf("%s has %+v, %v", n.name, e.Record, err)
+		}
+	}
+}
+
+// The planned owner of an ordinary move is paused across a floor rise, and wakes with a file that has since been deleted.
+func TestAPlannedOwnerBringsNoDeletedFileBack(t *testing.T) {
+	s := scripted(t, 4, 30*time.Second, "b")
+	route := func() *config.Route { return s.config.Route(1) }
+	s.do(t, s.nodes[0], putOf("b", "k", 10))
+	a, n := s.planMove(t)
 	s.RunUntil(time.Minute, func() bool { return route().Last().Num == 2 })
 	s.Run(200 * ms)
 	n.process.Pause()
