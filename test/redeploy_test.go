@@ -179,7 +179,14 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	borrower := c.serversBut(owners...)[0]
 
 	// Nothing reads during this one, since a read that finds the third owner slow writes its file to the borrower.
-	before := c.status().Servers
+	var before []admin.Server
+	c.eventually(func() error { // the figures in status lag behind the writes
+		before = c.status().Servers
+		if i := slices.IndexFunc(before, func(s admin.Server) bool { return s.Name != borrower && s.Used < files/2*(inline+blob) }); i >= 0 {
+			return fmt.Errorf("%s reports only %d bytes", before[i].Name, before[i].Used)
+		}
+		return nil
+	})
 	c.restartEach(c.Terminate, func(server string) (err error) {
 		if server == borrower { // a restart within a chain that it has borrowed in would make it pull
 			_, err = c.operator.Wait(t.Context(), admin.Complete, patience, nil)
