@@ -56,7 +56,21 @@ copies take 1.2 GB a second, and replaced blobs stay for the 5 minutes of `grace
 last turn, because runs that were killed left their data. In the five later runs the slowest recent call took about 0.53 s, which fits
 four quick refusals and their back-offs. The baseline's first run had calls of 63 s.
 
-That does not explain why the routes were not complete before the disk could fill, 30 s or more after the boundary. Copying may
-fall behind at this load. The wrong guess was that this run would end in about a minute and fit the disk.
+The preload and the capacity run alone take 9 to 12 GB (below), and the handover copies files again. Whether copying also falls
+behind at this load is not known. The wrong guess was that this run would end in about a minute and fit the disk.
 
 So neither commit has a time until complete with no fault. The calm wait (`--share 0.7 --replace 0 --fault none`) was not measured either.
+
+## Capacity at 300 KB
+
+Those runs printed no capacity, so it was measured apart, on a fresh VM of the same kind, with the commits taking turns.
+
+    ./baton up --servers 9 --skew 2s --dir D
+    ./baton bench --cluster D/cluster.json --buckets 5000 --keys 1 --size 300KB --workers 128 --duration 5s --keep
+
+Every promise held and no call failed. Each run left 9 to 12 GB on the disk. About 8% of the calls were reads of absent keys, which are cheap.
+
+| commit | operations a second, runs 1 to 3 | for each server core | p99.9 wait in ms, closed loop |
+|---|---|---|---|
+| `0f3f758` | 5,515; 6,954; 6,674 | 243; 303; 295 | 142; 86; 92 |
+| `d755b50` | 7,143; 8,292; 8,697 | 373; 419; 440 | 158; 122; 104 |
