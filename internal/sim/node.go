@@ -188,6 +188,7 @@ func (s *sim) synced(n *node, d *disk.Mem) (st *store.Store) {
 	defer w.Close()
 	copied, p := d.Synced(rand.New(rand.NewPCG(0, 0))), w.NewProcess(n.name)
 	copied.SetCapacity(roomy)
+	copied.SetSyncTime(0) // the original may be stalled, which says nothing of what is on it
 	fs, index := copied.Mount(p)
 	err := errors.New("it takes too long")
 	p.Do(time.Minute, func() {
