@@ -73,9 +73,10 @@ func New(o Options) (*Client, error) {
 	background, cancel := context.WithCancel(context.Background())
 	stop := cancel
 	if o.Transport == nil {
+		// A machine that has lost power and come back passes the probe, and resets its old connections only when they speak.
+		keepAlive := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second}
 		transport := &http.Transport{
-			// A machine that has lost power and come back passes the probe, and resets its old connections only when they speak.
-			DialContext: (&net.Dialer{Timeout: 2 * time.Second, KeepAlive: 2 * time.Second}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
+			DialContext: (&net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
 			MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second,
 			DisableCompression: true,
 		}
