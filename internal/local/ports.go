@@ -9,10 +9,11 @@ import (
 )
 
 // FreePorts draws from below the ports that the kernel gives to outgoing connections, in whole blocks.
+// Some machines start those at 16384.
 const (
 	firstFreePort = 10000
 	blockPorts    = 64
-	blocks        = 150
+	blocks        = 99
 	drawAttempts  = 200
 )
 
