@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -99,13 +100,15 @@ func (h *Handover) shouldHave(r *config.Route, k record.Key) bool {
 
 func (h *Handover) fetchKey(k record.Key) error {
 	r := h.Feed.Current().RouteOf(k)
-	e, err := h.Store.Get(k, false)
-	if err != nil || r == nil || h.Store.Full() {
-		return err
+	if r == nil || h.Store.Full() {
+		return nil
 	}
 	holders := h.without(config.OwnersOf(r.Windows))
-	if len(e.Record.Blobs) == 0 {
+	e, err := h.Store.Get(k, true) // it may have been replaced since it was wanted
+	if errors.Is(err, store.ErrCorrupt) && e.Record.LacksInline() {
 		return h.heal(r, &e, holders)
+	} else if err != nil {
+		return err
 	}
 	for _, b := range e.Record.Blobs {
 		missing, err := h.Store.Missing(k, b)
