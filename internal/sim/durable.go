@@ -64,42 +64,46 @@ func (s *sim) hasBytes(st *store.Store, k record.Key, r *record.Record) bool {
 
 // checkSynced holds, at the moment when a write is acknowledged, that it would survive a power loss on two servers:
 // two have its record or a higher one, and two have its bytes or a higher record. It reads the bytes from copies of
-// the disks that keep only what was synced. One copy is excused if a disk has been lost since the write began.
+// the disks that keep only what was synced. One missing copy is excused if its disk has been lost since the write began.
 func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, began int) {
 	k := record.Key{Bucket: bucket, Name: c.Key.Name}
 	r := s.config.RouteOf(k)
 	if r == nil || !v.Above(s.fact(k).forgettable) {
 		return
 	}
-	var disks []*store.Store
+	owners := config.OwnersOf(r.Windows)
+	disks := make([]*store.Store, len(owners))
 	var mine *record.Record
-	records, higher, excused := 0, 0, 0
-	for _, id := range config.OwnersOf(r.Windows) {
-		n := s.node(id)
-		if n.rotten || n.lostStep > began {
-			excused = 1
-		}
-		st := s.synced(n, n.disk)
-		if st == nil {
-			continue
-		}
-		disks = append(disks, st)
-		switch held := s.recordOf(st, k); {
-		case held.Origin == v:
-			records, mine = records+1, &held
-		case held.Version.Above(v):
-			records, higher = records+1, higher+1
+	for i, id := range owners {
+		if disks[i] = s.synced(s.node(id), s.node(id).disk); disks[i] != nil {
+			if held := s.recordOf(disks[i], k); held.Origin == v {
+				mine = &held
+			}
 		}
 	}
-	need := config.Quorum - excused
-	if records < need {
-		s.failf(Synced, "%v was acknowledged as %v with its record synced on %d servers", writeText{c}, versionText(v), records)
+	copies := func(has func(*store.Store) bool) int {
+		found, excused := 0, 0
+		for i, id := range owners {
+			if n := s.node(id); disks[i] != nil && has(disks[i]) {
+				found++
+			} else if n.rotten || n.lostStep > began {
+				excused = 1
+			}
+		}
+		return found + excused
 	}
-	if higher >= need || mine == nil || c.Kind != history.Put {
+	higher := func(st *store.Store) bool {
+		held := s.recordOf(st, k)
+		return held.Origin != v && held.Version.Above(v)
+	}
+	if n := copies(func(st *store.Store) bool { return s.recordOf(st, k).Origin == v || higher(st) }); n < config.Quorum {
+		s.failf(Synced, "%v was acknowledged as %v with its record synced on %d servers", writeText{c}, versionText(v), n)
+	}
+	if copies(higher) >= config.Quorum || mine == nil || c.Kind != history.Put {
 		return
 	}
-	if copies := count(disks, func(st *store.Store) bool { return intact(st, k, mine, c.Value) }); copies < need {
-		s.failf(Synced, "%v was acknowledged as %v with its bytes synced on %d servers", writeText{c}, versionText(v), copies)
+	if n := copies(func(st *store.Store) bool { return intact(st, k, mine, c.Value) }); n < config.Quorum {
+		s.failf(Synced, "%v was acknowledged as %v with its bytes synced on %d servers", writeText{c}, versionText(v), n)
 	}
 }
 
