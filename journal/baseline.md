@@ -4,7 +4,9 @@ The tag `baseline` is `0f3f758a353f2fa2ffec8a2348dedb1128a3ddc5`, the first comm
 2 s of skew, 5,000 routes replacing all three owners at one instant, one server killed at that instant, a second move ordered before
 the first was complete, and uploads trickling for 10 s. At the test's 1,000 requests a second no promise broke and no call failed.
 
-Here it is measured against the later commit `d755b50bf0d8`.
+The storm test, the old-owners test and the AWS CLI test were each run, and passed, in a clean checkout of `0f3f758`.
+
+Here it is measured against the later commits `d755b50bf0d8` and `ce552739d1dd`.
 
 ## Method
 
@@ -38,6 +40,17 @@ Every promise held and no call failed in all six runs. Rates are a second. Waits
   Run 3 is the fair comparison.
 - The gain was not traced to single changes. One of them is in the launcher: `862f4a6` gives each local process a share of the cores.
 
+The storm was run three more times at `ce55273`, on a fresh VM of the same kind, each time just after one of the short-grace runs below.
+Again every promise held and no call failed.
+
+| commit | run | capacity | for each server core | sent | calls | p50 | p99 | p99.9 | max | over 1 s | settled | complete |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `ce55273` | 1 | 39,055 | 1,938 | 27,338 | 786,156 | 2.2 | 70 | 141 | 315 | 0 | 1.8 s | 16.1 s |
+| `ce55273` | 2 | 40,635 | 2,001 | 28,444 | 817,006 | 2.1 | 67 | 147 | 464 | 0 | 1.7 s | 15.1 s |
+| `ce55273` | 3 | 39,326 | 1,941 | 27,528 | 791,413 | 2.0 | 74 | 236 | 563 | 0 | 1.5 s | 15.3 s |
+
+"Complete" came about 1.6 s later than at `d755b50`. The two did not take turns on one VM, and the cause was not traced.
+
 ## 300 KB, with no fault: all six runs failed
 
 None was complete 130 s after the boundary, and calls failed in each. The limit ended them before the check, so there is no verdict.
@@ -56,14 +69,60 @@ copies take 1.2 GB a second, and replaced blobs stay for the 5 minutes of `grace
 last turn, because runs that were killed left their data. In the five later runs the slowest recent call took about 0.53 s, which fits
 four quick refusals and their back-offs. The baseline's first run had calls of 63 s.
 
-The preload and the capacity run alone take 9 to 12 GB (below), and the handover copies files again. Whether copying also falls
-behind at this load is not known. The wrong guess was that this run would end in about a minute and fit the disk.
+The preload and the capacity run alone take 9 to 12 GB (below), and the handover copies files again.
+The wrong guess was that this run would end in about a minute and fit the disk.
 
-So neither commit has a time until complete with no fault. The calm wait (`--share 0.7 --replace 0 --fault none`) was not measured either.
+## 300 KB, with a short grace: the disk had room, and all six runs failed again
+
+To test that cause, `0f3f758` and `ce55273` took turns on a fresh VM, with settings that give space back quickly. `df` was read every 2 s,
+and each run began with 78.7 GiB free.
+
+    timeout -k 10 90 ./baton demo --share 0.7 --size 300KB --keys 1 --fault none --second-move=false \
+        --set grace=2s --set renew-every=10s --new-keys 0 --dir D
+
+None was complete when the limit ended it, about 70 s after the boundary, so again there is no verdict. The counts and the slowest wait
+are from the last line of progress. "Done a second" is the calls done over the whole time of the load.
+
+| commit | run | sent a second | done a second | calls done | calls failed | slowest wait | settled | least free, GiB |
+|---|---|---|---|---|---|---|---|---|
+| `0f3f758` | 1 | 4,041 | 1,095 | 87,084 | 18 | 78 s | 3.1 s | 55.7 |
+| `0f3f758` | 2 | 5,460 | 1,870 | 150,142 | 0 | 58 s | 3.4 s | 51.9 |
+| `0f3f758` | 3 | 5,365 | 1,971 | 158,469 | 0 | 69 s | 3.6 s | 50.3 |
+| `ce55273` | 1 | 5,077 | 2,885 | 231,974 | 249 | 74 s | 2.8 s | 56.9 |
+| `ce55273` | 2 | 6,498 | 3,107 | 252,617 | 56 | 76 s | 2.8 s | 56.3 |
+| `ce55273` | 3 | 5,949 | 3,104 | 252,337 | 235 | 66 s | 2.6 s | 52.4 |
+
+The vCPUs waited for the host 136 s and 24 s in all in each commit's first turn, and under 2 s in the rest. The demo prints its attempts by cause
+only at the end, so those were not seen. These were the two commonest warnings in each run's server logs, cut at 130 characters:
+
+| warning | count at `0f3f758`, runs 1 to 3 | at `ce55273` |
+|---|---|---|
+| PUT refused: too few servers answered: too many writes are waiting for the disk | 4,635; 4,978; 3,699 | |
+| PUT refused: too few servers answered: too many requests are in progress | | -; 1,676; 1,648 |
+| write is indeterminate: too few servers answered | -; 832; 716 | 2,344; -; 1,133 |
+| write is indeterminate: the floor has risen | 881; -; - | 2,057; 1,455; - |
+
+Known:
+
+- More space alone does not make this run pass with these settings. With 50 GiB or more free, the cluster did 27% to 57% of the load that
+  was sent, its queues overflowed, and calls failed. The second wrong guess was that space was the only obstacle.
+- The handover is not the only cause. In run 3 of `ce55273`, about 59,500 calls were due by the boundary, and only 50,897 were done 5.3 s after it.
+- These runs failed in another way than the first six: a few failures and waits of a minute, against many quick failures.
+- In five of the six runs the demo had not exited 10 s after SIGTERM, and was killed.
+
+Still guesses:
+
+- That the disk filled in the first six runs. The different failure fits that, but those runs were not repeated with `df`.
+- That the 5 s capacity run overstates what the cluster can sustain at 300 KB, so that 70% of it is an overload.
+- That the settings added to the overload. They renew 500 routes a second, and start compaction within the run. They may also explain
+  "the floor has risen". Neither the disk's throughput nor a profile was recorded.
+
+So no commit has a time until complete with no fault. The next run to try is one at a lower fixed `--rate`, with the default settings.
+The calm wait (`--share 0.7 --replace 0 --fault none`) was not measured either.
 
 ## Capacity at 300 KB
 
-Those runs printed no capacity, so it was measured apart, on a fresh VM of the same kind, with the commits taking turns.
+The failed runs printed no capacity, so it was measured apart, on a fresh VM of the same kind, with the commits taking turns.
 
     ./baton up --servers 9 --skew 2s --dir D
     ./baton bench --cluster D/cluster.json --buckets 5000 --keys 1 --size 300KB --workers 128 --duration 5s --keep
