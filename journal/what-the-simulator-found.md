@@ -57,3 +57,4 @@ which restarts never ends its pull, and that one rotten inline body with no othe
 - The history checker could not decide keys with dozens of open writes, some conditional (8 seeds in 4,000). An undecided
   history is a failure, so clients now keep to 10 open writes on such a key. The stalls above were fixed first, under the full load.
 - The `synced` check compared a higher record with a later ballot of the same value, not with the acknowledged version.
+- In the first 100,000 seeds, four failed because the copy of a disk that the `synced` check opens had kept the original's stall.
