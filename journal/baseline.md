@@ -117,8 +117,19 @@ Still guesses:
 - That the settings added to the overload. They renew 500 routes a second, and start compaction within the run. They may also explain
   "the floor has risen". Neither the disk's throughput nor a profile was recorded.
 
-So no commit has a time until complete with no fault. The next run to try is one at a lower fixed `--rate`, with the default settings.
-The calm wait (`--share 0.7 --replace 0 --fault none`) was not measured either.
+## 300 KB at a fixed rate: the time until complete
+
+With default settings and a load that the one disk can carry, every promise held and no call failed in all six runs. The commits took turns on a fresh VM.
+
+    ./baton demo --rate 1500 --size 300KB --keys 1 --fault none --second-move=false
+
+| commit | p99.9 wait in ms, runs 1 to 3 | longest | over 1 s | settled, s | complete, s |
+|---|---|---|---|---|---|
+| `0f3f758` | 589; 170; 2,571 | 1,032; 300; 3,429 | 2; 0; 626 | 1.5; 1.3; 2.2 | 4.2; 2.0; 5.2 |
+| `0f56a66` | 342; 112; 96 | 523; 244; 143 | 0; 0; 0 | 1.7; 1.4; 1.6 | 5.0; 6.4; 14.2 |
+
+The later commit completes more slowly and disturbs requests less, which is the trade that pacing makes.
+The calm wait (`--share 0.7 --replace 0 --fault none`) was not measured.
 
 ## Capacity at 300 KB
 
