@@ -25,7 +25,6 @@ type verdict uint8
 const (
 	needMore  verdict = iota // it counts, but is not yet enough
 	useless                  // ask this server again later
-	askRest                  // it counts, but the servers asked so far will not be enough
 	wouldLike                // enough to go on, though the rest are worth a short wait
 	enough
 )

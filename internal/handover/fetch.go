@@ -79,12 +79,14 @@ func (h *Handover) wants(of tenure, from record.Key, aged record.Seq) (keys []re
 	return keys, next, len(page) == wantsPage
 }
 
+func (h *Handover) openWindow(r *config.Route) *config.Window {
+	return r.Current(config.TimeOf(h.Runtime.Now()), h.Owner.Standing(r.ID).Fence)
+}
+
 // shouldHave reports whether a key's bytes belong here. A borrower needs only what is written during the loan.
 func (h *Handover) shouldHave(r *config.Route, k record.Key) bool {
-	open := r.Current(config.TimeOf(h.Runtime.Now()), h.Owner.Standing(r.ID).Fence)
-	ahead := r.Windows[open.Num-r.Floor():]
-	if slices.ContainsFunc(ahead, func(w config.Window) bool { return !w.Loan && w.Owners.Has(h.self) }) ||
-		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return !p.Loan && p.Owners.Has(h.self) }) {
+	open := h.openWindow(r)
+	if slices.ContainsFunc(windowsFrom(r, open), func(w config.Window) bool { return !w.Loan && w.Owners.Has(h.self) }) {
 		return true
 	}
 	if !open.Owners.Has(h.self) {
@@ -139,8 +141,7 @@ func (h *Handover) copyChunk(k record.Key, b record.Blob, index uint32, holders 
 
 // heal replaces a rotten inline body by another server's copy of the same version.
 func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.ServerID) error {
-	open := r.Current(config.TimeOf(h.Runtime.Now()), h.Owner.Standing(r.ID).Fence)
-	req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, open)}, Keys: []record.Key{e.Key}}
+	req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, h.openWindow(r))}, Keys: []record.Key{e.Key}}
 	h.Peers.Rank(holders)
 	for _, id := range holders {
 		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
