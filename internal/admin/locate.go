@@ -9,7 +9,8 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-// maxResolvers is how many servers Locate asks for the winner before it gives up.
+// maxResolvers is how many servers must fail to find the winner before Locate gives up. One that cannot be reached
+// says nothing about the key, and does not count: the controller may not know yet that it is down.
 const maxResolvers = 3
 
 // Locate reads a key's winning version, and then asks every server what it holds of it.
@@ -61,9 +62,11 @@ func (c *Client) resolve(servers []Server, key record.Key) (record.Record, error
 		if s.Health == Down || tried == maxResolvers {
 			continue
 		}
-		tried++
 		req := &wire.Request{To: s.ID, Locate: &wire.Locate{Key: key, Resolve: true}}
 		reply, err := wire.Call(c.rt, c.net, s.Address, req, attempt)
+		if err == nil {
+			tried++
+		}
 		switch err = refusal(reply, err); {
 		case err != nil:
 			problem = fmt.Errorf("reading the key through %s: %w", s.Name, err)
