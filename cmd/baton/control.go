@@ -14,14 +14,15 @@ import (
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/ledger"
+	"baton.example/baton/internal/monitor"
 	"baton.example/baton/internal/secret"
 	"baton.example/baton/internal/wire"
 )
 
 type controlFlags struct {
 	ledger.Options
-	advertise, secretFile string
-	settings              []string
+	advertise, secretFile, monitor string
+	settings                       []string
 }
 
 func controlCommand() *cobra.Command {
@@ -41,6 +42,7 @@ func controlCommand() *cobra.Command {
 	flags.StringSliceVar(&f.Members, "controls", nil, "the addresses of all control members, this one included")
 	flags.StringSliceVar(&f.Witnesses, "witnesses", nil, "the peer addresses of a few servers, through which members with empty disks find the config")
 	flags.StringVar(&f.secretFile, "secret-file", "", "the file that holds the cluster's secret")
+	flags.StringVar(&f.monitor, "monitor-listen", "", monitorUsage)
 	flags.StringArrayVar(&f.settings, "set", nil, settingsUsage)
 	for _, name := range []string{"dir", "listen", "controls", "witnesses", "secret-file"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -63,6 +65,11 @@ func (f *controlFlags) run(ctx context.Context) error {
 	}
 	f.Self = net.JoinHostPort(cmp.Or(f.advertise, host), port)
 	f.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	watch, err := monitor.Start(f.monitor, f.Log)
+	if err != nil {
+		return err
+	}
+	defer watch.Close()
 	rt := env.Real(0)
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {
 		member := control.Start(control.Options{Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log})

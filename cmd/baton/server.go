@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/monitor"
 	"baton.example/baton/internal/rpc"
 	"baton.example/baton/internal/s3"
 	"baton.example/baton/internal/secret"
@@ -24,13 +25,14 @@ const (
 	// drainTimeout is how long requests in flight get after SIGTERM.
 	drainTimeout = 5 * time.Second
 	heapFloor    = 128 << 20
+	monitorUsage = "the `HOST:PORT` for monitoring"
 )
 
 type serverFlags struct {
 	name, zone, dir               string
 	listen, peerListen, advertise string
 	controls                      []string
-	secretFile                    string
+	secretFile, monitor           string
 	weight                        float64
 	clockOffset                   time.Duration
 }
@@ -59,6 +61,7 @@ func serverCommand() *cobra.Command {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
+	flags.StringVar(&f.monitor, "monitor-listen", "", monitorUsage)
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	return cmd
@@ -111,6 +114,11 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
+	watch, err := monitor.Start(f.monitor, log)
+	if err != nil {
+		return err
+	}
+	defer watch.Close()
 	peerListener, err := net.Listen("tcp", f.peerListen)
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func upCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&o.Servers, "servers", local.DefaultServers, "how many servers to run")
 	flags.StringVar(&o.Dir, "dir", "baton-data", "the directory for all data, logs and cluster.json")
-	flags.IntVar(&o.Port, "port", local.DefaultPort, "the first port; a cluster of N servers uses 2N+6")
+	flags.IntVar(&o.Port, "port", local.DefaultPort, "the first port; a cluster of N servers uses 3N+10")
 	flags.DurationVar(&o.Skew, "skew", 0, "spread the servers' clocks over this span")
 	flags.StringArrayVar(&o.Settings, "set", nil, settingsUsage)
 	return cmd

@@ -30,6 +30,7 @@ type Process struct {
 	Zone     string   `json:"zone,omitempty"`
 	Endpoint string   `json:"endpoint,omitempty"` // a server's S3 URL
 	Address  string   `json:"address,omitempty"`  // its peer port
+	Monitor  string   `json:"monitor,omitempty"`  // the URL of its metrics and profiles
 	PID      int      `json:"pid,omitempty"`
 	Dir      string   `json:"dir,omitempty"`
 	Log      string   `json:"log,omitempty"`

@@ -42,12 +42,13 @@ type Options struct {
 }
 
 // PortsFor returns how many consecutive ports a cluster uses.
-func PortsFor(servers int) int { return 2 * (servers + controls) }
+func PortsFor(servers int) int { return 3*(servers+controls) + 1 }
 
 // layout is what makes a reopened cluster the same cluster. The config holds addresses, so they never change.
 //
 // The first servers' S3 ports are consecutive from Port, and so are their peer ports after those.
-// Each control member and each added server then takes the next two.
+// Each control member then takes two. The monitoring ports of all these follow, and the console's.
+// Each added server takes the next three.
 type layout struct {
 	Format   int      `json:"format"`
 	Port     int      `json:"port"`
@@ -102,23 +103,32 @@ func (l *layout) prepare(o Options) (*Cluster, error) {
 
 func (l *layout) describe(o Options) *Cluster {
 	c := &Cluster{Format: format, SecretFile: filepath.Join(o.Dir, secretName)}
-	process := func(name string, port int) Process {
-		return Process{Name: name, Address: loopback(port), Dir: filepath.Join(o.Dir, name), Log: filepath.Join(o.Dir, "logs", name+".log")}
-	}
-	for i := range controls {
-		c.Controls = append(c.Controls, process("c"+strconv.Itoa(i+1), l.Port+2*(l.First+i)))
-	}
-	common := []string{"--controls", strings.Join(c.ControlAddresses(), ","), "--secret-file", c.SecretFile}
-	for i := range l.Servers {
-		s3, peer := l.Port+i, l.Port+l.First+i
-		if i >= l.First {
-			s3, peer = l.Port+PortsFor(i), l.Port+PortsFor(i)+1
+	process := func(name string, port, monitor int) Process {
+		return Process{
+			Name: name, Address: loopback(port), Monitor: "http://" + loopback(monitor),
+			Dir: filepath.Join(o.Dir, name), Log: filepath.Join(o.Dir, "logs", name+".log"),
 		}
-		p := process("s"+strconv.Itoa(i+1), peer)
+	}
+	monitors := l.Port + 2*(l.First+controls)
+	for i := range controls {
+		c.Controls = append(c.Controls, process("c"+strconv.Itoa(i+1), l.Port+2*(l.First+i), monitors+l.First+i))
+	}
+	common := func(p Process) []string {
+		return []string{
+			"--monitor-listen", strings.TrimPrefix(p.Monitor, "http://"),
+			"--controls", strings.Join(c.ControlAddresses(), ","), "--secret-file", c.SecretFile,
+		}
+	}
+	for i := range l.Servers {
+		s3, peer, monitor := l.Port+i, l.Port+l.First+i, monitors+i
+		if i >= l.First {
+			s3, peer, monitor = l.Port+PortsFor(i), l.Port+PortsFor(i)+1, l.Port+PortsFor(i)+2
+		}
+		p := process("s"+strconv.Itoa(i+1), peer, monitor)
 		p.Zone, p.Endpoint = "z"+strconv.Itoa(i%zones+1), "http://"+loopback(s3)
 		p.Command = append([]string{
 			o.Binary, "server", "--name", p.Name, "--zone", p.Zone, "--dir", p.Dir, "--listen", loopback(s3), "--peer-listen", p.Address,
-		}, common...)
+		}, common(p)...)
 		if o.Skew > 0 {
 			offset := time.Duration(float64(o.Skew) * (float64(i)/float64(l.Servers-1) - 0.5))
 			p.Command = append(p.Command, "--clock-offset="+offset.Round(time.Microsecond).String())
@@ -129,7 +139,7 @@ func (l *layout) describe(o Options) *Cluster {
 		p := &c.Controls[i]
 		p.Command = append([]string{
 			o.Binary, "control", "--dir", p.Dir, "--listen", p.Address, "--witnesses", strings.Join(addresses(c.Servers), ","),
-		}, common...)
+		}, common(*p)...)
 		for _, setting := range l.Settings {
 			p.Command = append(p.Command, "--set", setting)
 		}

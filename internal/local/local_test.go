@@ -39,14 +39,14 @@ func TestAGrownClusterKeepsItsAddressesAndSettings(t *testing.T) {
 		t.Error("the credentials changed")
 	}
 
-	var ports []int
+	ports := []int{7000 + PortsFor(4) - 1} // the console's
 	for _, p := range grown.processes() {
 		peer := must(net.ResolveTCPAddr("tcp", p.Address)).Port
 		other := peer + 1
 		if p.Endpoint != "" {
 			other = must(net.ResolveTCPAddr("tcp", strings.TrimPrefix(p.Endpoint, "http://"))).Port
 		}
-		ports = append(ports, peer, other)
+		ports = append(ports, peer, other, must(net.ResolveTCPAddr("tcp", strings.TrimPrefix(p.Monitor, "http://"))).Port)
 	}
 	slices.Sort(ports)
 	if ports = slices.Compact(ports); len(ports) != PortsFor(7) || ports[0] != 7000 || ports[len(ports)-1] != 7000+PortsFor(7)-1 {

@@ -99,7 +99,7 @@ func (r *Running) launch(ctx context.Context) (err error) {
 	return writeJSON(r.File, r.Cluster)
 }
 
-// AddServer starts one more server, on the two ports after the cluster's, and returns its name once it is serving.
+// AddServer starts one more server, on the three ports after the cluster's, and returns its name once it is serving.
 func (r *Running) AddServer(ctx context.Context) (string, error) {
 	name, err := r.grow()
 	if err != nil {
@@ -115,7 +115,7 @@ func (r *Running) grow() (string, error) {
 		return "", errors.New("the cluster has stopped")
 	}
 	l := r.layout
-	if err := checkFree(l.Port+PortsFor(l.Servers), 2); err != nil {
+	if err := checkFree(l.Port+PortsFor(l.Servers), 3); err != nil {
 		return "", err
 	}
 	l.Servers++
