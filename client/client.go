@@ -13,6 +13,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -30,6 +31,8 @@ type Options struct {
 	Endpoints            []string
 	AccessKey, SecretKey string
 
+	// TLS is what the default Transport uses for https endpoints. Without it, the system's authorities are trusted.
+	TLS *tls.Config
 	// Transport carries single attempts. The default connects directly and keeps connections open.
 	// Another must neither decompress responses nor resend writes.
 	Transport http.RoundTripper
@@ -78,7 +81,7 @@ func New(o Options) (*Client, error) {
 		transport := &http.Transport{
 			DialContext: (&net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
 			MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second,
-			DisableCompression: true,
+			DisableCompression: true, TLSClientConfig: o.TLS,
 		}
 		o.Transport, stop = transport, func() { cancel(); transport.CloseIdleConnections() }
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"baton.example/baton/internal/certs"
 	"baton.example/baton/internal/sigv4"
 )
 
@@ -27,7 +28,9 @@ type user struct {
 }
 
 func (c *cluster) user(server string) user {
-	transport := new(http.Transport)
+	trust, err := certs.Trust(c.CAFile)
+	must(c.t, err)
+	transport := &http.Transport{TLSClientConfig: trust}
 	c.t.Cleanup(transport.CloseIdleConnections)
 	return user{ctx: c.t.Context(), sdk: s3.New(s3.Options{
 		BaseEndpoint: &c.Process(server).Endpoint, UsePathStyle: true, Region: "us-east-1", Retryer: aws.NopRetryer{},

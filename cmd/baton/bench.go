@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -117,6 +118,7 @@ func (o *benchOptions) target() (t bench.Target, err error) {
 	if len(o.endpoints) > 0 {
 		t.Endpoints = o.endpoints
 	}
+	t.CAFile = cmp.Or(t.CAFile, os.Getenv("AWS_CA_BUNDLE"))
 	t.Client, t.Timeout = o.client, o.timeout
 	return t, err
 }

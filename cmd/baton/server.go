@@ -35,6 +35,7 @@ type serverFlags struct {
 	secretFile, monitor           string
 	weight                        float64
 	clockOffset                   time.Duration
+	tls                           tlsFlags
 }
 
 func serverCommand() *cobra.Command {
@@ -64,6 +65,7 @@ func serverCommand() *cobra.Command {
 	flags.StringVar(&f.monitor, "monitor-listen", "", monitorUsage)
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
+	f.tls.register(cmd)
 	return cmd
 }
 
@@ -119,6 +121,10 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer watch.Close()
+	scheme, err := f.tls.load(ctx, log)
+	if err != nil {
+		return err
+	}
 	peerListener, err := net.Listen("tcp", f.peerListen)
 	if err != nil {
 		return err
@@ -138,7 +144,7 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	defer network.Close()
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(),
-		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: "http://" + endpoint, Controls: f.controls,
+		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
 	defer rpc.Serve(peerListener, key.TLS(), node.Handle).Close()
@@ -164,7 +170,7 @@ func (f *serverFlags) serveS3(ctx context.Context, node *server.Server, key secr
 		ReservationKey: key.Key("reservations"), Now: node.Runtime.Now, Log: log,
 	})
 	failed := make(chan error, 1)
-	go func() { failed <- front.Serve(listener) }()
+	go func() { failed <- front.Serve(f.tls.secure(listener)) }()
 	select {
 	case err := <-failed:
 		return err

@@ -37,6 +37,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&o.Port, "port", local.DefaultPort, "the first port; a cluster of N servers uses 3N+10")
 	flags.DurationVar(&o.Skew, "skew", 0, "spread the servers' clocks over this span")
 	flags.StringArrayVar(&o.Settings, "set", nil, settingsUsage)
+	flags.BoolVar(&o.TLS, "tls", false, "serve S3 over TLS, with a certificate that DIR/ca.pem vouches for; later runs keep it")
 	return cmd
 }
 
@@ -63,6 +64,9 @@ func runUp(cmd *cobra.Command, o local.Options) (err error) {
 	defer cluster.Stop()
 	cmd.PrintErrf("%d servers are serving, after %.1f s. Ctrl-C stops them.\n  S3 endpoint:  %s (any server's will do)\n  credentials:  in %s\n  to operate:   export BATON_CLUSTER=%[4]s\n",
 		len(cluster.Servers), time.Since(began).Seconds(), cluster.Servers[0].Endpoint, cluster.File)
+	if cluster.CAFile != "" {
+		cmd.PrintErrf("  to trust it:  export AWS_CA_BUNDLE=%s\n", cluster.CAFile)
+	}
 	<-ctx.Done()
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/client"
+	"baton.example/baton/internal/certs"
 	"baton.example/baton/internal/sigv4"
 )
 
@@ -34,6 +35,7 @@ func (c Client) Validate() error {
 type Target struct {
 	Endpoints            []string
 	AccessKey, SecretKey string
+	CAFile               string // for https endpoints; empty for the system's authorities
 	Client               Client
 	// Timeout limits one attempt. A call of the routing client gets as long as all a plain call's attempts.
 	// Zero means DefaultTimeout.
@@ -55,6 +57,7 @@ func LoadTarget(path string) (Target, error) {
 	var file struct {
 		AccessKey         string `json:"access_key"`
 		SecretKey         string `json:"secret_key"`
+		CAFile            string `json:"ca_file"`
 		Endpoints         []string
 		PIDs              []int
 		Servers, Controls []struct {
@@ -71,7 +74,7 @@ func LoadTarget(path string) (Target, error) {
 	for _, p := range file.Controls {
 		file.PIDs = append(file.PIDs, p.PID)
 	}
-	return Target{Endpoints: file.Endpoints, AccessKey: file.AccessKey, SecretKey: file.SecretKey,
+	return Target{Endpoints: file.Endpoints, AccessKey: file.AccessKey, SecretKey: file.SecretKey, CAFile: file.CAFile,
 		PIDs: func() []int { return file.PIDs }}, nil
 }
 
@@ -99,17 +102,20 @@ func connect(t Target) (*connection, error) {
 	if c.pids == nil {
 		c.pids = func() []int { return nil }
 	}
+	trust, err := certs.Trust(t.CAFile)
+	if err != nil {
+		return nil, err
+	}
 	for _, text := range t.Endpoints {
 		u, err := url.Parse(text)
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || len(u.Path) > 1 {
 			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", text)
 		}
-		c.endpoints = append(c.endpoints, &endpoint{url: u})
+		c.endpoints = append(c.endpoints, &endpoint{url: u, trust: trust})
 	}
 	c.keyring = sigv4.NewKeyring(sigv4.Credentials{AccessKey: t.AccessKey, SecretKey: t.SecretKey})
 	if t.Client != Plain {
-		var err error
-		if c.routing, err = client.New(client.Options{Endpoints: t.Endpoints, AccessKey: t.AccessKey, SecretKey: t.SecretKey}); err != nil {
+		if c.routing, err = client.New(client.Options{Endpoints: t.Endpoints, AccessKey: t.AccessKey, SecretKey: t.SecretKey, TLS: trust}); err != nil {
 			return nil, err
 		}
 	}

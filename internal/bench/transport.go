@@ -23,7 +23,8 @@ const (
 // endpoint sends HTTP/1.1 requests on the caller's own goroutine. http.Transport passes each one through two more,
 // which doubles the cost of a small request.
 type endpoint struct {
-	url *url.URL
+	url   *url.URL
+	trust *tls.Config
 
 	mu   sync.Mutex
 	idle []*conn // the last is the most recently used
@@ -48,7 +49,7 @@ func (e *endpoint) take(ctx context.Context) (*conn, error) {
 	e.closeIdle()
 	dial := new(net.Dialer).DialContext
 	if e.url.Scheme == "https" {
-		dial = new(tls.Dialer).DialContext
+		dial = (&tls.Dialer{Config: e.trust}).DialContext
 	}
 	raw, err := dial(ctx, "tcp", net.JoinHostPort(e.url.Hostname(), cmp.Or(e.url.Port(), e.url.Scheme)))
 	if err != nil {

@@ -20,6 +20,7 @@ type Cluster struct {
 	AccessKey  string    `json:"access_key"`
 	SecretKey  string    `json:"secret_key"`
 	SecretFile string    `json:"secret_file"`
+	CAFile     string    `json:"ca_file,omitempty"` // the authority behind the endpoints' certificates, if the system does not know it
 	Servers    []Process `json:"servers,omitempty"`
 	Controls   []Process `json:"controls"`
 }

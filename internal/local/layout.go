@@ -33,6 +33,7 @@ type Options struct {
 	Servers int // more than Dir has adds servers
 	Port    int // the first of PortsFor(Servers) ports
 	Skew    time.Duration
+	TLS     bool // on the S3 ports, in this run and later ones
 	// Settings are NAME=VALUE. Those of earlier runs in Dir stay unless they are named again.
 	Settings []string
 	// Adjust, if set, may change each process before it first starts.
@@ -54,6 +55,7 @@ type layout struct {
 	Port     int      `json:"port"`
 	First    int      `json:"first_servers"`
 	Servers  int      `json:"servers"`
+	TLS      bool     `json:"tls,omitempty"`
 	Settings []string `json:"settings,omitempty"`
 }
 
@@ -81,7 +83,7 @@ func (o Options) resolve() (*layout, error) {
 	case o.Skew < 0:
 		return nil, errors.New("--skew must not be negative")
 	}
-	l.Servers = servers
+	l.Servers, l.TLS = servers, l.TLS || o.TLS
 	for _, setting := range o.Settings {
 		name, _, _ := strings.Cut(setting, "=")
 		l.Settings = append(slices.DeleteFunc(l.Settings, func(old string) bool { return strings.HasPrefix(old, name+"=") }), setting)
@@ -93,6 +95,9 @@ func (o Options) resolve() (*layout, error) {
 func (l *layout) prepare(o Options) (*Cluster, error) {
 	c := l.describe(o)
 	if err := c.takeSecret(c.SecretFile, !exists(layoutPath(o.Dir))); err != nil {
+		return nil, err
+	}
+	if err := c.issueCertificates(o.Dir); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(filepath.Join(o.Dir, "logs"), 0o700); err != nil {
@@ -134,6 +139,9 @@ func (l *layout) describe(o Options) *Cluster {
 			p.Command = append(p.Command, "--clock-offset="+offset.Round(time.Microsecond).String())
 		}
 		c.Servers = append(c.Servers, p)
+	}
+	if l.TLS {
+		c.useTLS(o.Dir)
 	}
 	for i := range c.Controls {
 		p := &c.Controls[i]

@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"baton.example/baton/internal/certs"
 	"baton.example/baton/internal/durable"
 )
 
@@ -173,7 +175,11 @@ func (r *Running) AwaitReady(ctx context.Context, server string) error {
 	if p.Endpoint == "" {
 		return fmt.Errorf("%s is not a server", server)
 	}
-	for giveUp := time.After(startTimeout); !ready(ctx, p.Endpoint); {
+	trust, err := certs.Trust(r.CAFile)
+	if err != nil {
+		return err
+	}
+	for giveUp := time.After(startTimeout); !ready(ctx, p.Endpoint, trust); {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%s is not serving: %w", server, context.Cause(ctx))
@@ -187,14 +193,14 @@ func (r *Running) AwaitReady(ctx context.Context, server string) error {
 	return nil
 }
 
-func ready(ctx context.Context, endpoint string) bool {
+func ready(ctx context.Context, endpoint string, trust *tls.Config) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/-/ready", nil)
 	if err != nil {
 		return false
 	}
-	res, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	res, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: trust}).RoundTrip(req)
 	if err != nil {
 		return false
 	}

@@ -25,6 +25,7 @@ type operation struct {
 	target   target
 	method   string
 	selector string // the query parameter that picks it, if any
+	need     need
 	serve    func(*request) error
 	params   []string
 	// headers lists those for which changesMeaning holds. A name that ends in "-" is a prefix.
@@ -46,20 +47,20 @@ func operations() []operation {
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return []operation{
-		{onKey, http.MethodGet, "", (*request).getObject, overrides, readHeaders},
-		{onKey, http.MethodHead, "", (*request).getObject, overrides, readHeaders},
-		{onKey, http.MethodPut, "", (*request).putObject, nil, putHeaders},
-		{onKey, http.MethodDelete, "", (*request).deleteObject, nil, writeConditions},
-		{onKey, http.MethodPost, extension.ReserveParam, (*request).reserve, nil, nil},
-		{onBucket, http.MethodGet, extension.RoutesParam, (*request).getRoutes, nil, nil},
-		{onBucket, http.MethodGet, "location", (*request).getBucketLocation, nil, nil},
-		{onBucket, http.MethodGet, "list-type", (*request).listObjectsV2, slices.Concat(listParams, []string{"continuation-token", "start-after", "fetch-owner"}), nil},
-		{onBucket, http.MethodGet, "", (*request).listObjectsV1, slices.Concat(listParams, []string{"marker"}), nil},
-		{onBucket, http.MethodHead, "", (*request).headBucket, nil, nil},
-		{onBucket, http.MethodPut, "", (*request).createBucket, nil, digests},
-		{onBucket, http.MethodDelete, "", (*request).deleteBucket, nil, nil},
-		{onBucket, http.MethodPost, "delete", (*request).deleteObjects, nil, digests},
-		{onService, http.MethodGet, "", (*request).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
+		{onKey, http.MethodGet, "", needsRead, (*request).getObject, overrides, readHeaders},
+		{onKey, http.MethodHead, "", needsRead, (*request).getObject, overrides, readHeaders},
+		{onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
+		{onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, nil, writeConditions},
+		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, nil, nil},
+		{onBucket, http.MethodGet, extension.RoutesParam, needsRead, (*request).getRoutes, nil, nil},
+		{onBucket, http.MethodGet, "location", needsRead, (*request).getBucketLocation, nil, nil},
+		{onBucket, http.MethodGet, "list-type", needsRead, (*request).listObjectsV2, slices.Concat(listParams, []string{"continuation-token", "start-after", "fetch-owner"}), nil},
+		{onBucket, http.MethodGet, "", needsRead, (*request).listObjectsV1, slices.Concat(listParams, []string{"marker"}), nil},
+		{onBucket, http.MethodHead, "", needsRead, (*request).headBucket, nil, nil},
+		{onBucket, http.MethodPut, "", needsAdmin, (*request).createBucket, nil, digests},
+		{onBucket, http.MethodDelete, "", needsAdmin, (*request).deleteBucket, nil, nil},
+		{onBucket, http.MethodPost, "delete", needsWrite, (*request).deleteObjects, nil, digests},
+		{onService, http.MethodGet, "", needsKey, (*request).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 	}
 }
 

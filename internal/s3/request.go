@@ -21,6 +21,8 @@ type request struct {
 	conn net.Conn
 
 	bucket, key string
+	source      *source // of a copy, once authorize has passed it
+	granted     need
 	query       sigv4.Query
 	payload     sigv4.Payload
 
@@ -55,11 +57,15 @@ func (q *request) serve() (err error) {
 	if q.payload, err = q.keyring.Verify(q.r, q.query, q.Now()); err != nil {
 		return err
 	}
+	q.granted = needsAdmin
 	if err := q.parsePath(); err != nil {
 		return err
 	}
 	op, err := q.operation()
 	if err != nil {
+		return err
+	}
+	if err := q.authorize(op); err != nil {
 		return err
 	}
 	q.setStamp()

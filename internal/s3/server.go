@@ -91,6 +91,11 @@ func newServer(o Options, l limits) *http.Server {
 		Options: o, limits: l, keyring: sigv4.NewKeyring(o.Credentials), operations: operations(),
 		uploads: newBudget(l), downloads: newBudget(l),
 	}
+	for _, op := range h.operations {
+		if op.need == 0 {
+			panic("s3: the operation " + op.method + " " + op.selector + " does not state the right that it needs")
+		}
+	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
