@@ -28,6 +28,8 @@ type benchOptions struct {
 	pace      bench.Pace
 	duration  time.Duration
 	boundary  time.Duration
+	startAt   time.Time
+	samples   string
 	keep      bool
 	json      bool
 }
@@ -58,6 +60,8 @@ func benchCommand() *cobra.Command {
 	f.IntVar(&o.pace.Workers, "workers", 128, "closed loop: the number of clients")
 	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long the load runs")
 	f.DurationVar(&o.boundary, "boundary", 0, "also report the span from 5 s before to 25 s after this time into the load")
+	f.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this `time`, to join that of other machines")
+	f.StringVar(&o.samples, "samples", "", "save every wait in this `file`, for baton-scale merge")
 	f.BoolVar(&o.keep, "keep", false, "leave the files in the store")
 	f.BoolVar(&o.json, "json", false, "print the result as JSON")
 	workloadFlags(f, &o.workload, &o.client)
@@ -141,6 +145,7 @@ func (o *benchOptions) run(ctx context.Context, stdout, stderr io.Writer) error 
 		return err
 	}
 
+	bench.Sleep(ctx, time.Until(o.startAt))
 	load := b.Start(ctx, o.pace)
 	_, _ = fmt.Fprintln(stderr, "load begins; the times in the verdict count from", b.Epoch().UTC().Format(time.RFC3339Nano))
 	for end := time.Now().Add(o.duration); bench.Sleep(ctx, min(time.Second, time.Until(end))) && time.Until(end) > 0; {
@@ -149,6 +154,11 @@ func (o *benchOptions) run(ctx context.Context, stdout, stderr io.Writer) error 
 	report := benchReport{Result: load.Stop()}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	if o.samples != "" {
+		if err := report.SaveSamples(o.samples); err != nil {
+			return err
+		}
 	}
 	text := report.String()
 	if o.boundary != 0 {
