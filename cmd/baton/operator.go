@@ -18,7 +18,7 @@ import (
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand(),
-		moveCommand(), cancelCommand(), waitCommand(), statusCommand(), routesCommand(), locateCommand(),
+		moveCommand(), cancelCommand(), waitCommand(), statusCommand(), routesCommand(), locateCommand(), changesCommand(),
 	}
 }
 
@@ -35,7 +35,7 @@ func operate[Result any](
 			return err
 		}
 		defer network.Close()
-		client := admin.NewClient(env.Real(0), network, cluster.ControlAddresses())
+		client := admin.NewClient(env.Real(0), network, cluster.ControlAddresses()).As(operatorName())
 
 		var result Result
 		answered := make(chan error, 1)

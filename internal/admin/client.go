@@ -23,6 +23,7 @@ type Client struct {
 	rt    env.Runtime
 	net   wire.Network
 	plane *wire.ControlPlane
+	by    string
 }
 
 // NewClient takes the control members' addresses, of which there is at least one.
@@ -35,7 +36,7 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.plane.Call(&wire.Request{Admin: &wire.Admin{Command: command}, Payload: payload}, attempt, patience)
+	reply, err := c.plane.Call(&wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Payload: payload}, attempt, patience)
 	if err = refusal(reply, err); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
 		Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		servers: *c.servers.Copy(), names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
-		plans: *c.plans.Copy(), Redeploy: c.Redeploy,
+		plans: *c.plans.Copy(), Redeploy: c.Redeploy, Audits: c.Audits,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
@@ -30,7 +30,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
-		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy))
+		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Audits, e.audit))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}
@@ -201,7 +201,7 @@ func (e *editor) fix(f Fix) error {
 	return e.editRoute(f.Route, func(r *Route) error {
 		r.Windows = append(slices.Clip(r.Windows), Window{
 			Num: r.Last().Num + 1, Start: max(f.Start, r.Last().Start), Owners: f.Owners,
-			FixedAt: e.Version, Loan: f.Loan, Closed: f.Closed, Periodic: f.Periodic,
+			FixedAt: e.Version, Loan: f.Loan, Closed: f.Closed, Periodic: f.Periodic, Back: f.Back, Plan: f.Plan,
 		})
 		return cmp.Or(e.checkOwners(f.Owners), require(r.Last().Num != 0, "the window numbers are used up"))
 	})

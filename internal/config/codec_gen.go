@@ -14,6 +14,110 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Audit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Version"
+	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, int64(z.Time))
+	// string "By"
+	o = append(o, 0xa2, 0x42, 0x79)
+	o = msgp.AppendString(o, z.By)
+	// string "Order"
+	o = append(o, 0xa5, 0x4f, 0x72, 0x64, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Order)
+	// string "Plan"
+	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Plan))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Audit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Version")
+					return
+				}
+				z.Version = Version(zb0002)
+			}
+		case "Time":
+			{
+				var zb0003 int64
+				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Time")
+					return
+				}
+				z.Time = Time(zb0003)
+			}
+		case "By":
+			z.By, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		case "Order":
+			z.Order, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+		case "Plan":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan")
+					return
+				}
+				z.Plan = PlanID(zb0004)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Audit) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Int64Size + 3 + msgp.StringPrefixSize + len(z.By) + 6 + msgp.StringPrefixSize + len(z.Order) + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 8
@@ -351,8 +455,8 @@ func (z Cancellation) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -429,6 +533,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Audits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -670,6 +778,18 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Redeploy.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Redeploy")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Audits"
+			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
+			for za0018 := range z.Audits {
+				o, err = z.Audits[za0018].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audits", za0018)
 					return
 				}
 			}
@@ -1269,6 +1389,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Audits":
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Audits")
+				return
+			}
+			if zb0034 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Audits) >= int(zb0034) {
+				z.Audits = (z.Audits)[:zb0034]
+			} else {
+				z.Audits = make([]Audit, zb0034)
+			}
+			for za0018 := range z.Audits {
+				bts, err = z.Audits[za0018].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audits", za0018)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1351,14 +1494,18 @@ func (z *Delta) Msgsize() (s int) {
 	} else {
 		s += z.Redeploy.Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0018 := range z.Audits {
+		s += z.Audits[za0018].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Route))
 	o = msgp.AppendInt64(o, int64(z.Start))
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -1368,6 +1515,8 @@ func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Loan)
 	o = msgp.AppendBool(o, z.Closed)
 	o = msgp.AppendBool(o, z.Periodic)
+	o = msgp.AppendBool(o, z.Back)
+	o = msgp.AppendUint64(o, uint64(z.Plan))
 	return
 }
 
@@ -1379,8 +1528,8 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -1437,13 +1586,27 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Periodic")
 		return
 	}
+	z.Back, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Back")
+		return
+	}
+	{
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Plan")
+			return
+		}
+		z.Plan = PlanID(zb0006)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fix) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -2985,9 +3148,9 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Version"
-	o = append(o, 0x8c, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8d, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
@@ -3079,11 +3242,21 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Audits"
+	o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
+	for za0006 := range z.Audits {
+		o, err = z.Audits[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Audits", za0006)
+			return
+		}
+	}
 	// string "Earlier"
 	o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
-	for za0006 := range z.Earlier {
-		o = msgp.AppendUint64(o, z.Earlier[za0006])
+	for za0007 := range z.Earlier {
+		o = msgp.AppendUint64(o, z.Earlier[za0007])
 	}
 	return
 }
@@ -3311,26 +3484,49 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Earlier":
+		case "Audits":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Earlier")
+				err = msgp.WrapError(err, "Audits")
 				return
 			}
 			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Earlier) >= int(zb0009) {
-				z.Earlier = (z.Earlier)[:zb0009]
+			if cap(z.Audits) >= int(zb0009) {
+				z.Audits = (z.Audits)[:zb0009]
 			} else {
-				z.Earlier = make([]uint64, zb0009)
+				z.Audits = make([]Audit, zb0009)
 			}
-			for za0006 := range z.Earlier {
-				z.Earlier[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0006 := range z.Audits {
+				bts, err = z.Audits[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Earlier", za0006)
+					err = msgp.WrapError(err, "Audits", za0006)
+					return
+				}
+			}
+		case "Earlier":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier")
+				return
+			}
+			if zb0010 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Earlier) >= int(zb0010) {
+				z.Earlier = (z.Earlier)[:zb0010]
+			} else {
+				z.Earlier = make([]uint64, zb0010)
+			}
+			for za0007 := range z.Earlier {
+				z.Earlier[za0007], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0007)
 					return
 				}
 			}
@@ -3385,6 +3581,10 @@ func (z *Snapshot) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Redeploy.Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0006 := range z.Audits {
+		s += z.Audits[za0006].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size))
 	return
@@ -3796,8 +3996,8 @@ func (z Vouching) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Num.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Num")
@@ -3816,6 +4016,8 @@ func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.WrittenOff {
 		o = msgp.AppendBool(o, z.WrittenOff[za0002])
 	}
+	o = msgp.AppendBool(o, z.Back)
+	o = msgp.AppendUint64(o, uint64(z.Plan))
 	return
 }
 
@@ -3827,8 +4029,8 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Num.UnmarshalMsg(bts)
@@ -3907,13 +4109,27 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Back, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Back")
+		return
+	}
+	{
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Plan")
+			return
+		}
+		z.Plan = PlanID(zb0007)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Window) Msgsize() (s int) {
-	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize))
+	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize)) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

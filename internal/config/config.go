@@ -74,6 +74,7 @@ type Config struct {
 	Hash     Hash
 	Settings Settings
 	Redeploy *Redeploy // nil before the first
+	Audits   []Audit   // oldest first
 	// Every bucket, route and plan id up to these has been given out.
 	LastPlan   PlanID
 	LastBucket record.BucketID

@@ -27,6 +27,7 @@ type Delta struct {
 	Vouch         []Vouching        `msg:",omitempty"`
 	DeleteBuckets []record.BucketID `msg:",omitempty"`
 	Redeploy      *Redeploy         `msg:",omitempty"`
+	Audits        []Audit           `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.
@@ -83,6 +84,8 @@ type Fix struct {
 	Owners       Owners
 	Loan, Closed bool
 	Periodic     bool
+	Back         bool
+	Plan         PlanID
 }
 
 // Vouching vouches for a server's present boot on one route.

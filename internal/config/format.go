@@ -26,6 +26,7 @@ type Snapshot struct {
 	Routes     []*Route
 	Plans      []*Plan
 	Redeploy   *Redeploy
+	Audits     []Audit
 	Earlier    []uint64 // short hashes, ending with that of the version before this one
 }
 
@@ -57,7 +58,7 @@ func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
-		c.earlier.Values(),
+		c.Audits, c.earlier.Values(),
 	})
 }
 
@@ -72,7 +73,7 @@ func Decode(b []byte) (*Config, error) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
 	c := &Config{
-		Version: s.Version, Hash: s.Hash, Settings: s.Settings, Redeploy: s.Redeploy,
+		Version: s.Version, Hash: s.Hash, Settings: s.Settings, Redeploy: s.Redeploy, Audits: s.Audits,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {

@@ -34,6 +34,9 @@ type Window struct {
 	Periodic bool
 	// WrittenOff marks, by place, the owners that an operator has chosen to do without. They never count for it again.
 	WrittenOff [3]bool
+	// Back and Plan are those of the Planned that it was, if any. They are only shown to operators.
+	Back bool
+	Plan PlanID
 }
 
 // Quorum returns how many of the window's owners a query or pull must hear from.

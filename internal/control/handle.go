@@ -40,7 +40,7 @@ func (m *Member) Handle(req *wire.Request) *wire.Reply {
 	case req.Bucket != nil:
 		return t.requests.submit(func(d *draft) *wire.Reply { return d.changeBucket(req.Bucket) })
 	case req.Admin != nil:
-		return m.command(t, req.Admin.Command, req.Payload)
+		return m.command(t, req.Admin, req.Payload)
 	}
 	return wire.Fail(errors.New("a control member does not answer this request"))
 }
@@ -73,34 +73,38 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 	return &wire.Reply{Version: c.Version, Report: &wire.ReportReply{Term: t.id}}
 }
 
-func (m *Member) command(t *term, command string, payload []byte) *wire.Reply {
-	switch command {
+func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply {
+	switch from.Command {
 	case admin.CommandMove:
-		return order(t, payload, (*draft).move)
+		return order(t, from, payload, (*draft).move)
 	case admin.CommandSplit:
-		return order(t, payload, (*draft).split)
+		return order(t, from, payload, (*draft).split)
 	case admin.CommandRedeploy:
-		return order(t, payload, (*draft).redeploy)
+		return order(t, from, payload, (*draft).redeploy)
 	case admin.CommandDrain:
-		return order(t, payload, (*draft).drain)
+		return order(t, from, payload, (*draft).drain)
 	case admin.CommandUndrain:
-		return order(t, payload, (*draft).undrain)
+		return order(t, from, payload, (*draft).undrain)
 	case admin.CommandRebalance:
-		return order(t, payload, (*draft).rebalance)
+		return order(t, from, payload, (*draft).rebalance)
 	case admin.CommandSalvage:
-		return order(t, payload, (*draft).salvage)
+		return order(t, from, payload, (*draft).salvage)
 	case admin.CommandCancel:
-		return order(t, payload, (*draft).cancel)
+		return order(t, from, payload, (*draft).cancel)
 	case admin.CommandStatus:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
 	case admin.CommandRoutes:
 		return inquire(m, payload, func(c *config.Config, query admin.RoutesQuery) (*admin.RoutesPage, error) {
 			return listRoutes(c, config.TimeOf(m.rt.Now()), query)
 		})
+	case admin.CommandOverview:
+		return m.read(func(c *config.Config) *wire.Reply { return result(m.overview(t, c)) })
+	case admin.CommandChanges:
+		return inquire(m, payload, listChanges)
 	case admin.CommandProgress:
 		return inquire(m, payload, t.planProgress)
 	}
-	return wire.Fail(fmt.Errorf("the controller has no command %q", command))
+	return wire.Fail(fmt.Errorf("the controller has no command %q", from.Command))
 }
 
 // inquire runs a command that only reads.
@@ -113,7 +117,7 @@ func inquire[Args, Result any](m *Member, payload []byte, run func(*config.Confi
 }
 
 // order runs a command that changes plans. It may touch any route, so it gets a draft in which none is claimed.
-func order[Args, Result any](t *term, payload []byte, run func(*draft, *Args) (*Result, error)) *wire.Reply {
+func order[Args, Result any](t *term, from *wire.Admin, payload []byte, run func(*draft, *Args) (*Result, error)) *wire.Reply {
 	var args Args
 	if err := json.Unmarshal(payload, &args); err != nil {
 		return wire.Fail(err)
@@ -122,7 +126,11 @@ func order[Args, Result any](t *term, payload []byte, run func(*draft, *Args) (*
 		if !d.untouched() {
 			return nil
 		}
+		before := d.delta.Msgsize()
 		value, err := run(d, &args)
+		if d.delta.Msgsize() != before {
+			audit(d, from, &args)
+		}
 		if errors.Is(err, errUnmeasured) {
 			return nil
 		}

@@ -144,6 +144,7 @@ func (m *Member) write(delta []byte) error {
 		return fmt.Errorf("appending: %w", err)
 	}
 	m.publish(next, delta, changed)
+	m.logAudits(next)
 	return nil
 }
 
@@ -187,7 +188,7 @@ func (m *Member) writeSettings() error {
 	if wanted == stored {
 		return nil
 	}
-	return m.write((&config.Delta{Settings: &wanted}).Encode())
+	return m.write((&config.Delta{Settings: &wanted, Audits: auditSettings(config.TimeOf(m.rt.Now()), stored, wanted)}).Encode())
 }
 
 // compact has this member snapshot the config when enough has been written. It takes a task of its own, as it costs in

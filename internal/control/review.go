@@ -65,7 +65,7 @@ func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
 			if start < d.now-config.Time(fixAhead) {
 				start = d.now
 			}
-			d.delta.Fix = append(d.delta.Fix, config.Fix{Route: r.ID, Start: start, Owners: p.Owners, Loan: p.Loan})
+			d.delta.Fix = append(d.delta.Fix, config.Fix{Route: r.ID, Start: start, Owners: p.Owners, Loan: p.Loan, Back: p.Back, Plan: p.Plan})
 			return true
 		}
 	}

@@ -38,6 +38,7 @@ type beat struct {
 	furthest wire.Sender
 	at       time.Duration
 	usage    wire.Usage
+	traffic  *wire.Traffic
 	offset   time.Duration // of its clock from this one
 }
 
@@ -68,7 +69,7 @@ func (r *roster) hear(from wire.Sender, report *wire.Report) {
 	if report.Term == 0 {
 		at = r.beats[from.Server].at
 	}
-	r.beats[from.Server] = beat{from, at, report.Usage, time.Duration(report.Clock - config.TimeOf(r.rt.Now()))}
+	r.beats[from.Server] = beat{from, at, report.Usage, report.Traffic, time.Duration(report.Clock - config.TimeOf(r.rt.Now()))}
 }
 
 // last returns the beat of the server's present boot.

@@ -34,6 +34,9 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			measured, allLoads = now, false
 		}
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
+		if s.Traffic != nil {
+			report.Traffic = s.Traffic()
+		}
 		reply, err := s.control.Call(&wire.Request{From: r.peers.Sender(), Report: report}, reportTimeout, reportTimeout)
 		if err != nil || reply.Report == nil {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy

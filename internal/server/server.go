@@ -41,6 +41,9 @@ type Options struct {
 	Build      string   // names the program, for operators
 	Controls   []string // the control members' addresses
 
+	// Traffic, if set, tells what the front end has lately served, for the controller to show.
+	Traffic func() *wire.Traffic
+
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
 	ScanPage int
 }

@@ -18,10 +18,13 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z Admin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Command"
-	o = append(o, 0x81, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
+	o = append(o, 0x82, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
 	o = msgp.AppendString(o, z.Command)
+	// string "By"
+	o = append(o, 0xa2, 0x42, 0x79)
+	o = msgp.AppendString(o, z.By)
 	return
 }
 
@@ -53,6 +56,12 @@ func (z *Admin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Command")
 				return
 			}
+		case "By":
+			z.By, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -67,7 +76,7 @@ func (z *Admin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Admin) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Command)
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Command) + 3 + msgp.StringPrefixSize + len(z.By)
 	return
 }
 
@@ -2128,9 +2137,9 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Term"
-	o = append(o, 0x85, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = append(o, 0x86, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 	o = msgp.AppendUint64(o, z.Term)
 	// string "Progress"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
@@ -2170,13 +2179,29 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Free"
 	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
 	o = msgp.AppendInt64(o, z.Usage.Free)
+	// string "Traffic"
+	o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
+	if z.Traffic == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 2
+		// string "Waits"
+		o = append(o, 0x82, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(waitClasses))
+		for za0002 := range z.Traffic.Waits {
+			o = msgp.AppendFloat32(o, z.Traffic.Waits[za0002])
+		}
+		// string "Failed"
+		o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
+		o = msgp.AppendFloat32(o, z.Traffic.Failed)
+	}
 	// string "Loads"
 	o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
-	for za0002 := range z.Loads {
-		o, err = z.Loads[za0002].MarshalMsg(o)
+	for za0003 := range z.Loads {
+		o, err = z.Loads[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Loads", za0002)
+			err = msgp.WrapError(err, "Loads", za0003)
 			return
 		}
 	}
@@ -2299,26 +2324,88 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Traffic":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Traffic = nil
+			} else {
+				if z.Traffic == nil {
+					z.Traffic = new(Traffic)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Traffic")
+					return
+				}
+				if zb0005 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Traffic")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Waits":
+						var zb0006 uint32
+						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Traffic", "Waits")
+							return
+						}
+						if zb0006 != uint32(waitClasses) {
+							err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0006}
+							return
+						}
+						for za0002 := range z.Traffic.Waits {
+							z.Traffic.Waits[za0002], bts, err = msgp.ReadFloat32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Traffic", "Waits", za0002)
+								return
+							}
+						}
+					case "Failed":
+						z.Traffic.Failed, bts, err = msgp.ReadFloat32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Traffic", "Failed")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Traffic")
+							return
+						}
+					}
+				}
+			}
 		case "Loads":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Loads")
 				return
 			}
-			if zb0005 > zf88ce922limitArrays {
+			if zb0007 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Loads) >= int(zb0005) {
-				z.Loads = (z.Loads)[:zb0005]
+			if cap(z.Loads) >= int(zb0007) {
+				z.Loads = (z.Loads)[:zb0007]
 			} else {
-				z.Loads = make([]RouteLoad, zb0005)
+				z.Loads = make([]RouteLoad, zb0007)
 			}
-			for za0002 := range z.Loads {
-				bts, err = z.Loads[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Loads {
+				bts, err = z.Loads[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Loads", za0002)
+					err = msgp.WrapError(err, "Loads", za0003)
 					return
 				}
 			}
@@ -2340,9 +2427,15 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Progress {
 		s += 1 + z.Progress[za0001].Route.Msgsize() + z.Progress[za0001].Pulled.Msgsize() + z.Progress[za0001].Finished.Msgsize()
 	}
-	s += 6 + z.Clock.Msgsize() + 6 + 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Loads {
-		s += z.Loads[za0002].Msgsize()
+	s += 6 + z.Clock.Msgsize() + 6 + 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 8
+	if z.Traffic == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.ArrayHeaderSize + (waitClasses * (msgp.Float32Size)) + 7 + msgp.Float32Size
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Loads {
+		s += z.Loads[za0003].Msgsize()
 	}
 	return
 }
@@ -2762,10 +2855,13 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Admin == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 1
+				// map header, size 2
 				// string "Command"
-				o = append(o, 0x81, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
+				o = append(o, 0x82, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
 				o = msgp.AppendString(o, z.Admin.Command)
+				// string "By"
+				o = append(o, 0xa2, 0x42, 0x79)
+				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
 	}
@@ -3291,6 +3387,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Admin", "Command")
 							return
 						}
+					case "By":
+						z.Admin.By, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Admin", "By")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -3420,7 +3522,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Admin == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 8 + msgp.StringPrefixSize + len(z.Admin.Command)
+		s += 1 + 8 + msgp.StringPrefixSize + len(z.Admin.Command) + 3 + msgp.StringPrefixSize + len(z.Admin.By)
 	}
 	return
 }
@@ -4122,6 +4224,86 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Traffic) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Waits"
+	o = append(o, 0x82, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(waitClasses))
+	for za0001 := range z.Waits {
+		o = msgp.AppendFloat32(o, z.Waits[za0001])
+	}
+	// string "Failed"
+	o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
+	o = msgp.AppendFloat32(o, z.Failed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Traffic) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Waits":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waits")
+				return
+			}
+			if zb0002 != uint32(waitClasses) {
+				err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Waits {
+				z.Waits[za0001], bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waits", za0001)
+					return
+				}
+			}
+		case "Failed":
+			z.Failed, bts, err = msgp.ReadFloat32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Traffic) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize + (waitClasses * (msgp.Float32Size)) + 7 + msgp.Float32Size
 	return
 }
 

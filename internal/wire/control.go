@@ -39,6 +39,7 @@ type Report struct {
 	Progress []RouteProgress
 	Clock    config.Time
 	Usage    Usage
+	Traffic  *Traffic // nil while it serves no requests
 	// Loads has the routes whose size or traffic has changed noticeably, or in a new Term all of them.
 	Loads []RouteLoad
 }
@@ -91,4 +92,7 @@ type BucketChange struct {
 type Latest struct{}
 
 // Admin is an operator's command. Its arguments and its result are JSON in the Payloads.
-type Admin struct{ Command string }
+type Admin struct {
+	Command string
+	By      string // who gives it, in their own words
+}

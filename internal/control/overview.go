@@ -1,0 +1,163 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/wire"
+)
+
+// overviewChanges is how many of the latest changes an overview has.
+const overviewChanges = 50
+
+func (m *Member) overview(t *term, c *config.Config) (*admin.Overview, error) {
+	o := &admin.Overview{Status: m.status(t, c), ByServer: map[string]admin.Traffic{}}
+	o.Boundaries = boundaries(c, config.TimeOf(o.Time))
+	var all wire.Traffic
+	for _, s := range o.Servers {
+		if b, _ := m.roster.last(c.Server(s.ID)); s.Health == admin.Up && b.traffic != nil {
+			all.Add(b.traffic)
+			o.ByServer[s.Name] = describeTraffic(b.traffic)
+		}
+	}
+	changes, err := listChanges(c, admin.ChangesQuery{Last: overviewChanges})
+	if err != nil {
+		return nil, err
+	}
+	o.Traffic, o.Changes = describeTraffic(&all), *changes
+	return o, nil
+}
+
+func describeTraffic(t *wire.Traffic) admin.Traffic {
+	return admin.Traffic{Rate: t.Rate(), Failed: float64(t.Failed), P50: t.Quantile(0.5), P99: t.Quantile(0.99), P999: t.Quantile(0.999)}
+}
+
+// cause is what the windows of one boundary have in common.
+type cause struct {
+	plan config.PlanID
+	name string
+}
+
+// timeline sorts windows into boundaries.
+type timeline struct {
+	config *config.Config
+	rows   map[cause]*admin.Boundary
+	drains map[config.ServerID]config.PlanID
+}
+
+// boundaries returns those of the plans that are kept, and whatever else is under way, in order of start.
+func boundaries(c *config.Config, now config.Time) []admin.Boundary {
+	t := timeline{config: c, rows: map[cause]*admin.Boundary{}, drains: map[config.ServerID]config.PlanID{}}
+	for p := range c.Plans() {
+		if p.Server != 0 && p.Cancelled == nil && c.Server(p.Server).Leaves != 0 {
+			t.drains[p.Server] = p.ID
+		}
+	}
+	for r := range c.Routes() {
+		t.addRoute(r, now)
+	}
+	for p := range c.Plans() {
+		t.addPlan(p)
+	}
+	list := make([]admin.Boundary, 0, len(t.rows))
+	for _, b := range t.rows {
+		list = append(list, *b)
+	}
+	slices.SortFunc(list, func(a, b admin.Boundary) int {
+		return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Plan, b.Plan), cmp.Compare(a.Cause, b.Cause))
+	})
+	return list
+}
+
+// addRoute counts the windows after the floor.
+func (t *timeline) addRoute(r *config.Route, now config.Time) {
+	before := r.Windows[0].Owners
+	count := func(w config.Window, state admin.State) {
+		switch b := t.row(t.causeOf(&w, before), w.Start); {
+		case state == admin.Settled:
+			b.Settled++
+		case state == admin.Open:
+			b.Settling++
+		case w.Loan || w.Back || w.Owners == before:
+			b.Scheduled++
+		default:
+			b.Copying++
+		}
+		before = w.Owners
+	}
+	for _, w := range r.Windows[1:] {
+		count(w, stateOf(r, w.Num, now))
+	}
+	for _, p := range r.Planned {
+		count(config.Window{Plan: p.Plan, Start: p.Start, Owners: p.Owners, Loan: p.Loan, Back: p.Back}, admin.Planned)
+	}
+}
+
+func (t *timeline) causeOf(w *config.Window, before config.Owners) cause {
+	switch plan := t.config.Plan(w.Plan); {
+	case plan != nil && w.Back:
+		return cause{plan.ID, admin.CauseHandBack}
+	case plan != nil:
+		return causeOfPlan(plan)
+	case w.Back:
+		return cause{name: admin.CauseHandBack}
+	case w.Periodic:
+		return cause{name: admin.CauseRenewal}
+	case w.Owners == before:
+		return cause{name: admin.CauseRestart}
+	}
+	// A drain plans no windows of its own: the controller replaces the server as it would a dead one.
+	for _, id := range before {
+		if plan, ok := t.drains[id]; ok && !w.Owners.Has(id) {
+			return cause{plan, string(config.Drain)}
+		}
+	}
+	if w.Loan {
+		return cause{name: admin.CauseRedeploy}
+	}
+	return cause{name: admin.CauseReplacement}
+}
+
+func causeOfPlan(p *config.Plan) cause {
+	if p.End != 0 {
+		return cause{p.ID, admin.CauseLoan}
+	}
+	return cause{p.ID, string(p.Kind)}
+}
+
+func (t *timeline) row(why cause, start config.Time) *admin.Boundary {
+	b := t.rows[why]
+	if b == nil {
+		b = &admin.Boundary{Cause: why.name, Start: start.Std()}
+		if why.plan != 0 {
+			b.Plan = why.plan.String()
+		}
+		t.rows[why] = b
+	} else if start < config.TimeOf(b.Start) {
+		b.Start = start.Std()
+	}
+	return b
+}
+
+// addPlan takes those of a plan's routes that are not under way to be complete.
+func (t *timeline) addPlan(p *config.Plan) {
+	complete := func(b *admin.Boundary, routes int) {
+		b.Complete = max(0, routes-b.Scheduled-b.Copying-b.Settling-b.Settled)
+	}
+	out := t.row(causeOfPlan(p), p.Start)
+	out.Bytes, out.Cancelled = p.Bytes, p.Cancelled != nil
+	moved, back, backAt := p.Routes, 0, p.End
+	switch {
+	case p.Bucket != 0:
+		out.Scheduled, moved = p.Splits, 0
+	case p.Cancelled != nil:
+		moved, back, backAt = p.Cancelled.HandedBack, p.Cancelled.HandedBack, p.Cancelled.Start
+	case p.End != 0:
+		back = p.Routes
+	}
+	if complete(out, moved); back > 0 {
+		complete(t.row(cause{p.ID, admin.CauseHandBack}, backAt), back)
+	}
+}
