@@ -20,25 +20,27 @@ import (
 )
 
 type benchOptions struct {
-	cluster   string
-	endpoints []string
-	client    bench.Client
-	timeout   time.Duration
-	workload  bench.Workload
-	pace      bench.Pace
-	duration  time.Duration
-	boundary  time.Duration
-	startAt   time.Time
-	samples   string
-	keep      bool
-	json      bool
+	cluster    string
+	endpoints  []string
+	client     bench.Client
+	timeout    time.Duration
+	workload   bench.Workload
+	pace       bench.Pace
+	duration   time.Duration
+	boundary   time.Duration
+	startAt    time.Time
+	samples    string
+	keep       bool
+	json       bool
+	writeLimit byteSize
 }
 
 // benchReport is what --json prints.
 type benchReport struct {
 	*bench.Result
-	Span    *bench.Waits   `json:"span,omitempty"`
-	History history.Report `json:"history"`
+	Boundary time.Time      `json:"boundary,omitzero"`
+	Span     *bench.Waits   `json:"span,omitempty"`
+	History  history.Report `json:"history"`
 }
 
 func benchCommand() *cobra.Command {
@@ -62,6 +64,7 @@ func benchCommand() *cobra.Command {
 	f.DurationVar(&o.boundary, "boundary", 0, "also report the span from 5 s before to 25 s after this time into the load")
 	f.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this `time`, to join that of other machines")
 	f.StringVar(&o.samples, "samples", "", "save every wait in this `file`, for baton-scale merge")
+	f.Var(&o.writeLimit, "write-limit", "end the load early once the run has sent this much, the preload included")
 	f.BoolVar(&o.keep, "keep", false, "leave the files in the store")
 	f.BoolVar(&o.json, "json", false, "print the result as JSON")
 	workloadFlags(f, &o.workload, &o.client)
@@ -147,10 +150,8 @@ func (o *benchOptions) run(ctx context.Context, stdout, stderr io.Writer) error 
 
 	bench.Sleep(ctx, time.Until(o.startAt))
 	load := b.Start(ctx, o.pace)
-	_, _ = fmt.Fprintln(stderr, "load begins; the times in the verdict count from", b.Epoch().UTC().Format(time.RFC3339Nano))
-	for end := time.Now().Add(o.duration); bench.Sleep(ctx, min(time.Second, time.Until(end))) && time.Until(end) > 0; {
-		_, _ = fmt.Fprintf(stderr, "%7.1fs %s\n", time.Since(b.Epoch()).Seconds(), load.Glance())
-	}
+	_, _ = fmt.Fprintln(stderr, bench.LoadBegins+"; the times in the verdict count from", b.Epoch().UTC().Format(time.RFC3339Nano))
+	o.watch(ctx, b, load, stderr)
 	report := benchReport{Result: load.Stop()}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -162,7 +163,8 @@ func (o *benchOptions) run(ctx context.Context, stdout, stderr io.Writer) error 
 	}
 	text := report.String()
 	if o.boundary != 0 {
-		report.Span = new(report.Around(report.Began.Add(o.boundary)))
+		report.Boundary = report.Began.Add(o.boundary)
+		report.Span = new(report.Around(report.Boundary))
 		text += "\n" + report.Span.Row(bench.SpanLabel)
 	}
 	report.History, err = b.Verify(ctx, history.PromisedRefusal, progress)
@@ -170,6 +172,20 @@ func (o *benchOptions) run(ctx context.Context, stdout, stderr io.Writer) error 
 		err = b.Clean(ctx, progress)
 	}
 	return conclude(stdout, o.json, report, text, report.History, errors.Join(err, report.Err()))
+}
+
+// watch shows the load's progress until it is time to stop it.
+func (o *benchOptions) watch(ctx context.Context, b *bench.Bench, load *bench.Load, stderr io.Writer) {
+	const ticksPerSecond = 20
+	end := time.Now().Add(o.duration)
+	for tick := 1; bench.Sleep(ctx, min(time.Second/ticksPerSecond, time.Until(end))) && time.Until(end) > 0; tick++ {
+		if o.writeLimit > 0 && b.Written() >= int64(o.writeLimit) {
+			return
+		}
+		if tick%ticksPerSecond == 0 {
+			_, _ = fmt.Fprintf(stderr, "%7.1fs %s\n", time.Since(b.Epoch()).Seconds(), load.Glance())
+		}
+	}
 }
 
 // conclude prints figures and a verdict. The error stays short, because the verdict has the evidence.

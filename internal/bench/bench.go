@@ -29,6 +29,7 @@ type Bench struct {
 	ledger  ledger
 	calls   atomic.Uint64 // numbers the values and the new keys
 	swaps   atomic.Uint64
+	written atomic.Int64
 	callers atomic.Uint64 // numbers the random streams
 }
 
@@ -61,6 +62,9 @@ func (b *Bench) Buckets() []string { return b.bucketNames }
 
 // Epoch is the instant from which the times in a violation count.
 func (b *Bench) Epoch() time.Time { return b.epoch }
+
+// Written returns the bytes of all PUTs so far.
+func (b *Bench) Written() int64 { return b.written.Load() }
 
 func (b *Bench) now() time.Duration { return time.Since(b.epoch) }
 

@@ -41,6 +41,7 @@ func (c *caller) put(id keyID, o putOptions) error {
 			op.Condition, op.Match, r.header = history.IfMatch, o.replace.value, http.Header{"If-Match": {o.replace.etag}}
 		}
 		c.ledger.send(id, op.Value)
+		c.written.Add(r.size)
 		return c.write(a, op, r)
 	})
 }

@@ -144,7 +144,7 @@ func (l *Load) Stop() *Result {
 	l.stopAt.Store(int64(l.now()))
 	l.stop()
 	l.main.Wait()
-	r := &Result{Began: l.began, Seconds: l.now().Seconds(), MaxLag: milliseconds(l.maxLag)}
+	r := &Result{Began: l.began, Seconds: l.now().Seconds(), MaxLag: milliseconds(l.maxLag), Written: l.bench.Written()}
 	if done := float64(l.done.Load()); done > 0 {
 		r.Rate = done / r.Seconds
 		r.ServerCPU = float64(l.servers.sample().Microseconds()) / done

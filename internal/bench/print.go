@@ -13,6 +13,9 @@ import (
 // WaitsHeading heads a table of Row.
 const WaitsHeading = "waits in ms              calls   failed       p50       p99     p99.9       max  over 1 s"
 
+// LoadBegins starts the line that tells a script so.
+const LoadBegins = "load begins"
+
 // SpanLabel labels the Row of Result.Around.
 const SpanLabel = "  from -5 s to +25 s"
 
