@@ -19,9 +19,9 @@ import (
 
 // runner holds what all modes share.
 type runner struct {
-	baton, dir, out string
-	port, repeats   int
-	stores          []store
+	baton, dir, out      string
+	port, repeats, cores int
+	stores               []store
 }
 
 // alternate runs every store once, then every store again, so that a drift of the machine's speed falls on all alike.
@@ -51,6 +51,10 @@ func (r *runner) alternate(ctx context.Context, stores []string, run func(s stor
 // withCluster runs do on a fresh cluster.
 func (r *runner) withCluster(ctx context.Context, s store, do func(*cluster) error) error {
 	c, err := r.start(ctx, s)
+	if err != nil && ctx.Err() == nil {
+		fmt.Fprintln(os.Stderr, err) // some stores fail to form a cluster now and then
+		c, err = r.start(ctx, s)
+	}
 	if err != nil {
 		return err
 	}
@@ -75,7 +79,7 @@ func peersWorkload(size, puts string) []string {
 func runBench[T any](ctx context.Context, r *runner, c *cluster, label string, args []string, began func()) (figures T, err error) {
 	cmd := exec.CommandContext(ctx, r.baton, slices.Concat([]string{"bench"}, args, []string{"--json", "--cluster", c.file()}, c.benchFlags)...)
 	var stdout bytes.Buffer
-	cmd.Stdout = &stdout
+	cmd.Stdout, cmd.Env = &stdout, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", r.cores))
 	stderr, err := cmd.StderrPipe()
 	if err == nil {
 		err = cmd.Start()

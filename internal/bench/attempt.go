@@ -1,8 +1,8 @@
 package bench
 
 import (
+	"bytes"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/history"
@@ -23,24 +24,39 @@ const (
 // caller makes one call at a time.
 type caller struct {
 	*Bench
-	ctx    context.Context
-	tally  *tally
-	rng    *rand.Rand
-	buffer []byte
+	ctx   context.Context
+	tally *tally
+	rng   *rand.Rand
+	using atomic.Pointer[conn] // the connection of its present attempt
+
+	// A plain attempt reuses these.
+	attempt attempt
+	request http.Request
+	url     url.URL
+	header  http.Header
 }
 
 func (b *Bench) newCaller(ctx context.Context, t *tally) *caller {
-	return &caller{Bench: b, ctx: ctx, tally: t, buffer: make([]byte, 64<<10),
-		rng: rand.New(rand.NewPCG(b.workload.Seed, b.callers.Add(1)))}
+	c := &caller{Bench: b, ctx: ctx, tally: t, header: http.Header{}, rng: rand.New(rand.NewPCG(b.workload.Seed, b.callers.Add(1)))}
+	context.AfterFunc(ctx, c.hangUp)
+	return c
+}
+
+// hangUp ends the present attempt, if there is one. Any goroutine may call it.
+func (c *caller) hangUp() {
+	if conn := c.using.Swap(nil); conn != nil {
+		_ = conn.Conn.Close()
+	}
 }
 
 // attempt is one try at one endpoint.
 type attempt struct {
-	ctx        context.Context
-	number     int
-	routed     bool
-	endpoint   *endpoint
-	connection *connection
+	caller   *caller
+	ctx      context.Context // it has the deadline only if the attempt is routed
+	deadline time.Time
+	number   int
+	routed   bool
+	endpoint *endpoint
 }
 
 type callOptions struct {
@@ -59,9 +75,8 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 		timeout *= plainAttempts
 	}
 	for n := 0; ; n++ {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout+o.extraTime)
-		err := try(&attempt{ctx: ctx, number: n, routed: routed, endpoint: endpoints[(first+n)%len(endpoints)], connection: c.connection})
-		cancel()
+		c.attempt = attempt{caller: c, ctx: c.ctx, deadline: time.Now().Add(timeout + o.extraTime), number: n, routed: routed, endpoint: endpoints[(first+n)%len(endpoints)]}
+		err := c.attempt.run(try)
 		if err == nil {
 			return nil
 		}
@@ -78,6 +93,15 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 		}
 		c.tally.retries.Add(1)
 	}
+}
+
+func (a *attempt) run(try func(*attempt) error) error {
+	if a.routed {
+		ctx, cancel := context.WithDeadline(a.ctx, a.deadline)
+		defer cancel()
+		a.ctx = ctx
+	}
+	return try(a)
 }
 
 // statusError is an S3 error response.
@@ -128,46 +152,62 @@ type request struct {
 	size                 int64
 }
 
-// send returns a 2xx response, whose body the caller must close, or an error.
-func (a *attempt) send(r request) (*http.Response, error) {
-	target := *a.endpoint.url
-	if target.Path, target.RawQuery = "/"+r.bucket, r.query.Encode(); r.name != "" {
-		target.Path += "/" + r.name
+// send returns a 2xx answer, whose body the caller must close, or an error.
+func (a *attempt) send(r request) (answer, error) {
+	c := a.caller
+	c.url = *a.endpoint.url
+	if c.url.Path, c.url.RawQuery = "/"+r.bucket, r.query.Encode(); r.name != "" {
+		c.url.Path += "/" + r.name
 	}
 	if r.header == nil {
-		r.header = make(http.Header, 4)
+		r.header = c.header // signing replaces all that it holds
 	}
-	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: r.header}).WithContext(a.ctx)
+	c.request = http.Request{Method: r.method, URL: &c.url, Host: c.url.Host, Header: r.header}
 	if r.body != nil {
-		req.GetBody = func() (io.ReadCloser, error) { return r.body(), nil }
-		req.Body, req.ContentLength = r.body(), r.size
+		c.request.Body, c.request.ContentLength = r.body(), r.size
 	}
-	response, err := a.do(req)
-	if err == nil && response.StatusCode/100 != 2 {
+	response, err := a.do(&c.request, r.body)
+	if err == nil && response.status/100 != 2 {
 		err = readError(response)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w", r.method, &target, err)
+		return answer{}, fmt.Errorf("%s %s: %w", r.method, &c.url, err)
 	}
 	return response, nil
 }
 
-func (a *attempt) do(r *http.Request) (*http.Response, error) {
-	if a.routed {
-		return a.connection.routing.RoundTrip(r)
+func (a *attempt) do(r *http.Request, body func() io.ReadCloser) (answer, error) {
+	connection := a.caller.connection
+	if !a.routed {
+		if err := connection.keyring.Sign(r, time.Now()); err != nil {
+			return answer{}, err
+		}
+		return a.endpoint.roundTrip(a.caller, r, a.deadline)
 	}
-	if err := a.connection.keyring.Sign(r, time.Now()); err != nil {
-		return nil, err
+	if r = r.Clone(a.ctx); body != nil {
+		r.GetBody = func() (io.ReadCloser, error) { return body(), nil }
 	}
-	return a.endpoint.roundTrip(r)
+	r.Header.Del("Authorization")                    // that of an earlier plain attempt
+	response, err := connection.routing.RoundTrip(r) //nolint:bodyclose // it is the answer's
+	if err != nil {
+		return answer{}, err
+	}
+	return answer{response.StatusCode, response.Header.Get("ETag"), response.Header.Get(versionHeader), response.ContentLength, response.Body}, nil
 }
 
-func readError(response *http.Response) error {
-	text, err := io.ReadAll(io.LimitReader(response.Body, 64<<10))
-	if err = errors.Join(err, response.Body.Close()); err != nil {
+// readAll reads an answer's document, and closes it.
+func (a answer) readAll() ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(a.body, 16<<20))
+	return text, errors.Join(err, a.body.Close())
+}
+
+func readError(response answer) error {
+	text, err := response.readAll()
+	if err != nil {
 		return err
 	}
-	e := &statusError{status: response.StatusCode}
-	_ = xml.Unmarshal(text, e) // an error without a document, such as a HEAD's, has no code
-	return e
+	// An error without a document, such as a HEAD's, has no code. Under overload most answers come here, so it is not parsed.
+	_, text, _ = bytes.Cut(text, []byte("<Code>"))
+	code, _, _ := bytes.Cut(text, []byte("<"))
+	return &statusError{status: response.status, Code: string(code)}
 }

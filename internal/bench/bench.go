@@ -46,7 +46,6 @@ func New(target Target, w Workload) (*Bench, error) {
 		workload: w, connection: connection, bodies: newBodies(&w),
 		buckets: newZipf(w.Buckets, w.Zipf), keys: newZipf(w.Keys, w.Zipf),
 		prefix: fmt.Sprintf("%08x/", rand.Uint32()), epoch: time.Now(),
-		ledger: ledger{sent: map[history.Value]sentValue{}},
 	}
 	for i := range w.Buckets {
 		b.bucketNames = append(b.bucketNames, fmt.Sprintf("bench-%05d", i))
@@ -144,7 +143,7 @@ func (c *caller) createBucket(name string) error {
 	return c.call(callOptions{}, func(a *attempt) error {
 		response, err := a.send(request{method: http.MethodPut, bucket: name})
 		if err == nil {
-			return response.Body.Close()
+			return response.body.Close()
 		}
 		if code := errorCode(err); code == "BucketAlreadyOwnedByYou" || code == "BucketAlreadyExists" {
 			return nil

@@ -164,7 +164,7 @@ func TestBodies(t *testing.T) {
 	value := history.Value(1<<callShift | trickledBit)
 	content, _ := io.ReadAll(b.open(value))
 	identify := func(content []byte) history.Value {
-		got, err := b.identify(bytes.NewReader(content), int64(len(content)), make([]byte, 4096))
+		got, err := b.identify(bytes.NewReader(content), int64(len(content)))
 		if err != nil {
 			t.Fatal(err)
 		}

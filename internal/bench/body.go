@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"baton.example/baton/internal/history"
@@ -29,10 +30,14 @@ const (
 type bodies struct {
 	workload *Workload
 	pool     []byte
+	buffers  sync.Pool // of *readBuffer; shared, so that the few in use stay in the CPU's cache
 }
+
+type readBuffer [320 << 10]byte
 
 func newBodies(w *Workload) *bodies {
 	b := &bodies{workload: w, pool: make([]byte, poolSize)}
+	b.buffers.New = func() any { return new(readBuffer) }
 	_, _ = rand.NewChaCha8([32]byte{}).Read(b.pool) // it never fails
 	return b
 }
@@ -88,14 +93,16 @@ func (r *body) Read(p []byte) (int, error) {
 func (r *body) Close() error { return nil }
 
 // identify reads a whole body, and returns its value or Garbled. An error means that the transfer broke off.
-func (b *bodies) identify(r io.Reader, size int64, buffer []byte) (history.Value, error) {
+func (b *bodies) identify(r io.Reader, size int64) (history.Value, error) {
 	if size < headerSize {
 		return history.Garbled, nil
 	}
+	buffer := b.buffers.Get().(*readBuffer)
+	defer b.buffers.Put(buffer)
 	if _, err := io.ReadFull(r, buffer[:headerSize]); err != nil {
 		return 0, err
 	}
-	value := history.Value(binary.BigEndian.Uint64(buffer))
+	value := history.Value(binary.BigEndian.Uint64(buffer[:]))
 	want := b.open(value)
 	if want.next(headerSize); want.size != size || value == history.Absent {
 		return history.Garbled, nil

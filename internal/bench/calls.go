@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -34,7 +35,8 @@ func (c *caller) put(id keyID, o putOptions) error {
 	return c.call(callOptions{extraTime: max(0, time.Until(o.trickleUntil)), conditional: o.replace != nil}, func(a *attempt) error {
 		op := history.Op{Key: c.key(id), Kind: history.Put, Value: call + history.Value(a.number), Trickled: trickled}
 		r := request{method: http.MethodPut, bucket: op.Key.Bucket, name: op.Key.Name, size: c.bodies.size(op.Value)}
-		r.body = func() io.ReadCloser { return c.content(a, op.Value, o.trickleUntil) }
+		ctx, value := a.ctx, op.Value
+		r.body = func() io.ReadCloser { return c.content(ctx, value, o.trickleUntil) }
 		if o.replace != nil && o.replace.value == history.Absent {
 			op.Condition, r.header = history.IfAbsent, http.Header{"If-None-Match": {"*"}}
 		} else if o.replace != nil {
@@ -46,11 +48,11 @@ func (c *caller) put(id keyID, o putOptions) error {
 	})
 }
 
-func (b *Bench) content(a *attempt, v history.Value, trickleUntil time.Time) io.ReadCloser {
+func (b *Bench) content(ctx context.Context, v history.Value, trickleUntil time.Time) io.ReadCloser {
 	if trickleUntil.IsZero() {
 		return b.bodies.open(v)
 	}
-	return &trickle{body: b.bodies.open(v), ctx: a.ctx, begin: time.Now(), end: trickleUntil}
+	return &trickle{body: b.bodies.open(v), ctx: ctx, begin: time.Now(), end: trickleUntil}
 }
 
 func (c *caller) delete(id keyID) error {
@@ -66,9 +68,9 @@ func (c *caller) write(a *attempt, op history.Op, r request) error {
 	op.End, op.Outcome = c.now(), a.outcome(err)
 	switch {
 	case err == nil:
-		_ = response.Body.Close() // the status was the acknowledgement
-		op.Version = response.Header.Get(versionHeader)
-		if op.Kind == history.Put && !c.ledger.claim(op.Value, tagOf(response.Header.Get("ETag"), r.size)) {
+		_ = response.body.Close() // the status was the acknowledgement
+		op.Version = response.version
+		if op.Kind == history.Put && !c.ledger.claim(op.Value, tagOf(response.etag, r.size)) {
 			c.history.Add(history.Op{Key: op.Key, Kind: history.Head, Value: history.Garbled, Start: op.Start, End: op.End})
 		}
 	case op.Condition != history.Always && (asStatus(err).status == http.StatusPreconditionFailed || errorCode(err) == "NoSuchKey"):
@@ -87,9 +89,9 @@ func (c *caller) read(kind history.Kind, id keyID) (found file, err error) {
 		found = file{}
 		response, err := a.send(r)
 		if err == nil {
-			found.etag, op.Version = response.Header.Get("ETag"), response.Header.Get(versionHeader)
+			found.etag, op.Version = response.etag, response.version
 			op.Value, err = c.inspect(kind, response)
-			found.value, _ = op.Value, response.Body.Close()
+			found.value, _ = op.Value, response.body.Close()
 		} else if e := asStatus(err); e.Code == "NoSuchKey" || kind == history.Head && e.status == http.StatusNotFound {
 			c.tally.misses.Add(1)
 			err = nil
@@ -106,12 +108,12 @@ func (c *caller) read(kind history.Kind, id keyID) (found file, err error) {
 }
 
 // inspect returns the value that a GET brought, or the tag that a HEAD did.
-func (c *caller) inspect(kind history.Kind, response *http.Response) (history.Value, error) {
-	claimed := tagOf(response.Header.Get("ETag"), response.ContentLength)
+func (c *caller) inspect(kind history.Kind, response answer) (history.Value, error) {
+	claimed := tagOf(response.etag, response.size)
 	if kind == history.Head {
 		return history.Value(claimed), nil
 	}
-	value, err := c.bodies.identify(response.Body, response.ContentLength, c.buffer)
+	value, err := c.bodies.identify(response.body, response.size)
 	if err == nil && !c.ledger.claim(value, claimed) {
 		value = history.Garbled
 	}
@@ -137,8 +139,8 @@ func (c *caller) list(bucket, prefix, after string, limit int) (listing history.
 				Size      int64
 			}
 		}
-		text, err := io.ReadAll(io.LimitReader(response.Body, 16<<20))
-		if err = errors.Join(err, response.Body.Close(), xml.Unmarshal(text, &page)); err != nil {
+		text, err := response.readAll()
+		if err = errors.Join(err, xml.Unmarshal(text, &page)); err != nil {
 			return err
 		}
 		listing.End, listing.Truncated = c.now(), page.IsTruncated

@@ -22,10 +22,38 @@ func tagOf(etag string, size int64) tag {
 // ledger remembers every value that was sent. HEADs and listings show only an ETag, and MD5 is too slow to run under
 // load, so they wait here until the load has ended.
 type ledger struct {
+	shards [64]shard
+
 	mu       sync.Mutex
-	sent     map[history.Value]sentValue
 	heads    []history.Op      // each Value is a tag
 	listings []history.Listing // likewise
+}
+
+// shard keeps callers from queueing for one lock.
+type shard struct {
+	mu   sync.Mutex
+	sent map[history.Value]sentValue
+}
+
+// lock returns a value's shard, locked.
+func (l *ledger) lock(v history.Value) *shard {
+	s := &l.shards[int(v>>callShift)%len(l.shards)]
+	if s.mu.Lock(); s.sent == nil {
+		s.sent = map[history.Value]sentValue{}
+	}
+	return s
+}
+
+// all returns every value that was sent.
+func (l *ledger) all() map[history.Value]sentValue {
+	all := map[history.Value]sentValue{}
+	for i := range l.shards {
+		s := &l.shards[i]
+		s.mu.Lock()
+		maps.Copy(all, s.sent)
+		s.mu.Unlock()
+	}
+	return all
 }
 
 type sentValue struct {
@@ -34,19 +62,19 @@ type sentValue struct {
 }
 
 func (l *ledger) send(key keyID, v history.Value) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.sent[v] = sentValue{key: key}
+	shard := l.lock(v)
+	defer shard.mu.Unlock()
+	shard.sent[v] = sentValue{key: key}
 }
 
 // claim notes what the store said about a value, and reports whether that agrees with what it said before.
 func (l *ledger) claim(v history.Value, t tag) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	s, ok := l.sent[v]
+	shard := l.lock(v)
+	defer shard.mu.Unlock()
+	s, ok := shard.sent[v]
 	if ok && s.claimed == 0 {
 		s.claimed = t
-		l.sent[v] = s
+		shard.sent[v] = s
 	}
 	return s.claimed == t
 }
@@ -65,10 +93,8 @@ func (l *ledger) addListing(listing history.Listing) {
 
 // keys returns every key that a put was sent for.
 func (l *ledger) keys() []keyID {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	keys := map[keyID]bool{}
-	for _, s := range l.sent {
+	for _, s := range l.all() {
 		keys[s.key] = true
 	}
 	return slices.Collect(maps.Keys(keys))
@@ -79,7 +105,8 @@ func (b *Bench) settleLedger() {
 	l := &b.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	values := slices.Sorted(maps.Keys(l.sent))
+	sent := l.all()
+	values := slices.Sorted(maps.Keys(sent))
 	tags := make([]tag, len(values))
 	var group sync.WaitGroup
 	for first, stride := 0, runtime.GOMAXPROCS(0); first < stride; first++ {
@@ -94,7 +121,7 @@ func (b *Bench) settleLedger() {
 	byTag := make(map[tag]history.Value, len(values))
 	for i, v := range values {
 		byTag[tags[i]] = v
-		if s := l.sent[v]; s.claimed != 0 && s.claimed != tags[i] {
+		if s := sent[v]; s.claimed != 0 && s.claimed != tags[i] {
 			b.history.Add(history.Op{Key: b.key(s.key), Kind: history.Head, Value: history.Garbled})
 		}
 	}
