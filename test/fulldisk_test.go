@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -65,13 +67,14 @@ func TestFullDisksRefuseWritesServeTheRestAndRecover(t *testing.T) {
 	}
 }
 
-// Another program takes every free byte of one server's disk, and later gives it back.
-func TestOneDiskIsFilledFromOutside(t *testing.T) {
-	share(t)
-	c := startSmallCluster(t, 9)
-	l := c.startLoad()
-	victim := c.owners(l.hot)[0]
-	hog, err := os.Create(fmt.Sprintf("/proc/%d/root%s/hog", c.PID(victim), c.Process(victim).Dir))
+func (c *cluster) dirOnSmallDisk(server string) string {
+	return fmt.Sprintf("/proc/%d/root%s", c.PID(server), c.Process(server).Dir)
+}
+
+// fillDisk returns the file that has taken all the room.
+func (c *cluster) fillDisk(victim string) *os.File {
+	t := c.t
+	hog, err := os.Create(filepath.Join(c.dirOnSmallDisk(victim), "hog"))
 	must(t, err)
 	must(t, os.Remove(hog.Name())) // its space returns when it is closed
 	for block := make([]byte, 64<<10); err == nil; {
@@ -81,9 +84,42 @@ func TestOneDiskIsFilledFromOutside(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.logf("the disk of %s is full", victim)
+	return hog
+}
+
+// Another program takes every free byte of one server's disk, and later gives it back.
+func TestOneDiskIsFilledFromOutside(t *testing.T) {
+	share(t)
+	c := startSmallCluster(t, 9)
+	l := c.startLoad()
+	victim := c.owners(l.hot)[0]
+	hog := c.fillDisk(victim)
 	time.Sleep(outage)
 	must(t, hog.Close())
 	c.awaitFloorRise(l.hot)
 	c.awaitFloorRise(l.hot) // the victim has fetched what it missed
 	l.verifyUnharmed()
+}
+
+func TestSIGTERMEndsAServerWhoseDeviceHasNoRoom(t *testing.T) {
+	share(t)
+	c := startSmallCluster(t, 3)
+	u := c.user("s2")
+	must(t, u.createBucket("bucket"))
+	must(t, u.put("bucket", "file", []byte("what closing will have to flush")))
+	hog := c.fillDisk("s1")
+	must(t, os.Remove(filepath.Join(c.dirOnSmallDisk("s1"), "store", "ballast")))
+	for block, err := make([]byte, 4<<10), error(nil); err == nil; {
+		_, err = hog.Write(block)
+	}
+	defer hog.Close()
+	pid := c.PID("s1")
+	hung := time.AfterFunc(patience, func() { _ = syscall.Kill(pid, syscall.SIGKILL) })
+	must(t, c.Terminate("s1"))
+	if !hung.Stop() {
+		t.Error("the server had to be killed")
+	}
+	if log, err := os.ReadFile(c.Process("s1").Log); !strings.Contains(string(log), "closing takes too long") {
+		t.Errorf("closing was not held up, so nothing was tested: %v\n%s", err, log)
+	}
 }

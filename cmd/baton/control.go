@@ -4,25 +4,25 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
-	"os"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
+	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/ledger"
-	"baton.example/baton/internal/monitor"
 	"baton.example/baton/internal/secret"
 	"baton.example/baton/internal/wire"
 )
 
 type controlFlags struct {
 	ledger.Options
-	advertise, secretFile, monitor string
-	settings                       []string
+	daemonFlags
+	advertise string
+	settings  []string
 }
 
 func controlCommand() *cobra.Command {
@@ -32,6 +32,9 @@ func controlCommand() *cobra.Command {
 		Short: "Run a member of the control plane",
 		Long: "Runs one of the 3 or 5 members that keep the routing config.\n" +
 			"The same command starts a new member, restarts it, and replaces it after its directory is lost or rolled back.",
+		Example: "  baton control --dir /var/lib/baton-control --listen 10.0.1.1:9100 --secret-file /etc/baton/secret \\\n" +
+			"    --controls 10.0.1.1:9100,10.0.1.2:9100,10.0.1.3:9100 --witnesses 10.0.0.1:9001,10.0.0.2:9001\n" +
+			"  baton control --config /etc/baton/control.yaml",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
 	}
@@ -41,12 +44,11 @@ func controlCommand() *cobra.Command {
 	flags.StringVar(&f.advertise, "advertise", "", "this member's `HOST` in --controls (default: that of --listen)")
 	flags.StringSliceVar(&f.Members, "controls", nil, "the addresses of all control members, this one included")
 	flags.StringSliceVar(&f.Witnesses, "witnesses", nil, "the peer addresses of a few servers, through which members with empty disks find the config")
-	flags.StringVar(&f.secretFile, "secret-file", "", "the file that holds the cluster's secret")
-	flags.StringVar(&f.monitor, "monitor-listen", "", monitorUsage)
 	flags.StringArrayVar(&f.settings, "set", nil, settingsUsage)
-	for _, name := range []string{"dir", "listen", "controls", "witnesses", "secret-file"} {
+	for _, name := range []string{"dir", "listen", "controls", "witnesses"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+	f.register(cmd)
 	cmd.AddCommand(recoverCommand())
 	return cmd
 }
@@ -64,16 +66,31 @@ func (f *controlFlags) run(ctx context.Context) error {
 		return err
 	}
 	f.Self = net.JoinHostPort(cmp.Or(f.advertise, host), port)
-	f.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
-	watch, err := monitor.Start(f.monitor, f.Log)
+	log, watch, err := f.start("control")
 	if err != nil {
 		return err
 	}
 	defer watch.Close()
+	context.AfterFunc(ctx, func() { exitSoon(controlCloseTimeout, log) })
+
+	var serving atomic.Pointer[control.Member]
+	watch.WatchCluster(func() *admin.Status {
+		if member := serving.Load(); member != nil {
+			return member.Status()
+		}
+		return nil
+	})
 	rt := env.Real(0)
+	f.Log = log
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {
 		member := control.Start(control.Options{Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log})
-		return member.Handle, member.Stop
+		serving.Store(member)
+		watch.Ready.Store(true)
+		return member.Handle, func() {
+			watch.Ready.Store(false)
+			serving.Store(nil)
+			member.Stop()
+		}
 	}
 	return ledger.Run(ctx, f.Options)
 }

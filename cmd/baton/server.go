@@ -21,18 +21,14 @@ import (
 	"baton.example/baton/internal/store"
 )
 
-const (
-	// drainTimeout is how long requests in flight get after SIGTERM.
-	drainTimeout = 5 * time.Second
-	heapFloor    = 128 << 20
-	monitorUsage = "the `HOST:PORT` for monitoring"
-)
+const heapFloor = 128 << 20
 
 type serverFlags struct {
+	daemonFlags
+	leave                         stopFlags
 	name, zone, dir               string
 	listen, peerListen, advertise string
 	controls                      []string
-	secretFile, monitor           string
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
@@ -44,11 +40,10 @@ func serverCommand() *cobra.Command {
 		Use:   "server",
 		Short: "Run one storage server",
 		Example: "  baton server --name s1 --zone a --dir /var/lib/baton --listen 10.0.0.1:9000 --peer-listen 10.0.0.1:9001 \\\n" +
-			"    --controls 10.0.1.1:9100,10.0.1.2:9100,10.0.1.3:9100 --secret-file /etc/baton/secret",
+			"    --controls 10.0.1.1:9100,10.0.1.2:9100,10.0.1.3:9100 --secret-file /etc/baton/secret\n" +
+			"  BATON_NAME=s1 baton server --config /etc/baton/server.yaml",
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return f.run(cmd.Context(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
-		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the server's name, which it keeps across restarts and new disks")
@@ -57,14 +52,14 @@ func serverCommand() *cobra.Command {
 	flags.StringVar(&f.listen, "listen", "", "HOST:PORT for S3 clients")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "HOST:PORT for other servers")
 	flags.StringSliceVar(&f.controls, "controls", nil, "the control members' addresses")
-	flags.StringVar(&f.secretFile, "secret-file", "", "the file with the cluster secret")
-	for _, name := range []string{"name", "zone", "dir", "listen", "peer-listen", "controls", "secret-file"} {
+	for _, name := range []string{"name", "zone", "dir", "listen", "peer-listen", "controls"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
-	flags.StringVar(&f.monitor, "monitor-listen", "", monitorUsage)
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
+	f.register(cmd)
+	f.leave.register(cmd)
 	f.tls.register(cmd)
 	return cmd
 }
@@ -97,12 +92,15 @@ func openStore(rt env.Runtime, dir string, log *slog.Logger) (*store.Store, erro
 	return store.OpenDir(rt, dir, log)
 }
 
-func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
+func (f *serverFlags) run(ctx context.Context) (err error) {
 	if f.name == "" || f.zone == "" || f.dir == "" || len(f.controls) == 0 {
 		return errors.New("--name, --zone, --dir and --controls must not be empty")
 	}
 	if !(f.weight >= 0.01 && f.weight <= 1000) {
 		return fmt.Errorf("--weight is %v, and must be from 0.01 to 1000", f.weight)
+	}
+	if err := f.leave.check(); err != nil {
+		return err
 	}
 	address, err := f.advertised(f.peerListen)
 	if err != nil {
@@ -116,11 +114,12 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	watch, err := monitor.Start(f.monitor, log)
+	log, watch, err := f.start("server")
 	if err != nil {
 		return err
 	}
 	defer watch.Close()
+	starting := context.AfterFunc(ctx, func() { exitSoon(serverCloseTimeout, log) })
 	scheme, err := f.tls.load(ctx, log)
 	if err != nil {
 		return err
@@ -139,11 +138,13 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
+	watch.WatchDisk(st)
+	requests := watch.Requests()
 
 	network := rpc.NewClient(key.TLS())
 	defer network.Close()
 	node := server.New(server.Options{
-		Runtime: rt, Network: network, Store: st, Log: log, Build: build(),
+		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic,
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
@@ -156,10 +157,15 @@ func (f *serverFlags) run(ctx context.Context, log *slog.Logger) (err error) {
 	} else if err != nil {
 		return err
 	}
-	return f.serveS3(ctx, node, key, log)
+	starting()
+	defer exitSoon(serverCloseTimeout, log)
+	watch.WatchConfig(node.Coordinator().Config)
+	return f.serveS3(ctx, node, key, log, watch, requests)
 }
 
-func (f *serverFlags) serveS3(ctx context.Context, node *server.Server, key secret.Secret, log *slog.Logger) error {
+func (f *serverFlags) serveS3(
+	ctx context.Context, node *server.Server, key secret.Secret, log *slog.Logger, watch *monitor.Monitor, requests *monitor.Requests,
+) error {
 	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
 		return err
@@ -168,18 +174,16 @@ func (f *serverFlags) serveS3(ctx context.Context, node *server.Server, key secr
 	front := s3.NewServer(s3.Options{
 		Backend: node.Coordinator(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
 		ReservationKey: key.Key("reservations"), Now: node.Runtime.Now, Log: log,
+		Observe: requests.Observe, Stopping: &f.leave.stopping,
 	})
 	failed := make(chan error, 1)
 	go func() { failed <- front.Serve(f.tls.secure(listener)) }()
+	watch.Ready.Store(true)
 	select {
 	case err := <-failed:
 		return err
 	case <-ctx.Done():
 	}
-	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-	defer cancel()
-	if front.Shutdown(draining) != nil {
-		return front.Close()
-	}
-	return nil
+	watch.Ready.Store(false)
+	return f.leave.stop(front, context.Cause(ctx), log)
 }

@@ -12,6 +12,14 @@ import (
 // overviewChanges is how many of the latest changes an overview has.
 const overviewChanges = 50
 
+// Status returns nil unless the member is the controller. It does not ask the ledger, so it may lag.
+func (m *Member) Status() *admin.Status {
+	if t := m.term.Load(); t != nil {
+		return m.status(t, m.Config())
+	}
+	return nil
+}
+
 func (m *Member) overview(t *term, c *config.Config) (*admin.Overview, error) {
 	o := &admin.Overview{Status: m.status(t, c), ByServer: map[string]admin.Traffic{}}
 	o.Boundaries = boundaries(c, config.TimeOf(o.Time))

@@ -133,6 +133,7 @@ func (l *layout) describe(o Options) *Cluster {
 		p.Zone, p.Endpoint = "z"+strconv.Itoa(i%zones+1), "http://"+loopback(s3)
 		p.Command = append([]string{
 			o.Binary, "server", "--name", p.Name, "--zone", p.Zone, "--dir", p.Dir, "--listen", loopback(s3), "--peer-listen", p.Address,
+			"--stop-notice", "1s",
 		}, common(p)...)
 		if o.Skew > 0 {
 			offset := time.Duration(float64(o.Skew) * (float64(i)/float64(l.Servers-1) - 0.5))

@@ -260,7 +260,7 @@ func (r *Running) Restart(name string) error {
 	return writeJSON(r.File, r.Cluster)
 }
 
-// Stop ends every child, with SIGTERM and after a few seconds with SIGKILL, and returns once all are gone.
+// Stop ends every child, with SIGINT, which gives clients no notice, and after a few seconds with SIGKILL, and returns once all are gone.
 func (r *Running) Stop() {
 	r.mu.Lock()
 	children := r.children
@@ -274,7 +274,7 @@ func (r *Running) Stop() {
 			c.end(with)
 		}
 	}
-	endAll(syscall.SIGTERM)
+	endAll(syscall.SIGINT)
 	defer time.AfterFunc(stopTimeout, func() { endAll(syscall.SIGKILL) }).Stop()
 	for _, c := range children {
 		<-c.exited

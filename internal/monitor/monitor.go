@@ -1,4 +1,4 @@
-// Package monitor serves a process's monitoring port.
+// Package monitor serves a process's monitoring port: metrics, liveness, readiness and profiles.
 package monitor
 
 import (
@@ -7,41 +7,78 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 )
 
-const maxConnections = 64
+const (
+	maxConnections = 64
+	maxScrapes     = 4
+)
 
 // Monitor is the monitoring port of one process.
 type Monitor struct {
-	server *http.Server
+	// Ready says whether the process is to be sent requests.
+	Ready atomic.Bool
+
+	registry *prometheus.Registry
+	server   *http.Server
 }
 
-// Start listens on address, unless that is empty.
-func Start(address string, log *slog.Logger) (*Monitor, error) {
+// New returns a monitor for a process of the given role and build.
+func New(role, build string, log *slog.Logger) *Monitor {
+	m := &Monitor{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "baton_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"role": role, "version": build},
+	}, func() float64 { return 1 }))
+	m.gauge("baton_ready", "1 while /-/ready answers 200.", func() float64 { return oneIf(m.Ready.Load()) })
+
 	mux := http.NewServeMux()
-	mux.Handle("/debug/pprof/", fromThisMachine(pprof.Index))
-	mux.Handle("/debug/pprof/profile", fromThisMachine(pprof.Profile))
-	mux.Handle("/debug/pprof/trace", fromThisMachine(pprof.Trace))
-	m := &Monitor{server: &http.Server{
-		Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
+	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.HandleFunc("GET /-/live", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
+		if !m.Ready.Load() {
+			http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+		}
+	})
+	mux.Handle("GET /debug/pprof/", fromThisMachine(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", fromThisMachine(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", fromThisMachine(pprof.Trace))
+	m.server = &http.Server{
+		Handler: mux, ReadHeaderTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-	}}
-	if address == "" {
-		return m, nil
 	}
+	return m
+}
+
+// Listen serves address until Close.
+func (m *Monitor) Listen(address string) error {
 	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		go func() { _ = m.server.Serve(netutil.LimitListener(listener, maxConnections)) }()
 	}
-	go func() { _ = m.server.Serve(netutil.LimitListener(listener, maxConnections)) }() // it ends with Close
-	return m, nil
+	return err
 }
 
 // Close closes the port.
 func (m *Monitor) Close() error { return m.server.Close() }
+
+func (m *Monitor) gauge(name, help string, value func() float64) {
+	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value))
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
+}
 
 // fromThisMachine guards what costs CPU or shows the program's insides. The port itself has no authentication.
 func fromThisMachine(next http.HandlerFunc) http.HandlerFunc {

@@ -21,7 +21,9 @@ func (q *request) allowWrite() { _ = q.conn.SetWriteDeadline(time.Now().Add(q.li
 // Read reads the raw request body. It fails if the client sends nothing for the idle timeout.
 func (q *request) Read(p []byte) (int, error) {
 	_ = q.conn.SetReadDeadline(time.Now().Add(q.limits.idle))
-	return q.r.Body.Read(p)
+	n, err := q.r.Body.Read(p)
+	q.trace.Received += int64(n)
+	return n, err
 }
 
 // Write writes the response body. It fails if the client stops taking it.
@@ -30,6 +32,7 @@ func (q *request) Write(p []byte) (int, error) {
 	for step := range slices.Chunk(p, writeStep) {
 		q.allowWrite()
 		n, err := q.w.Write(step)
+		q.trace.Sent += int64(n)
 		if written += n; err != nil {
 			return written, err
 		}

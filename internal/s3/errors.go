@@ -30,7 +30,7 @@ func notImplemented(what string) error {
 func (q *request) explain(err error) *apiError {
 	// Checked first: whatever else went wrong, the client must not conclude that nothing changed.
 	if errors.Is(err, coord.ErrIndeterminate) {
-		q.Log.Warn("write is indeterminate", "bucket", q.bucket, "error", err)
+		q.log().Warn("write is indeterminate", "bucket", q.bucket, "error", err)
 		return &apiError{http.StatusInternalServerError, "InternalError", "The write may or may not have taken effect."}
 	}
 	if e, ok := errors.AsType[*apiError](err); ok {
@@ -59,12 +59,12 @@ func (q *request) explain(err error) *apiError {
 	case errors.Is(err, coord.ErrReservationExpired):
 		return &apiError{extension.StatusExpired, "ReservationExpired", "A handover has completed since the reservation was made. This attempt stored nothing."}
 	case errors.Is(err, coord.ErrUnavailable):
-		q.Log.Warn("request refused", "method", q.r.Method, "bucket", q.bucket, "error", err)
+		q.log().Warn("request refused", "method", q.r.Method, "bucket", q.bucket, "error", err)
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "Too few servers answered. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrAbandoned):
 		return &apiError{http.StatusBadRequest, "RequestTimeout", "The client closed its side of the connection, so the request was dropped."}
 	}
-	q.Log.Error("request failed", "method", q.r.Method, "bucket", q.bucket, "error", err)
+	q.log().Error("request failed", "method", q.r.Method, "bucket", q.bucket, "error", err)
 	return &apiError{http.StatusInternalServerError, "InternalError", "The request failed. The server's log has the cause."}
 }
 
@@ -74,8 +74,9 @@ func (q *request) fail(err error) {
 		XMLName       xml.Name `xml:"Error"`
 		Code, Message string
 		Resource      string
+		RequestID     string `xml:"RequestId"`
 		Region        string `xml:",omitempty"`
-	}{Code: e.code, Message: e.message, Resource: q.r.URL.Path}
+	}{Code: e.code, Message: e.message, Resource: q.r.URL.Path, RequestID: q.trace.id()}
 	if e.code == "AuthorizationHeaderMalformed" {
 		// Clients that guessed another region sign again for this one.
 		document.Region = sigv4.Region

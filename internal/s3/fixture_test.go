@@ -58,7 +58,9 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	}
 	keys := sigv4.Credentials{AccessKey: "access", SecretKey: "secret"}
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
-	f.server.Config = newServer(Options{f.backend, keys, []byte("key"), time.Now, slog.New(slog.DiscardHandler)}, f.limits)
+	f.server.Config = newServer(Options{
+		Backend: f.backend, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
+	}, f.limits)
 	if f.secure {
 		f.server.StartTLS()
 	} else {

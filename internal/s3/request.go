@@ -9,7 +9,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"baton.example/baton/internal/s3/extension"
 	"baton.example/baton/internal/sigv4"
 )
 
@@ -26,13 +25,20 @@ type request struct {
 	query       sigv4.Query
 	payload     sigv4.Payload
 
+	trace trace
+
 	// values backs the response's header values, which would otherwise cost an allocation each.
-	values [10]string
+	values [11]string
 	used   int
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
+	if q.probe() {
+		return
+	}
+	q.begin()
+	defer q.end()
 	if r.ContentLength != 0 {
 		// This also covers what net/http does by itself: sending 100 Continue, and draining a refused body.
 		_ = q.conn.SetDeadline(time.Now().Add(h.limits.idle))
@@ -44,9 +50,6 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // serve returns an error only if it has not begun to respond.
 func (q *request) serve() (err error) {
-	if q.r.URL.Path == extension.ReadyPath && (q.r.Method == http.MethodGet || q.r.Method == http.MethodHead) {
-		return q.respond(http.StatusOK)
-	}
 	if q.r.ContentLength == 0 && strings.EqualFold(q.header("Expect"), "100-continue") {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next response.
 		q.w.WriteHeader(http.StatusContinue)
@@ -109,6 +112,7 @@ func (q *request) set(name, value string) {
 // respond sends the status and headers. Its result is always nil, for operations to return.
 func (q *request) respond(status int) error {
 	q.allowWrite()
+	q.responding(status)
 	q.w.WriteHeader(status)
 	return nil
 }

@@ -28,7 +28,7 @@ type Backend interface {
 	Config() *config.Config
 }
 
-// Options configure a front end. All are required.
+// Options configure a front end. All but the last two are required.
 type Options struct {
 	Backend     Backend
 	Credentials sigv4.Credentials
@@ -36,6 +36,10 @@ type Options struct {
 	ReservationKey []byte
 	Now            func() time.Time
 	Log            *slog.Logger
+	// Observe is told of every request but those of load balancers.
+	Observe func(Answer)
+	// Stopping, once set, fails the readiness check and ends each connection after its next response.
+	Stopping *atomic.Bool
 }
 
 // The limits on what one request may hold. docs/s3.md states them.

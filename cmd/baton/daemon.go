@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/monitor"
+)
+
+// daemonFlags are what a server and a control member have in common.
+type daemonFlags struct {
+	secretFile, monitor string
+	logLevel            slog.Level
+	logFormat           string
+}
+
+func (f *daemonFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.secretFile, "secret-file", "", "the `FILE` that holds the cluster's secret")
+	cobra.CheckErr(cmd.MarkFlagRequired("secret-file"))
+	flags.StringVar(&f.monitor, "monitor-listen", "", "the `HOST:PORT` for /metrics, /-/live, /-/ready and profiles")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` logged: debug, which logs every request, info, warn or error")
+	flags.StringVar(&f.logFormat, "log-format", "text", "the `FORMAT` of log lines: text or json")
+	takeSettings(cmd)
+}
+
+// start returns the process's log and its monitor, which the caller closes.
+func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error) {
+	var log *slog.Logger
+	switch options := (&slog.HandlerOptions{Level: f.logLevel}); f.logFormat {
+	case "text":
+		log = slog.New(slog.NewTextHandler(os.Stderr, options))
+	case "json":
+		log = slog.New(slog.NewJSONHandler(os.Stderr, options))
+	default:
+		return nil, nil, fmt.Errorf("--log-format must be text or json, not %q", f.logFormat)
+	}
+	watch := monitor.New(role, build(), log)
+	if f.monitor != "" {
+		if err := watch.Listen(f.monitor); err != nil {
+			return nil, nil, fmt.Errorf("--monitor-listen: %w", err)
+		}
+	}
+	return log, watch, nil
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	// interruptTimeout is all that requests in flight get after SIGINT.
+	interruptTimeout = 2 * time.Second
+	// How long a process that has stopped serving gets to close its files. etcd first tries to pass on its leadership.
+	serverCloseTimeout  = 5 * time.Second
+	controlCloseTimeout = 20 * time.Second
+)
+
+var (
+	errInterrupted = errors.New("interrupted")
+	errTerminated  = errors.New("terminated")
+)
+
+// untilSignal returns a context whose cause tells SIGINT from SIGTERM.
+func untilSignal() context.Context {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	go func() {
+		if <-signals == syscall.SIGTERM {
+			cancel(errTerminated)
+		} else {
+			cancel(errInterrupted)
+		}
+	}()
+	return ctx
+}
+
+// exitSoon ends the process if closing takes too long, as on a device with no room at all. Nothing that was acknowledged
+// depends on a clean close.
+func exitSoon(timeout time.Duration, log *slog.Logger) {
+	time.AfterFunc(timeout, func() {
+		log.Error("closing takes too long: exiting without it; the next start replays the log")
+		os.Exit(1)
+	})
+}
+
+// stopFlags say how a server leaves its clients.
+type stopFlags struct {
+	notice, timeout time.Duration
+	stopping        atomic.Bool
+}
+
+func (f *stopFlags) register(cmd *cobra.Command) {
+	cmd.Flags().DurationVar(&f.notice, "stop-notice", 5*time.Second, "after SIGTERM, how long to go on serving while /-/ready answers 503")
+	cmd.Flags().DurationVar(&f.timeout, "stop-timeout", time.Minute, "how long requests in flight then get")
+}
+
+func (f *stopFlags) check() error {
+	if f.notice < 0 || f.timeout < 0 {
+		return errors.New("--stop-notice and --stop-timeout must not be negative")
+	}
+	return nil
+}
+
+// stop gives load balancers time to notice, and then requests time to end. SIGINT is in a hurry.
+func (f *stopFlags) stop(front *http.Server, cause error, log *slog.Logger) error {
+	notice, timeout := f.notice, f.timeout
+	if errors.Is(cause, errInterrupted) {
+		notice, timeout = 0, min(timeout, interruptTimeout)
+	}
+	log.Info("stopping", "cause", cause, "notice", notice)
+	f.stopping.Store(true)
+	time.Sleep(notice)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if front.Shutdown(ctx) != nil {
+		log.Warn("cutting off the requests that are still in flight", "after", timeout)
+		return front.Close()
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package s3
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"time"
+	"unsafe"
+
+	"baton.example/baton/internal/s3/extension"
+)
+
+// livePath answers for as long as the port is open.
+const livePath = "/-/live"
+
+// Kind sorts requests into few enough classes to be a metric's label.
+type Kind uint8
+
+// The kinds. The first five are on a key.
+const (
+	KindGet Kind = iota
+	KindHead
+	KindPut
+	KindDelete
+	KindPost
+	KindList
+	KindOther // on a bucket or the service, or refused before its path was read
+	Kinds
+)
+
+func (k Kind) String() string {
+	return [...]string{"get", "head", "put", "delete", "post", "list", "other"}[k]
+}
+
+// Answer is a request that has been served.
+type Answer struct {
+	Kind           Kind
+	Status         int
+	Wait           time.Duration // from the request's header to the response's
+	Received, Sent int64         // bytes of the bodies
+}
+
+// trace is what is noted of a request on its way.
+type trace struct {
+	Answer
+	began time.Time
+	idHex [16]byte // never changes once begin has returned
+}
+
+func (t *trace) id() string { return unsafe.String(&t.idHex[0], len(t.idHex)) } // spares an allocation
+
+// probe answers a load balancer, and reports whether the request was from one.
+func (q *request) probe() bool {
+	path := q.r.URL.Path
+	if path != extension.ReadyPath && path != livePath || q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
+		return false
+	}
+	if path == extension.ReadyPath && q.stopping() {
+		_ = q.respond(http.StatusServiceUnavailable)
+	} else {
+		_ = q.respond(http.StatusOK)
+	}
+	return true
+}
+
+func (h *handler) stopping() bool { return h.Stopping != nil && h.Stopping.Load() }
+
+func (q *request) begin() {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	hex.Encode(q.trace.idHex[:], id[:])
+	q.trace.began = time.Now()
+	q.set("X-Amz-Request-Id", q.trace.id())
+}
+
+// responding is called just before the response's header is sent.
+func (q *request) responding(status int) {
+	q.trace.Status, q.trace.Wait = status, time.Since(q.trace.began)
+	if q.stopping() {
+		// Closing an idle connection instead would race with the client's next request.
+		q.set("Connection", "close")
+	}
+}
+
+func (q *request) end() {
+	t := &q.trace
+	if t.Kind = q.kind(); t.Status == 0 {
+		t.Status, t.Wait = http.StatusInternalServerError, time.Since(t.began) // it has panicked
+	}
+	if q.Observe != nil {
+		q.Observe(t.Answer)
+	}
+	if q.Log.Enabled(context.Background(), slog.LevelDebug) {
+		// The query is left out, as it may hold a signature.
+		q.log().Debug("request", "method", q.r.Method, "path", q.r.URL.Path, "status", t.Status, "wait", t.Wait,
+			"received", t.Received, "sent", t.Sent, "client", q.r.RemoteAddr)
+	}
+}
+
+func (q *request) log() *slog.Logger { return q.Log.With("request_id", q.trace.id()) }
+
+func (q *request) kind() Kind {
+	if q.key == "" {
+		if q.bucket != "" && q.r.Method == http.MethodGet && !q.query.Has(extension.RoutesParam) {
+			return KindList
+		}
+		return KindOther
+	}
+	switch q.r.Method {
+	case http.MethodGet:
+		return KindGet
+	case http.MethodHead:
+		return KindHead
+	case http.MethodPut:
+		return KindPut
+	case http.MethodDelete:
+		return KindDelete
+	case http.MethodPost:
+		return KindPost
+	}
+	return KindOther
+}
