@@ -3038,9 +3038,9 @@ func (z ServerID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "LookBack"
-	o = append(o, 0x87, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
+	o = append(o, 0x88, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
 	o = msgp.AppendDuration(o, z.LookBack)
 	// string "RenewEvery"
 	o = append(o, 0xaa, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x45, 0x76, 0x65, 0x72, 0x79)
@@ -3060,6 +3060,9 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "SplitOps"
 	o = append(o, 0xa8, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x4f, 0x70, 0x73)
 	o = msgp.AppendInt64(o, z.SplitOps)
+	// string "UploadExpiry"
+	o = append(o, 0xac, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79)
+	o = msgp.AppendDuration(o, z.UploadExpiry)
 	return
 }
 
@@ -3127,6 +3130,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SplitOps")
 				return
 			}
+		case "UploadExpiry":
+			z.UploadExpiry, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UploadExpiry")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3141,7 +3150,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize
 	return
 }
 

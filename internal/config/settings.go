@@ -21,16 +21,17 @@ type Settings struct {
 	ReplaceAfter time.Duration // the wait before a dead server's routes are moved
 
 	// Zero turns each of these off.
-	ReplaceRoutes int64 // how many routes may be on their way off dead servers at once
-	SplitBytes    int64 // the size at which a route splits
-	SplitOps      int64 // the requests a second, at one owner, at which a route splits
+	ReplaceRoutes int64         // how many routes may be on their way off dead servers at once
+	SplitBytes    int64         // the size at which a route splits
+	SplitOps      int64         // the requests a second, at one owner, at which a route splits
+	UploadExpiry  time.Duration // the age at which an unfinished multipart upload is aborted
 }
 
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() Settings {
 	return Settings{
 		LookBack: 5 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute,
-		ReplaceRoutes: 256, SplitBytes: 64 << 30, SplitOps: 5000,
+		ReplaceRoutes: 256, SplitBytes: 64 << 30, SplitOps: 5000, UploadExpiry: 7 * 24 * time.Hour,
 	}
 }
 
@@ -86,6 +87,7 @@ func (s *Settings) fields() []setting {
 		{"replace-routes", &s.ReplaceRoutes, 0, counts()},
 		{"split-bytes", &s.SplitBytes, 0, sizes()},
 		{"split-ops", &s.SplitOps, 0, counts()},
+		{"upload-expiry", (*int64)(&s.UploadExpiry), 0, durations()},
 	}
 }
 

@@ -35,7 +35,8 @@ type Options struct {
 // Coordinator runs requests. Its methods block, and are safe for concurrent use.
 type Coordinator struct {
 	Options
-	writes atomic.Uint32
+	writes  atomic.Uint32
+	tidying atomic.Int32
 }
 
 // New returns a Coordinator.

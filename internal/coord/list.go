@@ -79,6 +79,9 @@ func (o *op) list(prefix, from string, limit int) (Page, error) {
 // surveyAll surveys each of the bucket's routes, for about its share of the limit.
 func (o *op) surveyAll(prefix, from string, limit int) ([]*run, error) {
 	refs := o.config.Bucket(o.key.Bucket).Routes
+	if o.key.Name != "" { // the parts of one upload are all on its route
+		refs = []config.RouteRef{{ID: o.chain.ID}}
+	}
 	runs := make([]*run, len(refs))
 	for i, ref := range refs {
 		runs[i] = &run{route: ref.ID}

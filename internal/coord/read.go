@@ -106,7 +106,7 @@ func (c *Coordinator) Read(req Read) (*File, error) {
 		}
 		if req.Range != nil {
 			if offset, length := req.Range(&file.Record); length > 0 {
-				file.Body, err = r.open(&file.Record, offset, length)
+				file.Body, err = r.openFile(&file.Record, offset, length)
 			}
 		}
 		return err

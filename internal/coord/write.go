@@ -24,14 +24,13 @@ type writer struct {
 	sent bool
 	// rounds is set once the write has to go by ballots.
 	rounds bool
+	// replaced is the manifest of the file that the write last saw, if that had one.
+	replaced *record.Manifest
 }
 
 // Write stores or deletes a file, and returns the version that readers will see.
 func (c *Coordinator) Write(req Write) (record.Version, error) {
-	w := &writer{
-		op: c.newOp(req.Bucket, record.Key{Name: req.Key}), Write: req,
-		id: c.newWriteID(), attempt: uint32(c.Runtime.Uint64()),
-	}
+	w := c.newOp(req.Bucket, record.Key{Name: req.Key}).writer(req)
 	if r := req.Reserved; r != nil {
 		w.key.Bucket, w.id, w.first, w.floor, w.pinned = r.Bucket, r.Version.Write, r.Version, r.Floor, true
 		w.value.Version, w.opened = r.Version, r.Version.Window
@@ -41,12 +40,29 @@ func (c *Coordinator) Write(req Write) (record.Version, error) {
 			return record.Version{}, fmt.Errorf("%w: this server is behind on the config", ErrUnavailable)
 		}
 	}
-	err := w.takeBody()
-	if err == nil {
-		err = w.run(w.pass)
+	return w.write()
+}
+
+// writer returns an attempt at a write to the request's key.
+func (o *op) writer(req Write) *writer {
+	return &writer{op: o, Write: req, id: o.newWriteID(), attempt: uint32(o.Runtime.Uint64())}
+}
+
+func (w *writer) write() (record.Version, error) {
+	if err := w.takeBody(); err != nil {
+		return record.Version{}, err
 	}
+	return w.conclude()
+}
+
+// conclude commits the value, whose body has been taken.
+func (w *writer) conclude() (record.Version, error) {
+	err := w.run(w.pass)
 	switch {
 	case err == nil:
+		if w.replaced != nil {
+			(&multipart{w.Coordinator, w.key.Bucket, record.Upload{File: w.key.Name, ID: w.replaced.Upload}}).tidySoon()
+		}
 		return w.value.Origin, nil
 	case w.sent:
 		err = fmt.Errorf("%w: %w", ErrIndeterminate, err)
@@ -74,7 +90,8 @@ func (w *writer) takeBody() (err error) {
 	if err := w.route(); err != nil || w.Body == nil {
 		return err
 	}
-	if w.Size <= record.InlineLimit {
+	// A manifest can name only blobs, so no part is inline.
+	if w.Size == 0 || w.Size <= record.InlineLimit && !record.Internal(w.key.Name) {
 		w.value.Inline, err = readBody(w.Body, w.Size)
 	} else if w.bytes, err = w.upload(w.Body, w.Size); err == nil {
 		w.value.Blobs = []record.Blob{w.bytes.blob}
@@ -106,9 +123,10 @@ func (w *writer) pass() error {
 		return w.round()
 	}
 	t, err := w.query(question{room: w.value.Live && !w.sent, confirm: w.If != nil})
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	switch w.replaced = t.winner.Manifest; {
 	case w.If != nil:
 		return w.beforeRounds(t)
 	case !w.pinned:

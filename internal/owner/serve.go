@@ -33,8 +33,11 @@ func (o *Owner) List(l *wire.List) *wire.Reply {
 	return o.read(l.Under, a, err, func(reply *wire.Reply) error {
 		limit := min(max(l.Limit, 1), maxListed)
 		return o.Store.Entries(record.Key{Bucket: a.span.Bucket, Name: max(l.From, l.Prefix)}, func(e *record.Entry) bool {
-			if !strings.HasPrefix(e.Key.Name, l.Prefix) {
+			if !strings.HasPrefix(e.Key.Name, l.Prefix) || record.Internal(e.Key.Name) != record.Internal(l.Prefix) {
 				return false
+			}
+			if m := e.Record.Manifest; m != nil {
+				e.Record.Manifest = &record.Manifest{Upload: m.Upload}
 			}
 			if reply.More = len(reply.Entries) == limit; !reply.More && a.span.Has(e.Key) {
 				reply.Entries = append(reply.Entries, *e)

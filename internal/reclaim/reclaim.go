@@ -36,7 +36,9 @@ type Options struct {
 	Self    config.ServerID
 	// Confirmed reads a key by rule 4.
 	Confirmed func(record.Key, time.Duration) (record.Record, error)
-	Log       *slog.Logger
+	// Tidy is coord.Coordinator.Tidy.
+	Tidy func(record.BucketID, record.Upload) error
+	Log  *slog.Logger
 }
 
 // pass is one walk over the garbage.
@@ -86,21 +88,27 @@ func (p *pass) read(k record.Key, r *config.Route) (confirmed record.Record, err
 	return confirmed, err
 }
 
+// sleepGrace waits for the grace period, or for least if that is longer. It reports whether the server is still running.
+func (o Options) sleepGrace(least time.Duration) bool {
+	for began := o.Runtime.Elapsed(); o.Tasks.Sleep(tick); {
+		if o.Runtime.Elapsed()-began >= max(least, o.Feed.Current().Settings.Grace) {
+			return true
+		}
+	}
+	return false
+}
+
 // Start begins reclaiming in the background.
 func Start(o Options) {
+	o.Tasks.Go(func() { walkUploads(o) })
 	o.Tasks.Go(func() {
 		for {
 			p := &pass{
 				Options: o, aged: o.Feed.Current(), agedHead: o.Store.Head().Seq,
 				marked: map[config.RouteID]bool{}, unreachable: map[config.RouteID]error{},
 			}
-			for began := o.Runtime.Elapsed(); ; {
-				if !o.Tasks.Sleep(tick) {
-					return
-				}
-				if o.Runtime.Elapsed()-began >= o.Feed.Current().Settings.Grace {
-					break
-				}
+			if !o.sleepGrace(0) {
+				return
 			}
 			for _, step := range []func() error{p.forgetLitter, p.dropBlobs} {
 				if err := step(); err != nil {

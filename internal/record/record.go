@@ -24,7 +24,14 @@ type Key struct {
 }
 
 // Hash places a key name in its bucket's hash space. Stored data and clients depend on it, so it never changes.
-func Hash(name string) uint64 { return xxhash.Sum64String(name) }
+// An upload and its parts hash as their file does, so no split parts them.
+func Hash(name string) uint64 {
+	if Internal(name) {
+		u, _ := ParseInternal(name)
+		name = u.File
+	}
+	return xxhash.Sum64String(name)
+}
 
 // Compare orders keys by bucket, then by the bytes of the name.
 func (k Key) Compare(o Key) int {
@@ -133,13 +140,16 @@ type Record struct {
 	Live bool // false in a tombstone
 	Size int64
 	Meta Meta
-	// The body is Inline if there are no Blobs. Reads that do not ask for the body leave Inline empty.
-	Inline []byte `msg:",zerocopy"`
-	Blobs  []Blob
+	// The body is Inline if there are no Blobs and no Manifest. Reads that do not ask for the body leave Inline empty.
+	Inline   []byte `msg:",zerocopy"`
+	Blobs    []Blob
+	Manifest *Manifest
 }
 
 // LacksInline reports whether this is a copy of an inline record that was read without its body.
-func (r *Record) LacksInline() bool { return len(r.Blobs) == 0 && int64(len(r.Inline)) != r.Size }
+func (r *Record) LacksInline() bool {
+	return len(r.Blobs) == 0 && r.Manifest == nil && int64(len(r.Inline)) != r.Size
+}
 
 // Entry is all that a server keeps for a key: the highest record and the highest promise.
 type Entry struct {

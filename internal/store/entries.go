@@ -95,7 +95,7 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 		t.put(entries.key(k), next)
 	}
 	t.repoint(k, old.Body, next.Body)
-	t.resize(k.Bucket, sizeOf(&old.Record), sizeOf(&next.Record))
+	t.resize(k.Bucket, sizeOf(k, &old.Record), sizeOf(k, &next.Record))
 	if floor := next.litterFloor(); floor > 0 {
 		t.put(litter.key(k), &litterRow{floor, next.Seq})
 	} else if old.litterFloor() > 0 {

@@ -20,12 +20,12 @@ func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
 	defer b.mu.Unlock()
 	b.files += more.Files
 	r := b.rows[bucket]
-	if b.rows[bucket] = (sizeRow{r.Files + more.Files, r.Bytes + more.Bytes}); r.Files+more.Files == 0 {
+	if b.rows[bucket] = (sizeRow{r.Files + more.Files, r.Bytes + more.Bytes}); b.rows[bucket] == (sizeRow{}) {
 		delete(b.rows, bucket)
 	}
 }
 
-// Size returns how many live records the store has in a bucket, and the sum of their sizes.
+// Size returns how many files the store has in a bucket, and the bytes of those and of unfinished uploads.
 // Voided records count until they have been erased.
 func (s *Store) Size(b record.BucketID) (files, bytes int64) {
 	s.sizes.mu.Lock()
@@ -40,9 +40,15 @@ func (s *Store) Erasing(b record.BucketID) bool {
 	return len(voids) > 0
 }
 
-func sizeOf(r *record.Record) sizeRow {
-	if !r.Live {
+// sizeOf counts a multipart file's bytes with its parts, so that they count from their upload on, and only once.
+func sizeOf(k record.Key, r *record.Record) sizeRow {
+	switch {
+	case !r.Live:
 		return sizeRow{}
+	case record.Internal(k.Name):
+		return sizeRow{0, r.Size}
+	case r.Manifest != nil:
+		return sizeRow{1, 0}
 	}
 	return sizeRow{1, r.Size}
 }
@@ -58,7 +64,7 @@ func (t *txn) saveSizes() {
 	changed := t.s.scratch.buckets
 	slices.Sort(changed)
 	for _, bucket := range slices.Compact(changed) {
-		if files, bytes := t.s.Size(bucket); files > 0 {
+		if files, bytes := t.s.Size(bucket); files > 0 || bytes > 0 {
 			t.put(sizes.number(uint64(bucket)), &sizeRow{files, bytes})
 		} else {
 			t.delete(sizes.number(uint64(bucket)))

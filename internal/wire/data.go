@@ -37,8 +37,8 @@ type Commit struct {
 	Record record.Record
 }
 
-// List asks for the route's first Limit entries with a prefix, from a name on, tombstones included and inline bodies
-// left out. More says whether the answer was cut short.
+// List asks for the route's first Limit entries with a prefix, from a name on, tombstones included. Inline bodies and
+// the parts of manifests are left out, and so are internal names unless the prefix is one. More says whether the answer was cut short.
 type List struct {
 	Under        Under
 	Prefix, From string

@@ -1,0 +1,78 @@
+package coord
+
+import (
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/record"
+)
+
+const (
+	// maxTidying bounds the uploads that requests have left to be tidied. Package reclaim finds any others.
+	maxTidying = 16
+	// partDeleters is how many parts of one upload are being deleted at once.
+	partDeleters = 8
+)
+
+// Expired reports whether an upload has outlived the cluster's setting.
+func Expired(id record.UploadID, now time.Time, expiry time.Duration) bool {
+	return expiry > 0 && now.Sub(id.Created()) > expiry
+}
+
+// Tidy ends an upload that has expired. If the upload has ended, it deletes the parts that its file does not name.
+// Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
+func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
+	m := &multipart{c, bucket, u}
+	state, err := m.read(m.Name())
+	if err != nil {
+		return err
+	}
+	if state.Live {
+		if !Expired(u.ID, c.Runtime.Now(), c.Config().Settings.UploadExpiry) {
+			return nil
+		}
+		if _, err := m.swap(state.Origin, Write{}); err != nil {
+			return err
+		}
+	}
+	// The upload has ended, so this read settles every Complete that may still send its record. See complete.
+	file, err := m.read(m.File)
+	if err != nil {
+		return err
+	}
+	var unnamed []string
+	if err := m.eachPart(m.PartsPrefix(), "", func(p Part) bool {
+		if !file.Manifest.Names(u.ID, p.Part) {
+			unnamed = append(unnamed, u.PartName(p.Part))
+		}
+		return true
+	}); err != nil {
+		return err
+	}
+	var failure atomic.Pointer[error]
+	env.Each(c.Runtime, unnamed, partDeleters, func(name string) {
+		if failure.Load() != nil {
+			return
+		}
+		if _, err := m.op(name).writer(Write{}).write(); err != nil {
+			failure.Store(&err)
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// tidySoon frees an upload's parts without holding up the request that made them garbage.
+func (m *multipart) tidySoon() {
+	if m.tidying.Add(1) > maxTidying {
+		m.tidying.Add(-1)
+		return
+	}
+	m.Runtime.Go(func() {
+		defer m.tidying.Add(-1)
+		_ = m.Tidy(m.bucket, m.Upload) // package reclaim tries again
+	})
+}
