@@ -28,7 +28,7 @@ type serverFlags struct {
 	leave                         stopFlags
 	name, zone, dir               string
 	listen, peerListen, advertise string
-	controls                      []string
+	controls, domains             []string
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
@@ -56,6 +56,7 @@ func serverCommand() *cobra.Command {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
+	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket, besides localhost and the advertised host")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	f.register(cmd)
@@ -174,6 +175,7 @@ func (f *serverFlags) serveS3(
 	front := s3.NewServer(s3.Options{
 		Backend: node.Coordinator(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
 		ReservationKey: key.Key("reservations"), Now: node.Runtime.Now, Log: log,
+		Multipart: node.Coordinator(), Domains: s3.Domains(node.Endpoint, f.domains),
 		Observe: requests.Observe, Stopping: &f.leave.stopping,
 	})
 	failed := make(chan error, 1)

@@ -22,6 +22,7 @@ type body struct {
 	share
 	source     io.Reader
 	chunks     *sigv4.ChunkReader // the source, if the body is aws-chunked
+	pipe       *io.PipeReader     // the source, if the body is that of a copy
 	size, left int64
 
 	md5, sha256         hash.Hash // sha256 is nil unless the signature covers the body's hash
@@ -29,7 +30,7 @@ type body struct {
 	checksum            *checksum
 }
 
-// openBody checks all that the headers say about the body, and waits for the memory to read it. The caller releases it.
+// openBody checks all that the headers say about the body, and waits for the memory to read it. The caller closes it.
 func (q *request) openBody(limit int64) (*body, error) {
 	b := &body{source: q, md5: md5.New()}
 	var err error
@@ -52,8 +53,34 @@ func (q *request) openBody(limit int64) (*body, error) {
 		b.chunks = sigv4.NewChunkReader(q, q.payload)
 		b.source = b.chunks
 	}
+	return b, q.admit(b)
+}
+
+// admit waits for the memory to read a body.
+func (q *request) admit(b *body) (err error) {
 	b.share, err = q.uploads.admit(q.r.Context(), q.bucket, b.size)
-	return b, err
+	return err
+}
+
+// close gives back all that the body holds.
+func (b *body) close() {
+	if b.release(); b.pipe != nil {
+		_ = b.pipe.Close()
+	}
+}
+
+// needChecksum makes sure that the body gets a checksum of one kind. It comes before the first Read.
+func (b *body) needChecksum(algorithm string) error {
+	a, err := algorithmNamed(algorithm)
+	if err != nil {
+		return err
+	}
+	if b.checksum == nil {
+		b.checksum = &checksum{Hash: a.new(), name: a.storedName()}
+	} else if b.checksum.name != a.storedName() {
+		return badRequest("InvalidRequest", "The upload was created for "+a.name()+", but this part comes with "+b.checksum.name+".")
+	}
+	return nil
 }
 
 func (q *request) bodySize(limit int64) (int64, error) {
@@ -98,6 +125,9 @@ func (b *body) Read(p []byte) (int, error) {
 
 func readFailure(err error) error {
 	if _, ok := errors.AsType[*sigv4.Error](err); ok {
+		return err
+	}
+	if _, ok := errors.AsType[*apiError](err); ok {
 		return err
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {

@@ -31,13 +31,13 @@ func (q *request) createBucket() error {
 	if err != nil {
 		return err
 	}
-	defer b.release()
+	defer b.close()
 	var settings struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
 		Unknown            *xml.Name `xml:",any"`
 	}
-	if err := decodeXML(b, &settings); err != nil {
+	if err := decodeXML(b, maxXMLTags, &settings); err != nil {
 		return err
 	}
 	if settings.Unknown != nil {

@@ -6,11 +6,15 @@ import (
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/xml"
 	"hash"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"github.com/minio/crc64nvme"
+
+	"baton.example/baton/internal/record"
 )
 
 const (
@@ -20,21 +24,103 @@ const (
 	algorithmHeader    = checksumPrefix + "Algorithm" // minio-go's name for the next
 	sdkAlgorithmHeader = "X-Amz-Sdk-Checksum-Algorithm"
 	fullObject         = "FULL_OBJECT"
+	composite          = "COMPOSITE"
 )
 
 type checksumAlgorithm struct {
-	header string
-	new    func() hash.Hash
+	header     string
+	new        func() hash.Hash
+	polynomial polynomial // zero unless it is a CRC
 }
 
 func checksumAlgorithms() [5]checksumAlgorithm {
 	return [...]checksumAlgorithm{
-		{checksumPrefix + "Crc32", func() hash.Hash { return crc32.NewIEEE() }},
-		{checksumPrefix + "Crc32c", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }},
-		{checksumPrefix + "Crc64nvme", func() hash.Hash { return crc64nvme.New() }},
-		{checksumPrefix + "Sha1", sha1.New},
-		{checksumPrefix + "Sha256", sha256.New},
+		{checksumPrefix + "Crc32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
+		{checksumPrefix + "Crc32c", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
+		{checksumPrefix + "Crc64nvme", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
+		{checksumPrefix + "Sha1", sha1.New, 0},
+		{checksumPrefix + "Sha256", sha256.New, 0},
 	}
+}
+
+func (a checksumAlgorithm) name() string { return strings.ToUpper(a.header[len(checksumPrefix):]) }
+
+func (a checksumAlgorithm) storedName() string { return strings.ToLower(a.header) }
+
+func algorithmNamed(name string) (checksumAlgorithm, error) {
+	for _, a := range checksumAlgorithms() {
+		if strings.EqualFold(name, a.name()) {
+			return a, nil
+		}
+	}
+	return checksumAlgorithm{}, badRequest("InvalidRequest", "x-amz-checksum-algorithm must be CRC32, CRC32C, CRC64NVME, SHA1 or SHA256.")
+}
+
+// multipartTypes returns the ways in which S3 makes a file's checksum of its parts', the default first.
+func (a checksumAlgorithm) multipartTypes() []string {
+	switch a.polynomial {
+	case 0:
+		return []string{composite}
+	case crc64nvme.NVME:
+		return []string{fullObject}
+	}
+	return []string{composite, fullObject}
+}
+
+func isChecksum(h record.Header) bool { return strings.HasPrefix(h.Name, "x-amz-checksum-") }
+
+// storedChecksum returns the checksum among a record's headers, or the zero Header.
+func storedChecksum(headers []record.Header) record.Header {
+	if i := slices.IndexFunc(headers, isChecksum); i >= 0 {
+		return headers[i]
+	}
+	return record.Header{}
+}
+
+// checksumTypeOf tells a composite checksum by the count of parts that ends it. Base64 has no "-".
+func checksumTypeOf(meta record.Meta) string {
+	switch sum := storedChecksum(meta.Headers); {
+	case sum.Name == "":
+		return ""
+	case strings.Contains(sum.Value, "-"):
+		return composite
+	}
+	return fullObject
+}
+
+// setChecksum sets the checksum of a file or of one of its parts, if there is one.
+func (q *request) setChecksum(sum record.Header, of record.Meta) {
+	if sum.Value != "" {
+		q.set(sum.Name, sum.Value)
+		q.set(checksumTypeHeader, checksumTypeOf(of))
+	}
+}
+
+// checksumElement is a checksum in XML, such as <ChecksumCRC32>. One with no value is left out.
+type checksumElement struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}
+
+func elementFor(sum record.Header) checksumElement {
+	return checksumElement{xml.Name{Local: "Checksum" + strings.ToUpper(sum.Name[min(len(checksumPrefix), len(sum.Name)):])}, sum.Value}
+}
+
+func (c checksumElement) MarshalXML(e *xml.Encoder, _ xml.StartElement) error {
+	if c.Value == "" {
+		return nil
+	}
+	return e.EncodeElement(c.Value, xml.StartElement{Name: c.XMLName})
+}
+
+// fileChecksum is a file's checksum and its type in XML.
+type fileChecksum struct {
+	Checksum     checksumElement
+	ChecksumType string `xml:",omitempty"`
+}
+
+func fileChecksumOf(meta record.Meta) fileChecksum {
+	return fileChecksum{elementFor(storedChecksum(meta.Headers)), checksumTypeOf(meta)}
 }
 
 // checksum is the x-amz-checksum-* that a request gives for its body.
@@ -42,7 +128,7 @@ type checksum struct {
 	hash.Hash
 	name     string // the header's, in lower case
 	trailing bool
-	want     []byte // if trailing, known only after the body
+	want     []byte // if trailing, known only after the body; nil if the checksum is only to be computed
 }
 
 // parseChecksum returns nil if the request gives none.
@@ -57,7 +143,7 @@ func (q *request) parseChecksum() (*checksum, error) {
 		if c != nil || trailing && value != "" {
 			return nil, badRequest("InvalidRequest", "A request may give only one x-amz-checksum-*.")
 		}
-		c = &checksum{Hash: a.new(), name: strings.ToLower(a.header), trailing: trailing}
+		c = &checksum{Hash: a.new(), name: a.storedName(), trailing: trailing}
 		if !trailing {
 			if err := c.expect(value); err != nil {
 				return nil, err
@@ -78,13 +164,15 @@ func (q *request) parseChecksum() (*checksum, error) {
 
 func (c *checksum) expect(value string) (err error) {
 	if c.want, err = base64.StdEncoding.DecodeString(value); err != nil || len(c.want) != c.Size() {
-		return badRequest("InvalidRequest", "The value of "+c.name+" is not a checksum of that kind in base64.")
+		return badRequest("BadDigest", "The value of "+c.name+" is not a checksum of that kind in base64.")
 	}
 	return nil
 }
 
 func (c *checksum) verify() error {
-	if !bytes.Equal(c.Sum(nil), c.want) {
+	if sum := c.Sum(nil); c.want == nil && !c.trailing {
+		c.want = sum
+	} else if !bytes.Equal(sum, c.want) {
 		return badRequest("BadDigest", "The body does not match its "+c.name+".")
 	}
 	return nil

@@ -35,12 +35,28 @@ type readConditions struct {
 	modifiedSince, unmodifiedSince time.Time
 }
 
-func (q *request) parseReadConditions() (c readConditions, err error) {
-	c = readConditions{match: q.header("If-Match"), noneMatch: q.header("If-None-Match"), ifRange: q.header("If-Range")}
-	if c.modifiedSince, err = q.dateHeader("If-Modified-Since"); err != nil {
+// conditionHeaders names the headers that give a read's conditions.
+type conditionHeaders struct{ match, noneMatch, modifiedSince, unmodifiedSince string }
+
+func ownConditions() conditionHeaders {
+	return conditionHeaders{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since"}
+}
+
+func sourceConditions() conditionHeaders {
+	const prefix = copySourceHeader + "-If-"
+	return conditionHeaders{prefix + "Match", prefix + "None-Match", prefix + "Modified-Since", prefix + "Unmodified-Since"}
+}
+
+func (n conditionHeaders) all() []string {
+	return []string{n.match, n.noneMatch, n.modifiedSince, n.unmodifiedSince}
+}
+
+func (q *request) parseReadConditions(n conditionHeaders) (c readConditions, err error) {
+	c = readConditions{match: q.header(n.match), noneMatch: q.header(n.noneMatch), ifRange: q.header("If-Range")}
+	if c.modifiedSince, err = q.dateHeader(n.modifiedSince); err != nil {
 		return c, err
 	}
-	c.unmodifiedSince, err = q.dateHeader("If-Unmodified-Since")
+	c.unmodifiedSince, err = q.dateHeader(n.unmodifiedSince)
 	return c, err
 }
 
@@ -82,21 +98,23 @@ func (c *readConditions) allowsRange(r *record.Record) bool {
 func (q *request) writeCondition() (func(*record.Record) error, error) {
 	match, noneMatch := q.r.Header["If-Match"] != nil, q.r.Header["If-None-Match"] != nil
 	switch {
-	case noneMatch && (match || q.header("If-None-Match") != "*"):
-		return nil, notImplemented("If-None-Match on a write, except as * and without If-Match")
+	case noneMatch && match:
+		return nil, notImplemented("If-None-Match together with If-Match on a write")
 	case noneMatch:
-		return ifAbsent, nil
+		return ifNoneMatch(q.header("If-None-Match")), nil
 	case match:
 		return ifMatch(q.header("If-Match")), nil
 	}
 	return nil, nil
 }
 
-func ifAbsent(present *record.Record) error {
-	if present.Live {
-		return coord.ErrPrecondition
+func ifNoneMatch(list string) func(*record.Record) error {
+	return func(present *record.Record) error {
+		if present.Live && etagListed(list, present.Meta.ETag, true) {
+			return coord.ErrPrecondition
+		}
+		return nil
 	}
-	return nil
 }
 
 func ifMatch(list string) func(*record.Record) error {

@@ -57,9 +57,9 @@ func (q *request) deleteObjects() error {
 	if err != nil {
 		return err
 	}
-	defer b.release()
+	defer b.close()
 	var order deleteRequest
-	if err := decodeXML(b, &order); err != nil {
+	if err := decodeXML(b, maxXMLTags, &order); err != nil {
 		return err
 	}
 	if order.Unknown != nil || len(order.Objects) == 0 || len(order.Objects) > maxPageKeys {
@@ -91,7 +91,7 @@ func (q *request) deleteOne(object keyToDelete) error {
 	switch {
 	case object.Unknown != nil:
 		return notImplemented("the element " + object.Unknown.Local)
-	case object.VersionID != "" && object.VersionID != "null":
+	case object.VersionID != "" && object.VersionID != nullVersion:
 		return notImplemented("versioning")
 	case object.Key == "":
 		return invalidArgument("The key is empty.")

@@ -46,6 +46,8 @@ func (q *request) explain(err error) *apiError {
 	switch {
 	case errors.Is(err, coord.ErrNoSuchKey):
 		return &apiError{http.StatusNotFound, "NoSuchKey", "The key does not exist."}
+	case errors.Is(err, coord.ErrNoSuchUpload):
+		return &apiError{http.StatusNotFound, "NoSuchUpload", "The upload does not exist. It may have been completed or aborted, or have expired."}
 	case errors.Is(err, coord.ErrNoSuchBucket):
 		return &apiError{http.StatusNotFound, "NoSuchBucket", "The bucket does not exist."}
 	case errors.Is(err, coord.ErrBucketExists):

@@ -16,6 +16,7 @@ type download struct {
 	conditions readConditions
 	ranged     bool
 	span       byteRange
+	part       uint16 // if not zero, the part to read, counted from 1 whatever numbers the upload gave
 
 	memory  share
 	refusal error // why pick got no memory
@@ -28,11 +29,18 @@ func (q *request) getObject() error {
 	if err != nil {
 		return err
 	}
-	if d.conditions, err = q.parseReadConditions(); err != nil {
+	if d.conditions, err = q.parseReadConditions(ownConditions()); err != nil {
 		return err
 	}
 	if d.ranged {
 		if d.span, err = parseRange(q.header("Range")); err != nil {
+			return err
+		}
+	}
+	if q.query.Has(partNumberParam) {
+		if d.ranged {
+			return badRequest("InvalidRequest", "A request may give Range or partNumber, not both.")
+		} else if d.part, err = q.partNumber(); err != nil {
 			return err
 		}
 	}
@@ -58,6 +66,8 @@ func (d *download) plan(r *record.Record) (status int, offset, length int64) {
 		return http.StatusPreconditionFailed, 0, 0
 	case d.conditions.unchanged(r):
 		return http.StatusNotModified, 0, 0
+	case d.part > 0:
+		return planPart(r, int(d.part))
 	case !d.ranged || !d.conditions.allowsRange(r):
 		return http.StatusOK, 0, r.Size
 	}
@@ -65,6 +75,36 @@ func (d *download) plan(r *record.Record) (status int, offset, length int64) {
 		return http.StatusRequestedRangeNotSatisfiable, 0, 0
 	}
 	return http.StatusPartialContent, offset, length
+}
+
+// planPart takes a file that was sent whole as its own only part.
+func planPart(r *record.Record, part int) (status int, offset, length int64) {
+	switch {
+	case r.Manifest == nil && part == 1:
+		length = r.Size
+	case r.Manifest == nil || part > len(r.Manifest.Parts):
+		return http.StatusBadRequest, 0, 0
+	default:
+		for _, p := range r.Manifest.Parts[:part] {
+			offset, length = offset+length, p.Blob.Size
+		}
+	}
+	if length == 0 {
+		return http.StatusOK, 0, 0 // no Content-Range can say "nothing"
+	}
+	return http.StatusPartialContent, offset, length
+}
+
+// checksum returns that of the bytes sent, if one is stored. SDKs check whatever body they get against it.
+func (d *download) checksum(r *record.Record, status int) record.Header {
+	switch {
+	case status == http.StatusNotModified:
+	case d.part > 0 && r.Manifest != nil:
+		return partChecksum(r, r.Manifest.Parts[d.part-1])
+	case d.part > 0 || status == http.StatusOK:
+		return storedChecksum(r.Meta.Headers)
+	}
+	return record.Header{}
 }
 
 // pick is the one moment at which the size is known and no bytes are held yet, so admission happens here.
@@ -83,6 +123,8 @@ func (d *download) send(file *coord.File, overrides []record.Header) error {
 	switch status {
 	case http.StatusPreconditionFailed:
 		return coord.ErrPrecondition
+	case http.StatusBadRequest:
+		return invalidPart(int(d.part), "is past the file's last")
 	case http.StatusRequestedRangeNotSatisfiable:
 		d.set("Content-Range", fmt.Sprintf("bytes */%d", file.Size))
 		return &apiError{status, "InvalidRange", "The range holds no byte of the file."}
@@ -94,9 +136,14 @@ func (d *download) send(file *coord.File, overrides []record.Header) error {
 	d.set("Accept-Ranges", "bytes")
 	d.set("Content-Length", strconv.FormatInt(length, 10))
 	d.set("Content-Type", "binary/octet-stream")
-	// SDKs check whatever body they get against a checksum, so only the whole file may carry one.
-	d.setStored(file.Meta.Headers, status == http.StatusOK && d.header(checksumModeHeader) == "ENABLED")
-	d.setStored(overrides, false)
+	d.setStored(file.Meta.Headers)
+	d.setStored(overrides)
+	if d.header(checksumModeHeader) == "ENABLED" {
+		d.setChecksum(d.checksum(&file.Record, status), file.Meta)
+	}
+	if d.part > 0 && file.Manifest != nil {
+		d.set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(file.Manifest.Parts)))
+	}
 	_ = d.respond(status)
 	if file.Body == nil {
 		return nil

@@ -30,9 +30,12 @@ func parsePageToken(token string) (string, error) {
 
 // count returns a parameter that limits a page. It is at most the given default.
 func (q *request) count(name string, most int) (int, error) {
-	text, ok := q.query.Lookup(name)
-	if !ok {
-		return most, nil
+	return parseCount(name, q.query.Get(name), most, most)
+}
+
+func parseCount(name, text string, absent, most int) (int, error) {
+	if text == "" {
+		return absent, nil
 	}
 	n, err := strconv.ParseUint(text, 10, 31)
 	if err != nil {
@@ -70,8 +73,8 @@ func (l *objectList) encode(key string) exactText {
 	return exactText(key)
 }
 
-// listObjects lists the keys that are above after, or, if from is given, that are not below from.
-func (q *request) listObjects(after, from string, filesOwner *owner) (*objectList, *walk, error) {
+// newWalk reads the parameters that all listings share. It returns the walk, and the head of the answer.
+func (q *request) newWalk(after, from, limitParam string) (*walk, *objectList, error) {
 	w := &walk{prefix: q.query.Get("prefix"), delimiter: q.query.Get("delimiter"), from: from}
 	for _, text := range []string{w.prefix, w.delimiter, after} {
 		if len(text) > maxKeyBytes || !utf8.ValidString(text) {
@@ -83,11 +86,22 @@ func (q *request) listObjects(after, from string, filesOwner *owner) (*objectLis
 		return nil, nil, invalidArgument("encoding-type must be url.")
 	}
 	var err error
-	if w.limit, err = q.count("max-keys", maxPageKeys); err != nil {
+	if w.limit, err = q.count(limitParam, maxPageKeys); err != nil {
 		return nil, nil, err
 	}
 	if from == "" && after != "" {
 		w.skip(after)
+	}
+	l := &objectList{Name: q.bucket, MaxKeys: w.limit, EncodingType: encoding}
+	l.Prefix, l.Delimiter = l.encode(w.prefix), l.encode(w.delimiter)
+	return w, l, nil
+}
+
+// listObjects lists the keys that are above after, or, if from is given, that are not below from.
+func (q *request) listObjects(after, from string, filesOwner *owner) (*objectList, *walk, error) {
+	w, l, err := q.newWalk(after, from, "max-keys")
+	if err != nil {
+		return nil, nil, err
 	}
 	if w.limit == 0 {
 		err = q.Backend.HeadBucket(q.bucket)
@@ -102,8 +116,7 @@ func (q *request) listObjects(after, from string, filesOwner *owner) (*objectLis
 	if err != nil {
 		return nil, nil, err
 	}
-	l := &objectList{Name: q.bucket, MaxKeys: w.limit, EncodingType: encoding, IsTruncated: w.truncated}
-	l.Prefix, l.Delimiter = l.encode(w.prefix), l.encode(w.delimiter)
+	l.IsTruncated = w.truncated
 	for _, f := range w.files {
 		l.Contents = append(l.Contents, listedFile{
 			l.encode(f.Name), modified(&f.Record).Format(xmlTimeFormat), quoted(f.Record.Meta.ETag), f.Record.Size, storageClass, filesOwner,

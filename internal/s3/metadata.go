@@ -84,18 +84,11 @@ func (q *request) overrides() ([]record.Header, error) {
 	return headers, nil
 }
 
-// setStored sets a file's stored headers on the response. Its checksum is among them only if asked for.
-func (q *request) setStored(headers []record.Header, withChecksum bool) {
+// setStored sets a file's stored headers on the response, but for its checksum.
+func (q *request) setStored(headers []record.Header) {
 	for _, h := range headers {
-		if !strings.HasPrefix(h.Name, "x-amz-checksum-") {
+		if !isChecksum(h) {
 			q.set(h.Name, h.Value)
-		} else if withChecksum {
-			q.setChecksum(h.Name, h.Value)
 		}
 	}
-}
-
-func (q *request) setChecksum(name, value string) {
-	q.set(name, value)
-	q.set(checksumTypeHeader, fullObject)
 }

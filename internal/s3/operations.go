@@ -18,6 +18,7 @@ const (
 	onService target = iota
 	onBucket
 	onKey
+	onCopy // a key, and a source in a header
 )
 
 // operation is one S3 call, with everything that it honours. A request that holds anything else is refused.
@@ -38,22 +39,39 @@ func operations() []operation {
 	for _, a := range checksumAlgorithms() {
 		digests = append(digests, a.header)
 	}
-	writeConditions := []string{"If-Match", "If-None-Match", extension.ReservationHeader}
+	conditions := []string{"If-Match", "If-None-Match"}
+	writeConditions := slices.Concat(conditions, []string{extension.ReservationHeader})
 	putHeaders := slices.Concat(digests, writeConditions, []string{metadataPrefix})
-	readHeaders := []string{"Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", checksumModeHeader}
-	var overrides []string
+	readHeaders := append(ownConditions().all(), "Range", "If-Range", checksumModeHeader)
+	sourceHeaders := append(sourceConditions().all(), copySourceHeader)
+	copyHeaders := slices.Concat(sourceHeaders, conditions, []string{metadataPrefix, directiveHeader, algorithmHeader})
+	completeHeaders := slices.Concat(digests, conditions, []string{checksumTypeHeader, objectSizeHeader})
+	partNumber := []string{partNumberParam}
+	readParams := []string{partNumberParam}
 	for _, name := range contentHeaders() {
-		overrides = append(overrides, overridePrefix+strings.ToLower(name))
+		readParams = append(readParams, overridePrefix+strings.ToLower(name))
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return []operation{
-		{onKey, http.MethodGet, "", needsRead, (*request).getObject, overrides, readHeaders},
-		{onKey, http.MethodHead, "", needsRead, (*request).getObject, overrides, readHeaders},
+		{onKey, http.MethodGet, uploadIDParam, needsWrite, (*request).listParts, []string{"max-parts", "part-number-marker"}, nil},
+		{onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes, nil, []string{attributesHeader, maxPartsHeader, partMarkerHeader}},
+		{onKey, http.MethodGet, "tagging", needsRead, (*request).getTagging, nil, nil},
+		{onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart, partNumber, digests},
+		{onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},
+		{onKey, http.MethodPost, uploadIDParam, needsWrite, (*request).completeUpload, nil, completeHeaders},
+		{onKey, http.MethodPost, "uploads", needsWrite, (*request).createUpload, nil, []string{metadataPrefix, algorithmHeader, checksumTypeHeader}},
+		{onCopy, http.MethodPut, uploadIDParam, needsWrite, (*request).copyPart, partNumber, slices.Concat(sourceHeaders, []string{copyRangeHeader})},
+		{onCopy, http.MethodPut, "", needsWrite, (*request).copyObject, nil, copyHeaders},
+		{onKey, http.MethodGet, "", needsRead, (*request).getObject, readParams, readHeaders},
+		{onKey, http.MethodHead, "", needsRead, (*request).getObject, readParams, readHeaders},
 		{onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
 		{onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, nil, writeConditions},
 		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, nil, nil},
 		{onBucket, http.MethodGet, extension.RoutesParam, needsRead, (*request).getRoutes, nil, nil},
 		{onBucket, http.MethodGet, "location", needsRead, (*request).getBucketLocation, nil, nil},
+		{onBucket, http.MethodGet, "uploads", needsRead, (*request).listUploads, []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
+		{onBucket, http.MethodGet, "versioning", needsRead, (*request).getVersioning, nil, nil},
+		{onBucket, http.MethodGet, "versions", needsRead, (*request).listVersions, slices.Concat(listParams, []string{"key-marker", "version-id-marker"}), nil},
 		{onBucket, http.MethodGet, "list-type", needsRead, (*request).listObjectsV2, slices.Concat(listParams, []string{"continuation-token", "start-after", "fetch-owner"}), nil},
 		{onBucket, http.MethodGet, "", needsRead, (*request).listObjectsV1, slices.Concat(listParams, []string{"marker"}), nil},
 		{onBucket, http.MethodHead, "", needsRead, (*request).headBucket, nil, nil},
@@ -67,7 +85,9 @@ func operations() []operation {
 // operation picks the request's operation, and makes sure that it honours all of the request.
 func (q *request) operation() (*operation, error) {
 	on := onService
-	if q.key != "" {
+	if q.key != "" && q.r.Header[copySourceHeader] != nil {
+		on = onCopy
+	} else if q.key != "" {
 		on = onKey
 	} else if q.bucket != "" {
 		on = onBucket
@@ -81,20 +101,15 @@ func (q *request) operation() (*operation, error) {
 			return op, q.screenHeaders(op)
 		}
 	}
-	if q.query.Has("uploads") || q.query.Has("uploadId") {
-		return nil, notImplemented(multipart)
-	}
 	return nil, notImplemented("this " + q.r.Method + " request")
 }
-
-const multipart = "multipart uploads; send the file in one PUT of at most 5 GiB"
 
 // screenParams also turns x-amz-* parameters into the headers that they stand for in a presigned URL.
 func (q *request) screenParams(op *operation) error {
 	for _, p := range q.query {
 		switch {
 		case p.Name == op.selector, slices.Contains(op.params, p.Name), sigv4.IsAuthParam(p.Name):
-		case p.Name == "versionId" && p.Value == "null" && op.target == onKey: // an unversioned file's only version
+		case p.Name == "versionId" && p.Value == nullVersion && op.target == onKey: // an unversioned file's only version
 		case strings.HasPrefix(strings.ToLower(p.Name), "x-amz-"):
 			if !httpguts.ValidHeaderFieldName(p.Name) || !httpguts.ValidHeaderFieldValue(p.Value) {
 				return invalidArgument("The parameter " + p.Name + " is not valid as a header.")
@@ -103,8 +118,6 @@ func (q *request) screenParams(op *operation) error {
 				q.r.Header.Add(p.Name, p.Value)
 			}
 		case strings.HasPrefix(p.Name, "x-"): // S3 leaves these to clients, and SDKs send x-id
-		case p.Name == "uploads", p.Name == "uploadId", p.Name == "partNumber":
-			return notImplemented(multipart)
 		default:
 			return notImplemented("the parameter " + p.Name + " on this request")
 		}
@@ -149,6 +162,10 @@ func statesDefault(name, value string) bool {
 		return strings.EqualFold(value, "false")
 	case "X-Amz-Object-Ownership":
 		return value == "BucketOwnerEnforced"
+	case "X-Amz-Bypass-Governance-Retention": // nothing is ever retained
+		return true
+	case "X-Amz-Tagging-Directive": // no file has tags, and a request cannot give any
+		return value == "COPY" || value == "REPLACE"
 	case checksumTypeHeader:
 		return value == fullObject
 	}

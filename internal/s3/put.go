@@ -37,7 +37,20 @@ func (q *request) putObject() error {
 	if err != nil {
 		return err
 	}
-	defer b.release()
+	defer b.close()
+	q.carry(&write, b, &meta)
+	version, err := q.Backend.Write(write)
+	if err != nil {
+		return err
+	}
+	q.set("ETag", quoted(meta.ETag))
+	q.set(extension.VersionHeader, version.String())
+	q.setChecksum(storedChecksum(meta.Headers), meta)
+	return q.respond(http.StatusOK)
+}
+
+// carry gives a write its body. Once that has been read and checked, meta is completed and describes it.
+func (q *request) carry(write *coord.Write, b *body, meta *record.Meta) {
 	write.Body, write.Size = b, b.size
 	write.Describe = func() (_ record.Meta, err error) {
 		if meta.ETag, err = b.finish(); err != nil {
@@ -47,16 +60,6 @@ func (q *request) putObject() error {
 			meta.Headers = append(meta.Headers, record.Header{Name: b.checksum.name, Value: b.checksum.value()})
 		}
 		meta.Modified = q.Now().UnixNano()
-		return meta, nil
+		return *meta, nil
 	}
-	version, err := q.Backend.Write(write)
-	if err != nil {
-		return err
-	}
-	q.set("ETag", quoted(meta.ETag))
-	q.set(extension.VersionHeader, version.String())
-	if b.checksum != nil {
-		q.setChecksum(b.checksum.name, b.checksum.value())
-	}
-	return q.respond(http.StatusOK)
 }

@@ -78,7 +78,9 @@ func (q *request) serve() (err error) {
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.
 func (q *request) parsePath() error {
 	path, rooted := strings.CutPrefix(q.r.URL.Path, "/")
-	q.bucket, q.key, _ = strings.Cut(path, "/")
+	if q.bucket, q.key = hostBucket(q.r.Host, q.Domains), path; q.bucket == "" {
+		q.bucket, q.key, _ = strings.Cut(path, "/")
+	}
 	if !rooted || q.bucket == "" && path != "" {
 		return badRequest("InvalidURI", "The path must be /, /BUCKET or /BUCKET/KEY.")
 	}

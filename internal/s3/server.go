@@ -30,7 +30,10 @@ type Backend interface {
 
 // Options configure a front end. All but the last two are required.
 type Options struct {
-	Backend     Backend
+	Backend   Backend
+	Multipart Multipart
+	// Domains come from the function of that name. Without any, all requests are in path style.
+	Domains     []string
 	Credentials sigv4.Credentials
 	// ReservationKey protects reservations from forgery. All servers of a cluster need the same one.
 	ReservationKey []byte

@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 )
 
 const (
 	xmlTimeFormat = "2006-01-02T15:04:05.000Z"
-	// maxXMLTags bounds a document's elements and its depth, and so the memory that decoding it takes.
+	// maxXMLTags is enough for every document but a list of parts.
 	maxXMLTags = 16 * maxPageKeys
 )
 
 // decodeXML verifies a whole body and then decodes it into a struct. An empty body leaves the struct as it is.
-func decodeXML(b *body, into any) error {
+// maxTags bounds its elements and its depth, and so the memory that decoding it takes.
+func decodeXML(b *body, maxTags int, into any) error {
 	text := make([]byte, b.size)
 	if _, err := io.ReadFull(b, text); err != nil {
 		return err
@@ -23,7 +25,7 @@ func decodeXML(b *body, into any) error {
 	if _, err := b.finish(); err != nil || len(text) == 0 {
 		return err
 	}
-	if bytes.Count(text, []byte("<")) > maxXMLTags {
+	if bytes.Count(text, []byte("<")) > maxTags {
 		return badRequest("MalformedXML", "The XML has too many elements.")
 	}
 	if err := xml.Unmarshal(text, into); err != nil {
@@ -31,6 +33,8 @@ func decodeXML(b *body, into any) error {
 	}
 	return nil
 }
+
+func xmlTime(t time.Time) string { return t.UTC().Truncate(time.Second).Format(xmlTimeFormat) }
 
 // exactText is a key, or part of one, in a response. encoding/xml would replace the characters that XML 1.0 lacks,
 // and so name another key. Like S3, this writes them as character references.

@@ -1,0 +1,89 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+	"strings"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+)
+
+const (
+	attributesHeader = "X-Amz-Object-Attributes"
+	maxPartsHeader   = "X-Amz-Max-Parts"
+	partMarkerHeader = "X-Amz-Part-Number-Marker"
+)
+
+type objectParts struct {
+	PartsCount int
+	partsPage
+}
+
+func (q *request) getAttributes() error {
+	page, err := newPartsPage(q.header(partMarkerHeader), q.header(maxPartsHeader))
+	if err != nil {
+		return err
+	}
+	file, err := q.Backend.Read(coord.Read{Bucket: q.bucket, Key: q.key})
+	if err != nil {
+		return err
+	}
+	var result struct {
+		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ GetObjectAttributesResponse"`
+		ETag         string   `xml:",omitempty"`
+		Checksum     *fileChecksum
+		ObjectParts  *objectParts
+		StorageClass string `xml:",omitempty"`
+		ObjectSize   *int64
+	}
+	for name := range strings.SplitSeq(q.header(attributesHeader), ",") {
+		switch strings.TrimSpace(name) {
+		case "ETag":
+			result.ETag = file.Meta.ETag
+		case "Checksum":
+			if sum := fileChecksumOf(file.Meta); sum.ChecksumType != "" {
+				result.Checksum = &sum
+			}
+		case "ObjectParts":
+			result.ObjectParts = partsOf(&file.Record, page)
+		case "StorageClass":
+			result.StorageClass = storageClass
+		case "ObjectSize":
+			result.ObjectSize = &file.Size
+		default:
+			return invalidArgument("x-amz-object-attributes must list some of ETag, Checksum, ObjectParts, StorageClass and ObjectSize.")
+		}
+	}
+	q.set("Last-Modified", modified(&file.Record).Format(http.TimeFormat))
+	return q.respondXML(http.StatusOK, result)
+}
+
+// partsOf numbers a file's parts from 1, as a read with partNumber does. It returns nil for a file that was sent whole.
+func partsOf(r *record.Record, page partsPage) *objectParts {
+	if r.Manifest == nil {
+		return nil
+	}
+	parts := r.Manifest.Parts
+	for i := page.PartNumberMarker; i < len(parts); i++ {
+		if !page.add(listedPart{PartNumber: uint16(i + 1), Size: parts[i].Blob.Size, Checksum: elementFor(partChecksum(r, parts[i]))}) {
+			break
+		}
+	}
+	return &objectParts{len(parts), page}
+}
+
+func partChecksum(r *record.Record, p record.Part) record.Header {
+	return record.Header{Name: storedChecksum(r.Meta.Headers).Name, Value: p.Checksum}
+}
+
+// getTagging answers that the file has no tags, since none can be set. The AWS CLI asks before it copies a large file.
+func (q *request) getTagging() error {
+	if _, err := q.Backend.Read(coord.Read{Bucket: q.bucket, Key: q.key}); err != nil {
+		return err
+	}
+	return q.respondXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Tagging"`
+		TagSet  struct{}
+	}{})
+}

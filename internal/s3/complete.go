@@ -1,0 +1,206 @@
+package s3
+
+import (
+	"cmp"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/s3/extension"
+)
+
+const (
+	objectSizeHeader = "X-Amz-Mp-Object-Size"
+	// tagsPerPart allows for a part's number, its ETag, and its checksums, of which some clients also send the empty ones.
+	tagsPerPart = 16
+)
+
+// completion is a CompleteMultipartUpload.
+type completion struct {
+	XMLName xml.Name    `xml:"CompleteMultipartUpload"`
+	Parts   []namedPart `xml:"Part"`
+	Unknown *xml.Name   `xml:",any"`
+
+	etag string
+	// What the client expects of the file. Empty values are absent ones.
+	checksum           record.Header
+	checksumType, size string
+}
+
+type namedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []checksumElement `xml:",any"`
+}
+
+func invalidPart(number int, problem string) error {
+	return badRequest("InvalidPart", fmt.Sprintf("Part %d %s.", number, problem))
+}
+
+func (q *request) parseCompletion() (*completion, error) {
+	c := &completion{checksumType: q.header(checksumTypeHeader), size: q.header(objectSizeHeader)}
+	// Here a checksum header is about the file, and not about the request's body.
+	for _, a := range checksumAlgorithms() {
+		if q.r.Header[a.header] == nil {
+			continue
+		} else if c.checksum.Name != "" {
+			return nil, badRequest("InvalidRequest", "A request may give only one x-amz-checksum-*.")
+		}
+		c.checksum = record.Header{Name: a.storedName(), Value: q.header(a.header)}
+		q.r.Header.Del(a.header)
+	}
+	b, err := q.openBody(maxXMLBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer b.close()
+	if err := decodeXML(b, tagsPerPart*(maxParts+1), c); err != nil {
+		return nil, err
+	}
+	if c.Unknown != nil || len(c.Parts) == 0 || len(c.Parts) > maxParts {
+		return nil, badRequest("MalformedXML", "CompleteMultipartUpload must hold from 1 to 10,000 Part elements, and nothing else.")
+	}
+	sums := md5.New()
+	for i := range c.Parts {
+		p := &c.Parts[i]
+		if i > 0 && p.PartNumber <= c.Parts[i-1].PartNumber {
+			return nil, badRequest("InvalidPartOrder", "The parts must be in ascending order of number.")
+		}
+		// An ETag that is no MD5 matches no part, which assemble reports if the upload exists.
+		p.ETag = strings.Trim(strings.TrimSpace(p.ETag), `"`)
+		sum, _ := hex.DecodeString(p.ETag)
+		sums.Write(sum)
+	}
+	c.etag = fmt.Sprintf("%x-%d", sums.Sum(nil), len(c.Parts))
+	return c, nil
+}
+
+// match returns the stored part that the request names.
+func (p *namedPart) match(stored []coord.Part) (record.Part, error) {
+	i, found := slices.BinarySearchFunc(stored, p.PartNumber, func(s coord.Part, n int) int { return cmp.Compare(int(s.Number), n) })
+	if !found {
+		return record.Part{}, invalidPart(p.PartNumber, "has not been uploaded")
+	} else if stored[i].Meta.ETag != p.ETag {
+		return record.Part{}, invalidPart(p.PartNumber, "has another ETag")
+	}
+	sum := storedChecksum(stored[i].Meta.Headers)
+	for _, given := range p.Checksums {
+		if given.Value != "" && (given.XMLName.Local != elementFor(sum).XMLName.Local || given.Value != sum.Value) {
+			return record.Part{}, invalidPart(p.PartNumber, "was not uploaded with that "+given.XMLName.Local)
+		}
+	}
+	part := stored[i].Part
+	part.Checksum = sum.Value
+	return part, nil
+}
+
+// assemble checks the request against what is stored, and returns the file's parts and headers.
+func (c *completion) assemble(headers []record.Header, stored []coord.Part) ([]record.Part, []record.Header, error) {
+	s, headers := schemeOf(headers)
+	parts, size := make([]record.Part, len(c.Parts)), int64(0)
+	for i := range c.Parts {
+		var err error
+		if parts[i], err = c.Parts[i].match(stored); err != nil {
+			return nil, nil, err
+		}
+		size += parts[i].Blob.Size
+	}
+	for _, p := range parts[:len(parts)-1] {
+		if p.Blob.Size < minPartBytes {
+			return nil, nil, badRequest("EntityTooSmall", fmt.Sprintf("Part %d has %d bytes. Every part but the last needs 5 MiB.", p.Number, p.Blob.Size))
+		}
+	}
+	if c.size != "" && c.size != strconv.FormatInt(size, 10) {
+		return nil, nil, badRequest("InvalidRequest", fmt.Sprintf("The parts have %d bytes, which is not x-amz-mp-object-size.", size))
+	}
+	if c.checksumType != "" && !strings.EqualFold(c.checksumType, s.Type) {
+		return nil, nil, badRequest("BadDigest", "The upload was not created with that x-amz-checksum-type.")
+	}
+	var sum record.Header
+	if s.Algorithm == "" {
+		for i := range parts {
+			parts[i].Checksum = "" // they need not be of one kind
+		}
+	} else {
+		a, err := algorithmNamed(s.Algorithm)
+		if err != nil {
+			return nil, nil, err
+		}
+		if sum, err = a.ofParts(s.Type, parts); err != nil {
+			return nil, nil, err
+		}
+		headers = append(headers, sum)
+	}
+	// The count of parts that ends a composite checksum may be left out.
+	bare, _, _ := strings.Cut(sum.Value, "-")
+	switch given := c.checksum; {
+	case given.Name != "" && given.Name != sum.Name:
+		return nil, nil, badRequest("InvalidRequest", "The upload was not created with the algorithm of "+given.Name+".")
+	case given.Name != "" && given.Value != sum.Value && given.Value != bare:
+		return nil, nil, badRequest("BadDigest", "The file does not match its "+given.Name+".")
+	}
+	return parts, headers, nil
+}
+
+// ofParts returns a file's checksum from those of its parts.
+func (a checksumAlgorithm) ofParts(checksumType string, parts []record.Part) (record.Header, error) {
+	ofSums := a.new()
+	whole := make([]byte, ofSums.Size())
+	for _, p := range parts {
+		sum, err := base64.StdEncoding.DecodeString(p.Checksum)
+		if err != nil || len(sum) != len(whole) {
+			return record.Header{}, fmt.Errorf("part %d was stored without its %s", p.Number, a.name())
+		}
+		if checksumType == composite {
+			ofSums.Write(sum)
+		} else {
+			whole = a.polynomial.join(whole, sum, p.Blob.Size)
+		}
+	}
+	if checksumType == composite {
+		return record.Header{Name: a.storedName(), Value: fmt.Sprint(base64.StdEncoding.EncodeToString(ofSums.Sum(nil)), "-", len(parts))}, nil
+	}
+	return record.Header{Name: a.storedName(), Value: base64.StdEncoding.EncodeToString(whole)}, nil
+}
+
+func (q *request) completeUpload() error {
+	condition, err := q.writeCondition()
+	if err != nil {
+		return err
+	}
+	c, err := q.parseCompletion()
+	if err != nil {
+		return err
+	}
+	file, err := q.Multipart.Complete(coord.Completion{
+		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, If: condition, Abandoned: q.abandoned,
+		Assemble: func(headers []record.Header, stored []coord.Part) ([]record.Part, record.Meta, error) {
+			parts, headers, err := c.assemble(headers, stored)
+			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	location := url.URL{Scheme: "http", Host: q.r.Host, Path: q.r.URL.Path}
+	if q.r.TLS != nil {
+		location.Scheme = "https"
+	}
+	q.set(extension.VersionHeader, file.Origin.String())
+	return q.respondXML(http.StatusOK, struct {
+		XMLName          xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
+		Location, Bucket string
+		Key              exactText
+		ETag             string
+		fileChecksum
+	}{Location: location.String(), Bucket: q.bucket, Key: exactText(q.key), ETag: quoted(c.etag), fileChecksum: fileChecksumOf(file.Meta)})
+}

@@ -1,0 +1,158 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/s3/extension"
+)
+
+// A copy is a read piped into a write. It shares no bytes with its source, which may be on any other route.
+
+const (
+	copyRangeHeader = copySourceHeader + "-Range"
+	directiveHeader = "X-Amz-Metadata-Directive"
+)
+
+// openSource returns the copy's source as a body, and its headers. span is nil for the whole file. The caller closes the body.
+func (q *request) openSource(span *byteRange) (*body, []record.Header, error) {
+	if q.r.ContentLength != 0 {
+		return nil, nil, badRequest("InvalidRequest", "A copy has no body.")
+	}
+	conditions, err := q.parseReadConditions(sourceConditions())
+	if err != nil {
+		return nil, nil, err
+	}
+	b := &body{md5: md5.New()}
+	var refusal error
+	file, err := q.Backend.Read(coord.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
+		if b.release(); conditions.failed(r) || conditions.unchanged(r) {
+			refusal = coord.ErrPrecondition
+		} else if offset, b.size, refusal = copiedRange(span, r.Size); refusal == nil {
+			refusal = q.admit(b)
+		}
+		if refusal != nil {
+			return 0, 0
+		}
+		return offset, b.size
+	}})
+	if err == nil {
+		err = refusal
+	}
+	if err != nil {
+		b.release()
+		return nil, nil, err
+	}
+	if b.left = b.size; file.Body != nil {
+		out, in := io.Pipe()
+		b.source, b.pipe = out, out
+		go func() {
+			if _, err := file.Body.WriteTo(in); err != nil {
+				in.CloseWithError(&apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "The source could not be read to its end. Nothing was stored; try again."})
+			}
+			_ = in.Close()
+		}()
+	}
+	return b, file.Meta.Headers, nil
+}
+
+func copiedRange(span *byteRange, size int64) (offset, length int64, err error) {
+	if length = size; span != nil {
+		if span.last >= size {
+			return 0, 0, badRequest("InvalidRange", fmt.Sprintf("The range ends past the source, which has %d bytes.", size))
+		}
+		offset, length = span.within(size)
+	}
+	if length > maxObjectBytes {
+		return 0, 0, badRequest("InvalidRequest", "One call copies at most 5 GiB. Copy a larger file in parts.")
+	}
+	return offset, length, nil
+}
+
+// copied is the body of the answer to both kinds of copy.
+type copied struct {
+	ETag, LastModified string
+	fileChecksum
+}
+
+func newCopied(meta record.Meta) copied {
+	return copied{quoted(meta.ETag), xmlTime(time.Unix(0, meta.Modified)), fileChecksumOf(meta)}
+}
+
+func (q *request) copyObject() error {
+	write, err := q.newWrite()
+	if err != nil {
+		return err
+	}
+	var meta record.Meta
+	directive, algorithm := q.header(directiveHeader), q.header(algorithmHeader)
+	switch {
+	case directive == "REPLACE":
+		if meta.Headers, err = q.headersToStore(); err != nil {
+			return err
+		}
+	case directive != "" && directive != "COPY":
+		return invalidArgument("x-amz-metadata-directive must be COPY or REPLACE.")
+	case *q.source == source{q.bucket, q.key} && algorithm == "":
+		return badRequest("InvalidRequest", "A copy of a file onto itself must replace its metadata or its checksum.")
+	}
+	b, headers, err := q.openSource(nil)
+	if err != nil {
+		return err
+	}
+	defer b.close()
+	sum := storedChecksum(headers)
+	if directive != "REPLACE" {
+		meta.Headers = slices.DeleteFunc(slices.Clone(headers), func(h record.Header) bool { return h == sum })
+	}
+	if algorithm == "" && sum.Name != "" {
+		algorithm = sum.Name[len(checksumPrefix):]
+	}
+	if algorithm != "" {
+		if err := b.needChecksum(algorithm); err != nil {
+			return err
+		}
+	}
+	q.carry(&write, b, &meta)
+	version, err := q.Backend.Write(write)
+	if err != nil {
+		return err
+	}
+	q.set(extension.VersionHeader, version.String())
+	return q.respondXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
+		copied
+	}{copied: newCopied(meta)})
+}
+
+func (q *request) copyPart() error {
+	var span *byteRange
+	if q.r.Header[copyRangeHeader] != nil {
+		r, err := parseRange(q.header(copyRangeHeader))
+		if err != nil || r.suffix || r.last == math.MaxInt64 {
+			return invalidArgument("x-amz-copy-source-range must be bytes=FIRST-LAST.")
+		}
+		span = &r
+	}
+	meta, err := q.storePart(func() (*body, error) {
+		b, _, err := q.openSource(span)
+		return b, err
+	})
+	if err != nil {
+		return err
+	}
+	result := newCopied(meta)
+	result.ChecksumType = "" // a part has none
+	return q.respondXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyPartResult"`
+		copied
+	}{copied: result})
+}

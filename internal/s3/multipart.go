@@ -1,0 +1,172 @@
+package s3
+
+import (
+	"encoding/base64"
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+)
+
+// Multipart is what the front end needs of a coordinator for multipart uploads.
+type Multipart interface {
+	CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error)
+	WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (coord.Write, error)) error
+	Parts(bucket string, u record.Upload, from uint16, limit int) ([]coord.Part, []record.Header, error)
+	Uploads(bucket, prefix string, from record.Upload, limit int) ([]coord.OpenUpload, error)
+	Complete(coord.Completion) (record.Record, error)
+	Abort(bucket string, u record.Upload) error
+}
+
+const (
+	maxParts     = 10000
+	minPartBytes = 5 << 20 // of every part but the last
+
+	uploadIDParam   = "uploadId"
+	partNumberParam = "partNumber"
+	// uploadIDFormat starts every upload id. It also keeps an id from looking like a flag on a command line.
+	uploadIDFormat = "1."
+)
+
+func uploadIDText(id record.UploadID) string {
+	return uploadIDFormat + base64.RawURLEncoding.EncodeToString(id[:])
+}
+
+func parseUploadID(text string) (id record.UploadID, ok bool) {
+	encoded, ok := strings.CutPrefix(text, uploadIDFormat)
+	raw, err := base64.RawURLEncoding.DecodeString(encoded)
+	return id, copy(id[:], raw) == len(id) && len(raw) == len(id) && ok && err == nil
+}
+
+// upload returns the upload that the request names. A malformed id becomes zero, which no upload has.
+func (q *request) upload() record.Upload {
+	if id, ok := parseUploadID(q.query.Get(uploadIDParam)); ok {
+		return record.Upload{File: q.key, ID: id}
+	}
+	return record.Upload{File: q.key}
+}
+
+func (q *request) partNumber() (uint16, error) {
+	n, err := strconv.ParseUint(q.query.Get(partNumberParam), 10, 16)
+	if err != nil || n < 1 || n > maxParts {
+		return 0, invalidArgument("partNumber must be a number from 1 to 10000.")
+	}
+	return uint16(n), nil
+}
+
+// scheme is how an upload's checksum is made. The zero scheme makes none.
+type scheme struct {
+	Algorithm string `xml:"ChecksumAlgorithm,omitempty"`
+	Type      string `xml:"ChecksumType,omitempty"`
+}
+
+// schemeOf parts an upload's headers into its scheme and those that its file will have.
+func schemeOf(headers []record.Header) (s scheme, rest []record.Header) {
+	for _, h := range headers {
+		switch h.Name {
+		case algorithmHeader:
+			s.Algorithm = h.Value
+		case checksumTypeHeader:
+			s.Type = h.Value
+		default:
+			rest = append(rest, h)
+		}
+	}
+	return s, rest
+}
+
+func (q *request) parseScheme() (scheme, error) {
+	s := scheme{strings.ToUpper(q.header(algorithmHeader)), strings.ToUpper(q.header(checksumTypeHeader))}
+	if s == (scheme{}) {
+		return s, nil
+	}
+	a, err := algorithmNamed(s.Algorithm)
+	if err != nil {
+		return s, err
+	}
+	if types := a.multipartTypes(); s.Type == "" {
+		s.Type = types[0]
+	} else if !slices.Contains(types, s.Type) {
+		return s, badRequest("InvalidRequest", "With "+s.Algorithm+", x-amz-checksum-type must be "+strings.Join(types, " or ")+".")
+	}
+	return s, nil
+}
+
+func (q *request) createUpload() error {
+	headers, err := q.headersToStore()
+	if err != nil {
+		return err
+	}
+	s, err := q.parseScheme()
+	if err != nil {
+		return err
+	}
+	var chosen []record.Header
+	if s.Algorithm != "" {
+		chosen = []record.Header{{Name: algorithmHeader, Value: s.Algorithm}, {Name: checksumTypeHeader, Value: s.Type}}
+	}
+	id, err := q.Multipart.CreateUpload(q.bucket, q.key, append(headers, chosen...))
+	if err != nil {
+		return err
+	}
+	for _, h := range chosen {
+		q.set(h.Name, h.Value)
+	}
+	return q.respondXML(http.StatusOK, struct {
+		XMLName  xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ InitiateMultipartUploadResult"`
+		Bucket   string
+		Key      exactText
+		UploadID string `xml:"UploadId"`
+	}{Bucket: q.bucket, Key: exactText(q.key), UploadID: uploadIDText(id)})
+}
+
+// storePart stores the body that open returns as the request's part. No byte is read for an upload that has ended.
+func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err error) {
+	number, err := q.partNumber()
+	if err != nil {
+		return meta, err
+	}
+	var b *body
+	defer func() {
+		if b != nil {
+			b.close()
+		}
+	}()
+	err = q.Multipart.WritePart(q.bucket, q.upload(), number, func(headers []record.Header) (w coord.Write, err error) {
+		if b, err = open(); err != nil {
+			return w, err
+		}
+		if s, _ := schemeOf(headers); s.Algorithm != "" {
+			if err := b.needChecksum(s.Algorithm); err != nil {
+				return w, err
+			}
+		}
+		w.Abandoned = q.abandoned
+		q.carry(&w, b, &meta)
+		return w, nil
+	})
+	return meta, err
+}
+
+func (q *request) uploadPart() error {
+	meta, err := q.storePart(func() (*body, error) { return q.openBody(maxObjectBytes) })
+	if err != nil {
+		return err
+	}
+	q.set("ETag", quoted(meta.ETag))
+	if sum := storedChecksum(meta.Headers); sum.Name != "" {
+		q.set(sum.Name, sum.Value)
+	}
+	return q.respond(http.StatusOK)
+}
+
+func (q *request) abortUpload() error {
+	if err := q.Multipart.Abort(q.bucket, q.upload()); err != nil {
+		return err
+	}
+	return q.respond(http.StatusNoContent)
+}

@@ -1,0 +1,52 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+)
+
+// nullVersion is the id of a file's only version in a bucket without versioning.
+const nullVersion = "null"
+
+type listedVersion struct {
+	listedFile
+	VersionID string `xml:"VersionId"`
+	IsLatest  bool
+}
+
+func (q *request) listVersions() error {
+	marker, versionMarker := q.query.Get("key-marker"), q.query.Get("version-id-marker")
+	if versionMarker != "" && (versionMarker != nullVersion || marker == "") {
+		return invalidArgument("version-id-marker must be null, and needs a key-marker.")
+	}
+	l, w, err := q.listObjects(marker, "", soleOwner())
+	if err != nil {
+		return err
+	}
+	result := struct {
+		XMLName             xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListVersionsResult"`
+		KeyMarker           exactText
+		VersionIDMarker     string          `xml:"VersionIdMarker"`
+		NextKeyMarker       exactText       `xml:",omitempty"`
+		NextVersionIDMarker string          `xml:"NextVersionIdMarker,omitempty"`
+		Versions            []listedVersion `xml:"Version"`
+		objectList
+	}{KeyMarker: l.encode(marker), VersionIDMarker: versionMarker, objectList: *l}
+	for _, f := range l.Contents {
+		result.Versions = append(result.Versions, listedVersion{f, nullVersion, true})
+	}
+	if result.Contents = nil; w.truncated {
+		result.NextKeyMarker, result.NextVersionIDMarker = l.encode(w.last), nullVersion
+	}
+	return q.respondXML(http.StatusOK, result)
+}
+
+// getVersioning answers as S3 does for a bucket that has never had versioning.
+func (q *request) getVersioning() error {
+	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+		return err
+	}
+	return q.respondXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ VersioningConfiguration"`
+	}{})
+}
