@@ -51,11 +51,11 @@ func (s *writeState) qualify(err error) error {
 }
 
 // reservable reports whether the call is a plain PUT or DELETE of a file. A conditional write has to choose its
-// version in the round that tests its condition, so it cannot have one ahead.
+// version in the round that tests its condition, so it cannot have one ahead. Attempts at a copy may differ.
 func (k *call) reservable() bool {
 	r := k.request
 	return k.key != "" && (r.Method == http.MethodPut || r.Method == http.MethodDelete) &&
-		r.Header["If-Match"] == nil && r.Header["If-None-Match"] == nil &&
+		r.Header["If-Match"] == nil && r.Header["If-None-Match"] == nil && r.Header["X-Amz-Copy-Source"] == nil &&
 		!slices.ContainsFunc(k.query, func(p sigv4.Param) bool {
 			return p.Name != "versionId" && !strings.HasPrefix(strings.ToLower(p.Name), "x-")
 		})
