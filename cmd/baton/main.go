@@ -40,6 +40,6 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(benchCommand(), demoCommand())
 	root.AddCommand(operatorCommands()...)
 	root.AddCommand(serverCommand())
-	root.AddCommand(redeployCommand())
+	root.AddCommand(redeployCommand(), consoleCommand())
 	return root
 }

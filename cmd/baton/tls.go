@@ -12,14 +12,14 @@ import (
 	"baton.example/baton/internal/certs"
 )
 
-// tlsFlags put a server's S3 port behind TLS.
+// tlsFlags put a server's S3 port, or the console, behind TLS.
 type tlsFlags struct {
 	files  certs.Files
 	config *tls.Config // nil for plain HTTP
 }
 
 func (f *tlsFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.files.Cert, "tls-cert", "", "serve S3 over TLS, with the certificate chain in this PEM `file`; a renewed one is taken up within a second")
+	cmd.Flags().StringVar(&f.files.Cert, "tls-cert", "", "serve over TLS, with the certificate chain in this PEM `file`; a renewed one is taken up within a second")
 	cmd.Flags().StringVar(&f.files.Key, "tls-key", "", "the PEM `file` with the certificate's private key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 }

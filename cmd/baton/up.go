@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,11 +63,17 @@ func runUp(cmd *cobra.Command, o local.Options) (err error) {
 		return err
 	}
 	defer cluster.Stop()
+	where, stop, err := serveConsole(cmd, cluster.Cluster, strings.TrimPrefix(cluster.Console, "http://"), &tlsFlags{})
+	if err != nil {
+		return fmt.Errorf("the console: %w", err)
+	}
+	defer stop()
 	cmd.PrintErrf("%d servers are serving, after %.1f s. Ctrl-C stops them.\n  S3 endpoint:  %s (any server's will do)\n  credentials:  in %s\n  to operate:   export BATON_CLUSTER=%[4]s\n",
 		len(cluster.Servers), time.Since(began).Seconds(), cluster.Servers[0].Endpoint, cluster.File)
 	if cluster.CAFile != "" {
 		cmd.PrintErrf("  to trust it:  export AWS_CA_BUNDLE=%s\n", cluster.CAFile)
 	}
+	cmd.PrintErrln("  console:     ", where)
 	<-ctx.Done()
 	return nil
 }

@@ -1,6 +1,9 @@
 package admin
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // CommandOverview answers with an Overview.
 const CommandOverview = "overview"
@@ -38,6 +41,8 @@ type Boundary struct {
 	Settling  int `json:"settling"`   // open
 	Settled   int `json:"settled"`
 	Complete  int `json:"complete"`
+	// OnLoan is those of Settled that cannot complete until a loan is handed back.
+	OnLoan int `json:"on_loan"`
 }
 
 // Traffic is the S3 requests of the last second or so.
@@ -52,4 +57,19 @@ type Traffic struct {
 // Overview gives up sooner than other calls, as its caller asks again anyway.
 func (c *Client) Overview() (*Overview, error) {
 	return call[Overview](c, CommandOverview, struct{}{}, attempt)
+}
+
+// BucketNames returns the first few that start with prefix.
+func (c *Client) BucketNames(prefix string, most int) ([]string, error) {
+	page, err := call[RoutesPage](c, CommandRoutes, RoutesQuery{From: prefix}, attempt)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
+	for _, r := range page.Routes {
+		if r.From == 0 && len(names) < most && strings.HasPrefix(r.Bucket, prefix) {
+			names = append(names, r.Bucket)
+		}
+	}
+	return names, nil
 }

@@ -85,7 +85,9 @@ func (t *timeline) addRoute(r *config.Route, now config.Time) {
 	count := func(w config.Window, state admin.State) {
 		switch b := t.row(t.causeOf(&w, before), w.Start); {
 		case state == admin.Settled:
-			b.Settled++
+			if b.Settled++; r.Last().Loan {
+				b.OnLoan++
+			}
 		case state == admin.Open:
 			b.Settling++
 		case w.Loan || w.Back || w.Owners == before:

@@ -16,13 +16,15 @@ const format = 1
 
 // Cluster is the content of cluster.json. Operator commands need only SecretFile and the controls' addresses.
 type Cluster struct {
-	Format     int       `json:"format"`
-	AccessKey  string    `json:"access_key"`
-	SecretKey  string    `json:"secret_key"`
-	SecretFile string    `json:"secret_file"`
-	CAFile     string    `json:"ca_file,omitempty"` // the authority behind the endpoints' certificates, if the system does not know it
-	Servers    []Process `json:"servers,omitempty"`
-	Controls   []Process `json:"controls"`
+	Format          int       `json:"format"`
+	AccessKey       string    `json:"access_key"`
+	SecretKey       string    `json:"secret_key"`
+	SecretFile      string    `json:"secret_file"`
+	CAFile          string    `json:"ca_file,omitempty"` // the authority behind the endpoints' certificates, if the system does not know it
+	Console         string    `json:"console,omitempty"` // the URL at which baton up serves it
+	ConsolePassword string    `json:"console_password"`
+	Servers         []Process `json:"servers,omitempty"`
+	Controls        []Process `json:"controls"`
 }
 
 // Process is a server or a control member.

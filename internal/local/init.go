@@ -56,6 +56,7 @@ func (c *Cluster) takeSecret(path string, newCluster bool) error {
 	s, err := secret.Load(path)
 	if err == nil {
 		c.AccessKey, c.SecretKey = s.S3Credentials()
+		c.ConsolePassword = s.ConsolePassword()
 	}
 	return err
 }

@@ -108,6 +108,7 @@ func (l *layout) prepare(o Options) (*Cluster, error) {
 
 func (l *layout) describe(o Options) *Cluster {
 	c := &Cluster{Format: format, SecretFile: filepath.Join(o.Dir, secretName)}
+	c.Console = "http://" + loopback(l.Port+PortsFor(l.First)-1)
 	process := func(name string, port, monitor int) Process {
 		return Process{
 			Name: name, Address: loopback(port), Monitor: "http://" + loopback(monitor),

@@ -39,7 +39,7 @@ func TestAGrownClusterKeepsItsAddressesAndSettings(t *testing.T) {
 		t.Error("the credentials changed")
 	}
 
-	ports := []int{7000 + PortsFor(4) - 1} // the console's
+	ports := []int{must(net.ResolveTCPAddr("tcp", strings.TrimPrefix(grown.Console, "http://"))).Port}
 	for _, p := range grown.processes() {
 		peer := must(net.ResolveTCPAddr("tcp", p.Address)).Port
 		other := peer + 1

@@ -95,6 +95,11 @@ func (s Secret) S3Credentials() (access, secretKey string) {
 		hex.EncodeToString(s.derive("s3 secret key"))[:40]
 }
 
+// ConsolePassword returns the password of the web console.
+func (s Secret) ConsolePassword() string {
+	return hex.EncodeToString(s.derive("console password")[:16])
+}
+
 func (s Secret) derive(label string) []byte {
 	return must(hkdf.Key(sha256.New, []byte(s.text()), []byte(salt), label, 32))
 }

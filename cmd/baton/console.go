@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
+	"golang.org/x/term"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/console"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/rpc"
+	"baton.example/baton/internal/secret"
+)
+
+const consoleConnections = 256
+
+func consoleCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "console",
+		Short: "Serve the web console",
+		Long: "Serves a page with the timeline of windows, the servers' health and live waits, from which moves can be scheduled.\n" +
+			"It runs wherever the operator's commands do. Its password is the console_password in cluster.json.",
+		Example: "  baton console\n  baton console --listen :9443 --tls-cert console.pem --tls-key console.key",
+		Args:    cobra.NoArgs,
+	}
+	clusterFlag(cmd)
+	listen := cmd.Flags().String("listen", "127.0.0.1:9090", "the `HOST:PORT` to serve; any but loopback needs TLS")
+	var tls tlsFlags
+	tls.register(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cluster, err := loadCluster(cmd)
+		if err != nil {
+			return err
+		}
+		where, stop, err := serveConsole(cmd, cluster, *listen, &tls)
+		if err != nil {
+			return err
+		}
+		defer stop()
+		cmd.PrintErrln("The console is at", where)
+		<-cmd.Context().Done()
+		return nil
+	}
+	return cmd
+}
+
+// serveConsole returns what to tell the operator. Only a terminal is given a link that signs in, so that no log has one.
+func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tls *tlsFlags) (where string, stop func(), err error) {
+	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	key, err := secret.Load(cluster.SecretFile)
+	if err != nil {
+		return "", nil, err
+	}
+	scheme, err := tls.load(cmd.Context(), log)
+	if err != nil {
+		return "", nil, err
+	}
+	bind, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return "", nil, fmt.Errorf("--listen: %w", err)
+	}
+	if tls.config == nil && !bind.IP.IsLoopback() {
+		return "", nil, errors.New("beyond loopback the password would travel in the clear: add --tls-cert and --tls-key, or use an SSH tunnel")
+	}
+	listener, err := net.ListenTCP("tcp", bind)
+	if err != nil {
+		return "", nil, err
+	}
+	network := rpc.NewClient(key.TLS())
+	page := console.New(admin.NewClient(env.Real(0), network, cluster.ControlAddresses()), key.ConsolePassword(), log)
+	server := page.Server()
+	go func() { _ = server.Serve(tls.secure(netutil.LimitListener(listener, consoleConnections))) }() // it ends with stop
+
+	url := scheme + "://" + listener.Addr().String()
+	where = url + " (sign in with the console_password in cluster.json)"
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		where = page.Link(url, operatorName())
+	}
+	return where, func() { _ = server.Close(); network.Close() }, nil
+}

@@ -1,0 +1,69 @@
+import {call} from './api.js';
+import {$, el, fill, gauge, options, segment} from './dom.js';
+import {clock, count} from './format.js';
+
+const hashes = 2 ** 64;
+const percent = share => `${+(100 * share).toFixed(2)}%`;
+
+// suggestBuckets offers the names that start with what has been typed, and returns them.
+export async function suggestBuckets(prefix) {
+  const names = await call(`buckets?prefix=${encodeURIComponent(prefix)}`).catch(() => []); // the page says if calls fail
+  fill($('#bucket-names'), ...options(names));
+  return names;
+}
+
+function windowItem(w, before, down) {
+  const copiesNothing = w.state === 'planned' && (w.renewal || w.loan || before.loan);
+  const notes = [`Window ${w.number}`, w.state, w.plan, w.loan && 'loan', w.renewal && 'renewal', w.closed && 'closed'];
+  return el('li', copiesNothing ? 'scheduled' : w.state,
+    el('small', '', notes.filter(Boolean).join(' · ')),
+    el('strong', '', ...w.owners.map(name => el('span', down.has(name) && 'bad', name))),
+    el('small', '', `from ${clock(Date.parse(w.start))}`));
+}
+
+function routeItem(route, down) {
+  const from = Number(route.from) / hashes, to = Number(route.to) / hashes;
+  const words = to - from === 1 ? 'All keys' : `Key hashes ${percent(from)} to ${percent(to)}`;
+  return el('div', 'route', gauge(segment('', to - from, from), words), el('ol', '', ...route.windows.map((w, i, all) => windowItem(w, all[i - 1], down))));
+}
+
+export class Bucket {
+  #down = new Set();
+  #asking = false;
+  #chosen = false; // by the user, or for them
+
+  constructor() {
+    $('#bucket-name').oninput = ({target}) => {
+      this.#chosen = true;
+      suggestBuckets(target.value.trim());
+      this.#refresh();
+    };
+  }
+
+  async show({servers, buckets}) {
+    this.#down = new Set(servers.filter(s => s.health === 'down').map(s => s.name));
+    if (!this.#chosen && buckets) {
+      this.#chosen = true;
+      const [first] = await suggestBuckets('');
+      $('#bucket-name').value ||= first ?? '';
+    }
+    this.#refresh();
+  }
+
+  async #refresh() {
+    if (this.#asking) return;
+    const typed = () => $('#bucket-name').value.trim(), name = typed();
+    this.#asking = true;
+    const items = await this.#describe(name).catch(error => [el('p', 'empty', error.message)]);
+    this.#asking = false;
+    if (name === typed()) fill($('#routes'), ...items);
+    else this.#refresh();
+  }
+
+  async #describe(name) {
+    if (!name) return [el('p', 'empty', 'Name a bucket to see its routes and their owners.')];
+    const {routes, total} = await call(`routes?bucket=${encodeURIComponent(name)}`);
+    const rest = total > routes.length ? [el('p', 'empty', `${count(total - routes.length)} more: baton routes lists them all.`)] : [];
+    return [...routes.map(route => routeItem(route, this.#down)), ...rest];
+  }
+}

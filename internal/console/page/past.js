@@ -1,0 +1,73 @@
+// The controller says only what is so now. This is what the page has seen since it was opened.
+
+export const stages = [
+  {key: 'scheduled', name: 'Scheduled'},
+  {key: 'precopying', name: 'Pre-copying'},
+  {key: 'settling', name: 'Settling'},
+  {key: 'settled', name: 'Settled'},
+  {key: 'complete', name: 'Complete'},
+];
+
+const keptFor = 3600e3;
+const etaFrom = 30e3; // the recent past from which the end of a handover is estimated
+const stalledAfter = 5e3;
+
+export const total = counts => stages.reduce((sum, {key}) => sum + counts[key], 0);
+
+// Track is one boundary over time. Its steps are the counts at each moment when they changed.
+class Track {
+  steps = [];
+
+  see(boundary, at) {
+    const last = this.steps.at(-1);
+    Object.assign(this, {boundary, start: Date.parse(boundary.start), seen: at});
+    if (!last || stages.some(({key}) => last[key] !== boundary[key])) this.steps.push({...boundary, at});
+    while (this.steps[1]?.at < at - keptFor) this.steps.shift();
+    this.routes = boundary.plan ? total(boundary) : Math.max(this.routes ?? 0, total(boundary));
+    this.done = boundary.complete === total(boundary);
+    // Of a boundary that was over before the page saw it, nobody knows how long it took.
+    this.ended = this.done && this.steps.length > 1 ? this.steps.at(-1).at : undefined;
+  }
+
+  // remaining estimates the time until all routes are complete, as long as they keep completing.
+  remaining(now) {
+    const first = this.steps.find(step => step.at >= Math.max(this.start, now - etaFrom));
+    const gained = first ? this.boundary.complete - first.complete : 0;
+    if (gained <= 0 || this.boundary.on_loan || now - this.steps.at(-1).at > stalledAfter) return undefined;
+    return (this.routes - this.boundary.complete) * (now - first.at) / gained;
+  }
+}
+
+export class Past {
+  samples = [];
+  tracks = new Map();
+  #ahead = 0; // the controller's clock, less this page's
+
+  now() { return Date.now() + this.#ahead; }
+
+  add(overview) {
+    const at = Date.parse(overview.time);
+    if (at === this.samples.at(-1)?.at) return;
+    // An answer is only ever late, so a small step back is delay, and not the clock.
+    const ahead = at - Date.now();
+    if (!this.samples.length || ahead > this.#ahead || ahead < this.#ahead - 5e3) this.#ahead = ahead;
+    this.samples.push({at, ...overview.traffic, down: overview.servers.filter(s => s.health === 'down').length});
+    while (this.samples[0].at < at - keptFor) this.samples.shift();
+
+    for (const boundary of overview.boundaries) this.#see(`${boundary.plan ?? ''} ${boundary.cause}`, boundary, at);
+    for (const [key, track] of this.tracks) {
+      if (track.seen === at) continue;
+      // Without a plan, a boundary is no longer listed once it is complete. A plan that has gone was forgotten or undone.
+      if (track.boundary.plan || track.seen < at - keptFor) this.tracks.delete(key);
+      else if (!track.done) track.see({...track.boundary, scheduled: 0, precopying: 0, settling: 0, settled: 0, complete: track.routes}, at);
+    }
+  }
+
+  #see(key, boundary, at) {
+    if (!this.tracks.has(key)) this.tracks.set(key, new Track());
+    const track = this.tracks.get(key);
+    if (!boundary.plan && track.done) track.routes = 0;
+    const complete = boundary.plan ? boundary.complete : Math.max(0, (track.routes ?? 0) - total(boundary));
+    track.see({...boundary, complete}, at);
+  }
+}
