@@ -18,6 +18,7 @@ import (
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand(),
+		keyCommand(), quotaCommand(), usageCommand(),
 		moveCommand(), cancelCommand(), waitCommand(), statusCommand(), routesCommand(), locateCommand(), changesCommand(),
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/monitor"
 	"baton.example/baton/internal/rpc"
@@ -174,6 +175,10 @@ func (f *serverFlags) serveS3(
 	access, secretKey := key.S3Credentials()
 	front := s3.NewServer(s3.Options{
 		Backend: node.Coordinator(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
+		SecretOf: key.S3SecretKey, Confine: func(k *config.Key) (s3.Backend, s3.Multipart) {
+			confined := node.Coordinator().As(k)
+			return confined, confined
+		},
 		ReservationKey: key.Key("reservations"), Now: node.Runtime.Now, Log: log,
 		Multipart: node.Coordinator(), Domains: s3.Domains(node.Endpoint, f.domains),
 		Observe: requests.Observe, Stopping: &f.leave.stopping,

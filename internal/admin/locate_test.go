@@ -66,9 +66,9 @@ func TestLocate(t *testing.T) {
 
 func TestLocatePassesOverServersThatHaveJustDied(t *testing.T) {
 	winner := record.Record{Version: record.Version{Counter: 1}, Live: true}
-	held := append(make([]*wire.LocateReply, maxResolvers), &wire.LocateReply{Version: winner.Version})
+	held := append(make([]*wire.LocateReply, maxRefusals), &wire.LocateReply{Version: winner.Version})
 	l, err := NewClient(env.Real(0), holdings{winner, held}, []string{"c1"}).Locate("b", "k")
-	if err != nil || len(l.Record) != 1 || len(l.Unreachable) != maxResolvers {
+	if err != nil || len(l.Record) != 1 || len(l.Unreachable) != maxRefusals {
 		t.Fatalf("got %+v, %v", l, err)
 	}
 }

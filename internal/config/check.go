@@ -36,9 +36,9 @@ func (c *Config) check(s *Snapshot) error {
 	return cmp.Or(
 		require(max(uint64(c.Version), uint64(c.LastBucket), uint64(c.LastRoute), uint64(c.LastPlan)) < maxID, "a counter is too high"),
 		require(c.names.Len() == len(s.Buckets) && c.buckets.Len() == len(s.Buckets) &&
-			c.routes.Len() == len(s.Routes) && c.plans.Len() == len(s.Plans), "a name or id is used twice"),
+			c.routes.Len() == len(s.Routes) && c.plans.Len() == len(s.Plans) && c.keys.Len() == len(s.Keys), "a name or id is used twice"),
 		each(s.Servers, c.checkServer), each(s.Buckets, c.checkBucket), each(s.Routes, c.checkRoute), each(s.Plans, c.checkPlan),
-		c.checkRedeploy(c.Redeploy),
+		each(s.Keys, c.checkKey), c.checkRedeploy(c.Redeploy),
 		require(refs == len(s.Routes), "a route belongs to no bucket"))
 }
 
@@ -62,7 +62,7 @@ func (c *Config) checkBucket(b *Bucket) error {
 			return errors.New("its routes do not cover its hashes")
 		}
 	}
-	return nil
+	return b.Quota.check()
 }
 
 func (c *Config) checkRoute(r *Route) error {

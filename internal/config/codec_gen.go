@@ -243,28 +243,65 @@ func (z *Boot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Quota == (Quota{}) {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Created"
-	o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
-	o = msgp.AppendInt64(o, int64(z.Created))
-	// string "Routes"
-	o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
-	for za0001 := range z.Routes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Routes[za0001].From)
-		o = msgp.AppendUint64(o, uint64(z.Routes[za0001].ID))
+	if z.CORS == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o = msgp.AppendInt64(o, int64(z.Created))
+		// string "Routes"
+		o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+		for za0001 := range z.Routes {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Routes[za0001].From)
+			o = msgp.AppendUint64(o, uint64(z.Routes[za0001].ID))
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Quota"
+			o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendInt64(o, z.Quota.Bytes)
+			o = msgp.AppendInt64(o, z.Quota.Files)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "CORS"
+			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
+			for za0002 := range z.CORS {
+				o, err = z.CORS[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0002)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -355,6 +392,50 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Routes[za0001].ID = RouteID(zb0005)
 				}
 			}
+		case "Quota":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota")
+				return
+			}
+			if zb0006 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+				return
+			}
+			z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota", "Bytes")
+				return
+			}
+			z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota", "Files")
+				return
+			}
+		case "CORS":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0007 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0007) {
+				z.CORS = (z.CORS)[:zb0007]
+			} else {
+				z.CORS = make([]CORSRule, zb0007)
+			}
+			for za0002 := range z.CORS {
+				bts, err = z.CORS[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -369,7 +450,264 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + 1 + msgp.Int64Size + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.CORS {
+		s += z.CORS[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CORSChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
+	for za0001 := range z.Rules {
+		o, err = z.Rules[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CORSChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Bucket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rules")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Rules) >= int(zb0002) {
+		z.Rules = (z.Rules)[:zb0002]
+	} else {
+		z.Rules = make([]CORSRule, zb0002)
+	}
+	for za0001 := range z.Rules {
+		bts, err = z.Rules[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CORSChange) Msgsize() (s int) {
+	s = 1 + z.Bucket.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Rules {
+		s += z.Rules[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CORSRule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendString(o, z.ID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Origins)))
+	for za0001 := range z.Origins {
+		o = msgp.AppendString(o, z.Origins[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Methods)))
+	for za0002 := range z.Methods {
+		o = msgp.AppendString(o, z.Methods[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Headers)))
+	for za0003 := range z.Headers {
+		o = msgp.AppendString(o, z.Headers[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExposedHeaders)))
+	for za0004 := range z.ExposedHeaders {
+		o = msgp.AppendString(o, z.ExposedHeaders[za0004])
+	}
+	if z.MaxAge == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt32(o, *z.MaxAge)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CORSRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Origins")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Origins) >= int(zb0002) {
+		z.Origins = (z.Origins)[:zb0002]
+	} else {
+		z.Origins = make([]string, zb0002)
+	}
+	for za0001 := range z.Origins {
+		z.Origins[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origins", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Methods")
+		return
+	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Methods) >= int(zb0003) {
+		z.Methods = (z.Methods)[:zb0003]
+	} else {
+		z.Methods = make([]string, zb0003)
+	}
+	for za0002 := range z.Methods {
+		z.Methods[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Methods", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Headers")
+		return
+	}
+	if zb0004 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Headers) >= int(zb0004) {
+		z.Headers = (z.Headers)[:zb0004]
+	} else {
+		z.Headers = make([]string, zb0004)
+	}
+	for za0003 := range z.Headers {
+		z.Headers[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Headers", za0003)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ExposedHeaders")
+		return
+	}
+	if zb0005 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.ExposedHeaders) >= int(zb0005) {
+		z.ExposedHeaders = (z.ExposedHeaders)[:zb0005]
+	} else {
+		z.ExposedHeaders = make([]string, zb0005)
+	}
+	for za0004 := range z.ExposedHeaders {
+		z.ExposedHeaders[za0004], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExposedHeaders", za0004)
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.MaxAge = nil
+	} else {
+		if z.MaxAge == nil {
+			z.MaxAge = new(int32)
+		}
+		*z.MaxAge, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxAge")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CORSRule) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.ArrayHeaderSize
+	for za0001 := range z.Origins {
+		s += msgp.StringPrefixSize + len(z.Origins[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Methods {
+		s += msgp.StringPrefixSize + len(z.Methods[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Headers {
+		s += msgp.StringPrefixSize + len(z.Headers[za0003])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.ExposedHeaders {
+		s += msgp.StringPrefixSize + len(z.ExposedHeaders[za0004])
+	}
+	if z.MaxAge == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int32Size
+	}
 	return
 }
 
@@ -455,8 +793,8 @@ func (z Cancellation) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -486,57 +824,73 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Settle == nil {
+	if z.CreateKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.AllPulled == nil {
+	if z.RevokeKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Complete == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ForgetPlans == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.PutPlans == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Unplan == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Plan == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Fix == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Open == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Vouch == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Redeploy == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Audits == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Vouch == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.DeleteBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.Redeploy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
+	}
+	if z.Audits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -627,149 +981,206 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "Settle"
-			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0007 := range z.Settle {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0007].Route))
-				o, err = z.Settle[za0007].Window.MarshalMsg(o)
+			// string "CreateKeys"
+			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
+			for za0007 := range z.CreateKeys {
+				o, err = z.CreateKeys[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0007, "Window")
+					err = msgp.WrapError(err, "CreateKeys", za0007)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0008 := range z.AllPulled {
+			// string "RevokeKeys"
+			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
+			for za0008 := range z.RevokeKeys {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0008].Route))
-				o, err = z.AllPulled[za0008].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0008, "Window")
-					return
-				}
+				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0008].Born))
+				o = msgp.AppendUint64(o, z.RevokeKeys[za0008].Token)
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0009 := range z.Complete {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0009].Route))
-				o, err = z.Complete[za0009].Window.MarshalMsg(o)
+			// string "Quotas"
+			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
+			for za0009 := range z.Quotas {
+				o, err = z.Quotas[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0009, "Window")
+					err = msgp.WrapError(err, "Quotas", za0009)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0010 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0010]))
+			// string "CORS"
+			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
+			for za0010 := range z.CORS {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.CORS[za0010].Bucket.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0010, "Bucket")
+					return
+				}
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0010].Rules)))
+				for za0011 := range z.CORS[za0010].Rules {
+					o, err = z.CORS[za0010].Rules[za0011].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0010, "Rules", za0011)
+						return
+					}
+				}
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0011 := range z.PutPlans {
-				o, err = z.PutPlans[za0011].MarshalMsg(o)
+			// string "Settle"
+			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
+			for za0012 := range z.Settle {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0012].Route))
+				o, err = z.Settle[za0012].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0011)
+					err = msgp.WrapError(err, "Settle", za0012, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0012 := range z.Unplan {
-				o, err = z.Unplan[za0012].MarshalMsg(o)
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0013 := range z.AllPulled {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0013].Route))
+				o, err = z.AllPulled[za0013].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0012)
+					err = msgp.WrapError(err, "AllPulled", za0013, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0013 := range z.Plan {
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0014 := range z.Complete {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0013].Route))
-				o, err = z.Plan[za0013].Planned.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0014].Route))
+				o, err = z.Complete[za0014].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0013, "Planned")
+					err = msgp.WrapError(err, "Complete", za0014, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0014 := range z.Fix {
-				o, err = z.Fix[za0014].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0014)
-					return
-				}
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0015 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0015]))
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0015 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0015].Route))
-				o, err = z.Open[za0015].Window.MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0016 := range z.PutPlans {
+				o, err = z.PutPlans[za0016].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0015, "Window")
+					err = msgp.WrapError(err, "PutPlans", za0016)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0016 := range z.Vouch {
-				o, err = z.Vouch[za0016].MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0017 := range z.Unplan {
+				o, err = z.Unplan[za0017].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0016)
+					err = msgp.WrapError(err, "Unplan", za0017)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0017 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0017].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0018 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0018].Route))
+				o, err = z.Plan[za0018].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0017)
+					err = msgp.WrapError(err, "Plan", za0018, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0019 := range z.Fix {
+				o, err = z.Fix[za0019].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0019)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0020 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0020].Route))
+				o, err = z.Open[za0020].Window.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0020, "Window")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0021 := range z.Vouch {
+				o, err = z.Vouch[za0021].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0021)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0022 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0022].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0022)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -782,14 +1193,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
-			for za0018 := range z.Audits {
-				o, err = z.Audits[za0018].MarshalMsg(o)
+			for za0023 := range z.Audits {
+				o, err = z.Audits[za0023].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0018)
+					err = msgp.WrapError(err, "Audits", za0023)
 					return
 				}
 			}
@@ -1020,355 +1431,498 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Settle":
+		case "CreateKeys":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settle")
+				err = msgp.WrapError(err, "CreateKeys")
 				return
 			}
 			if zb0012 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0012) {
-				z.Settle = (z.Settle)[:zb0012]
+			if cap(z.CreateKeys) >= int(zb0012) {
+				z.CreateKeys = (z.CreateKeys)[:zb0012]
 			} else {
-				z.Settle = make([]Progress, zb0012)
+				z.CreateKeys = make([]Key, zb0012)
 			}
-			for za0007 := range z.Settle {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0007 := range z.CreateKeys {
+				bts, err = z.CreateKeys[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0007)
-					return
-				}
-				if zb0013 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0013}
-					return
-				}
-				{
-					var zb0014 uint64
-					zb0014, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0007, "Route")
-						return
-					}
-					z.Settle[za0007].Route = RouteID(zb0014)
-				}
-				bts, err = z.Settle[za0007].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0007, "Window")
+					err = msgp.WrapError(err, "CreateKeys", za0007)
 					return
 				}
 			}
-		case "AllPulled":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "RevokeKeys":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AllPulled")
+				err = msgp.WrapError(err, "RevokeKeys")
 				return
 			}
-			if zb0015 > zf88ce922limitArrays {
+			if zb0013 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0015) {
-				z.AllPulled = (z.AllPulled)[:zb0015]
+			if cap(z.RevokeKeys) >= int(zb0013) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0013]
 			} else {
-				z.AllPulled = make([]Progress, zb0015)
+				z.RevokeKeys = make([]KeyID, zb0013)
 			}
-			for za0008 := range z.AllPulled {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0008 := range z.RevokeKeys {
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0008)
+					err = msgp.WrapError(err, "RevokeKeys", za0008)
 					return
 				}
-				if zb0016 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0016}
+				if zb0014 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0014}
 					return
 				}
 				{
-					var zb0017 uint64
-					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0015 uint64
+					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0008, "Route")
+						err = msgp.WrapError(err, "RevokeKeys", za0008, "Born")
 						return
 					}
-					z.AllPulled[za0008].Route = RouteID(zb0017)
+					z.RevokeKeys[za0008].Born = Version(zb0015)
 				}
-				bts, err = z.AllPulled[za0008].Window.UnmarshalMsg(bts)
+				z.RevokeKeys[za0008].Token, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0008, "Window")
+					err = msgp.WrapError(err, "RevokeKeys", za0008, "Token")
 					return
 				}
 			}
-		case "Complete":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Quotas":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Complete")
+				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0018 > zf88ce922limitArrays {
+			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0018) {
-				z.Complete = (z.Complete)[:zb0018]
+			if cap(z.Quotas) >= int(zb0016) {
+				z.Quotas = (z.Quotas)[:zb0016]
 			} else {
-				z.Complete = make([]Progress, zb0018)
+				z.Quotas = make([]QuotaChange, zb0016)
 			}
-			for za0009 := range z.Complete {
+			for za0009 := range z.Quotas {
+				bts, err = z.Quotas[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quotas", za0009)
+					return
+				}
+			}
+		case "CORS":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0017) {
+				z.CORS = (z.CORS)[:zb0017]
+			} else {
+				z.CORS = make([]CORSChange, zb0017)
+			}
+			for za0010 := range z.CORS {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0010)
+					return
+				}
+				if zb0018 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0018}
+					return
+				}
+				bts, err = z.CORS[za0010].Bucket.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0010, "Bucket")
+					return
+				}
 				var zb0019 uint32
 				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0009)
+					err = msgp.WrapError(err, "CORS", za0010, "Rules")
 					return
 				}
-				if zb0019 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0019}
+				if zb0019 > zf88ce922limitArrays {
+					err = msgp.ErrLimitExceeded
 					return
 				}
-				{
-					var zb0020 uint64
-					zb0020, bts, err = msgp.ReadUint64Bytes(bts)
+				if cap(z.CORS[za0010].Rules) >= int(zb0019) {
+					z.CORS[za0010].Rules = (z.CORS[za0010].Rules)[:zb0019]
+				} else {
+					z.CORS[za0010].Rules = make([]CORSRule, zb0019)
+				}
+				for za0011 := range z.CORS[za0010].Rules {
+					bts, err = z.CORS[za0010].Rules[za0011].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0009, "Route")
+						err = msgp.WrapError(err, "CORS", za0010, "Rules", za0011)
 						return
 					}
-					z.Complete[za0009].Route = RouteID(zb0020)
-				}
-				bts, err = z.Complete[za0009].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0009, "Window")
-					return
 				}
 			}
-		case "ForgetPlans":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Settle":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
+				err = msgp.WrapError(err, "Settle")
 				return
 			}
-			if zb0021 > zf88ce922limitArrays {
+			if zb0020 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0021) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0021]
+			if cap(z.Settle) >= int(zb0020) {
+				z.Settle = (z.Settle)[:zb0020]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0021)
+				z.Settle = make([]Progress, zb0020)
 			}
-			for za0010 := range z.ForgetPlans {
+			for za0012 := range z.Settle {
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0012)
+					return
+				}
+				if zb0021 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0021}
+					return
+				}
 				{
 					var zb0022 uint64
 					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0010)
+						err = msgp.WrapError(err, "Settle", za0012, "Route")
 						return
 					}
-					z.ForgetPlans[za0010] = PlanID(zb0022)
+					z.Settle[za0012].Route = RouteID(zb0022)
+				}
+				bts, err = z.Settle[za0012].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0012, "Window")
+					return
 				}
 			}
-		case "PutPlans":
+		case "AllPulled":
 			var zb0023 uint32
 			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
 			if zb0023 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0023) {
-				z.PutPlans = (z.PutPlans)[:zb0023]
+			if cap(z.AllPulled) >= int(zb0023) {
+				z.AllPulled = (z.AllPulled)[:zb0023]
 			} else {
-				z.PutPlans = make([]Plan, zb0023)
+				z.AllPulled = make([]Progress, zb0023)
 			}
-			for za0011 := range z.PutPlans {
-				bts, err = z.PutPlans[za0011].UnmarshalMsg(bts)
+			for za0013 := range z.AllPulled {
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0011)
+					err = msgp.WrapError(err, "AllPulled", za0013)
 					return
 				}
-			}
-		case "Unplan":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
-				return
-			}
-			if zb0024 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Unplan) >= int(zb0024) {
-				z.Unplan = (z.Unplan)[:zb0024]
-			} else {
-				z.Unplan = make([]Unplanning, zb0024)
-			}
-			for za0012 := range z.Unplan {
-				bts, err = z.Unplan[za0012].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0012)
-					return
-				}
-			}
-		case "Plan":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Plan")
-				return
-			}
-			if zb0025 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Plan) >= int(zb0025) {
-				z.Plan = (z.Plan)[:zb0025]
-			} else {
-				z.Plan = make([]Planning, zb0025)
-			}
-			for za0013 := range z.Plan {
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0013)
-					return
-				}
-				if zb0026 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0026}
+				if zb0024 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0024}
 					return
 				}
 				{
-					var zb0027 uint64
-					zb0027, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0025 uint64
+					zb0025, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0013, "Route")
+						err = msgp.WrapError(err, "AllPulled", za0013, "Route")
 						return
 					}
-					z.Plan[za0013].Route = RouteID(zb0027)
+					z.AllPulled[za0013].Route = RouteID(zb0025)
 				}
-				bts, err = z.Plan[za0013].Planned.UnmarshalMsg(bts)
+				bts, err = z.AllPulled[za0013].Window.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0013, "Planned")
+					err = msgp.WrapError(err, "AllPulled", za0013, "Window")
 					return
 				}
 			}
-		case "Fix":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Complete":
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fix")
+				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0028 > zf88ce922limitArrays {
+			if zb0026 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0028) {
-				z.Fix = (z.Fix)[:zb0028]
+			if cap(z.Complete) >= int(zb0026) {
+				z.Complete = (z.Complete)[:zb0026]
 			} else {
-				z.Fix = make([]Fix, zb0028)
+				z.Complete = make([]Progress, zb0026)
 			}
-			for za0014 := range z.Fix {
-				bts, err = z.Fix[za0014].UnmarshalMsg(bts)
+			for za0014 := range z.Complete {
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0014)
+					err = msgp.WrapError(err, "Complete", za0014)
+					return
+				}
+				if zb0027 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0027}
+					return
+				}
+				{
+					var zb0028 uint64
+					zb0028, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Complete", za0014, "Route")
+						return
+					}
+					z.Complete[za0014].Route = RouteID(zb0028)
+				}
+				bts, err = z.Complete[za0014].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Complete", za0014, "Window")
 					return
 				}
 			}
-		case "Open":
+		case "ForgetPlans":
 			var zb0029 uint32
 			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Open")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0029 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0029) {
-				z.Open = (z.Open)[:zb0029]
+			if cap(z.ForgetPlans) >= int(zb0029) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0029]
 			} else {
-				z.Open = make([]Progress, zb0029)
+				z.ForgetPlans = make([]PlanID, zb0029)
 			}
-			for za0015 := range z.Open {
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Open", za0015)
-					return
-				}
-				if zb0030 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0030}
-					return
-				}
+			for za0015 := range z.ForgetPlans {
 				{
-					var zb0031 uint64
-					zb0031, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0030 uint64
+					zb0030, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0015, "Route")
+						err = msgp.WrapError(err, "ForgetPlans", za0015)
 						return
 					}
-					z.Open[za0015].Route = RouteID(zb0031)
+					z.ForgetPlans[za0015] = PlanID(zb0030)
 				}
-				bts, err = z.Open[za0015].Window.UnmarshalMsg(bts)
+			}
+		case "PutPlans":
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0031 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0031) {
+				z.PutPlans = (z.PutPlans)[:zb0031]
+			} else {
+				z.PutPlans = make([]Plan, zb0031)
+			}
+			for za0016 := range z.PutPlans {
+				bts, err = z.PutPlans[za0016].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0015, "Window")
+					err = msgp.WrapError(err, "PutPlans", za0016)
 					return
 				}
 			}
-		case "Vouch":
+		case "Unplan":
 			var zb0032 uint32
 			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Vouch")
+				err = msgp.WrapError(err, "Unplan")
 				return
 			}
 			if zb0032 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0032) {
-				z.Vouch = (z.Vouch)[:zb0032]
+			if cap(z.Unplan) >= int(zb0032) {
+				z.Unplan = (z.Unplan)[:zb0032]
 			} else {
-				z.Vouch = make([]Vouching, zb0032)
+				z.Unplan = make([]Unplanning, zb0032)
 			}
-			for za0016 := range z.Vouch {
-				bts, err = z.Vouch[za0016].UnmarshalMsg(bts)
+			for za0017 := range z.Unplan {
+				bts, err = z.Unplan[za0017].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0016)
+					err = msgp.WrapError(err, "Unplan", za0017)
 					return
 				}
 			}
-		case "DeleteBuckets":
+		case "Plan":
 			var zb0033 uint32
 			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DeleteBuckets")
+				err = msgp.WrapError(err, "Plan")
 				return
 			}
 			if zb0033 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0033) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0033]
+			if cap(z.Plan) >= int(zb0033) {
+				z.Plan = (z.Plan)[:zb0033]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0033)
+				z.Plan = make([]Planning, zb0033)
 			}
-			for za0017 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0017].UnmarshalMsg(bts)
+			for za0018 := range z.Plan {
+				var zb0034 uint32
+				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0017)
+					err = msgp.WrapError(err, "Plan", za0018)
+					return
+				}
+				if zb0034 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0034}
+					return
+				}
+				{
+					var zb0035 uint64
+					zb0035, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Plan", za0018, "Route")
+						return
+					}
+					z.Plan[za0018].Route = RouteID(zb0035)
+				}
+				bts, err = z.Plan[za0018].Planned.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0018, "Planned")
+					return
+				}
+			}
+		case "Fix":
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fix")
+				return
+			}
+			if zb0036 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Fix) >= int(zb0036) {
+				z.Fix = (z.Fix)[:zb0036]
+			} else {
+				z.Fix = make([]Fix, zb0036)
+			}
+			for za0019 := range z.Fix {
+				bts, err = z.Fix[za0019].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0019)
+					return
+				}
+			}
+		case "Open":
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Open")
+				return
+			}
+			if zb0037 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Open) >= int(zb0037) {
+				z.Open = (z.Open)[:zb0037]
+			} else {
+				z.Open = make([]Progress, zb0037)
+			}
+			for za0020 := range z.Open {
+				var zb0038 uint32
+				zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0020)
+					return
+				}
+				if zb0038 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0038}
+					return
+				}
+				{
+					var zb0039 uint64
+					zb0039, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Open", za0020, "Route")
+						return
+					}
+					z.Open[za0020].Route = RouteID(zb0039)
+				}
+				bts, err = z.Open[za0020].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0020, "Window")
+					return
+				}
+			}
+		case "Vouch":
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouch")
+				return
+			}
+			if zb0040 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Vouch) >= int(zb0040) {
+				z.Vouch = (z.Vouch)[:zb0040]
+			} else {
+				z.Vouch = make([]Vouching, zb0040)
+			}
+			for za0021 := range z.Vouch {
+				bts, err = z.Vouch[za0021].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0021)
+					return
+				}
+			}
+		case "DeleteBuckets":
+			var zb0041 uint32
+			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteBuckets")
+				return
+			}
+			if zb0041 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DeleteBuckets) >= int(zb0041) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0041]
+			} else {
+				z.DeleteBuckets = make([]record.BucketID, zb0041)
+			}
+			for za0022 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0022].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0022)
 					return
 				}
 			}
@@ -1390,25 +1944,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0042 uint32
+			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Audits")
 				return
 			}
-			if zb0034 > zf88ce922limitArrays {
+			if zb0042 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Audits) >= int(zb0034) {
-				z.Audits = (z.Audits)[:zb0034]
+			if cap(z.Audits) >= int(zb0042) {
+				z.Audits = (z.Audits)[:zb0042]
 			} else {
-				z.Audits = make([]Audit, zb0034)
+				z.Audits = make([]Audit, zb0042)
 			}
-			for za0018 := range z.Audits {
-				bts, err = z.Audits[za0018].UnmarshalMsg(bts)
+			for za0023 := range z.Audits {
+				bts, err = z.Audits[za0023].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0018)
+					err = msgp.WrapError(err, "Audits", za0023)
 					return
 				}
 			}
@@ -1448,45 +2002,60 @@ func (z *Delta) Msgsize() (s int) {
 	for za0006 := range z.CreateBuckets {
 		s += z.CreateBuckets[za0006].Msgsize()
 	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0007 := range z.CreateKeys {
+		s += z.CreateKeys[za0007].Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
+	for za0009 := range z.Quotas {
+		s += z.Quotas[za0009].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0010 := range z.CORS {
+		s += 1 + z.CORS[za0010].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0011 := range z.CORS[za0010].Rules {
+			s += z.CORS[za0010].Rules[za0011].Msgsize()
+		}
+	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0007 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0007].Window.Msgsize()
+	for za0012 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0012].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0008 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0008].Window.Msgsize()
+	for za0013 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0013].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0009 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0009].Window.Msgsize()
+	for za0014 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0014].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0011 := range z.PutPlans {
-		s += z.PutPlans[za0011].Msgsize()
+	for za0016 := range z.PutPlans {
+		s += z.PutPlans[za0016].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0012 := range z.Unplan {
-		s += z.Unplan[za0012].Msgsize()
+	for za0017 := range z.Unplan {
+		s += z.Unplan[za0017].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0013 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0013].Planned.Msgsize()
+	for za0018 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0018].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0014 := range z.Fix {
-		s += z.Fix[za0014].Msgsize()
+	for za0019 := range z.Fix {
+		s += z.Fix[za0019].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0015 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0015].Window.Msgsize()
+	for za0020 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0020].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0016 := range z.Vouch {
-		s += z.Vouch[za0016].Msgsize()
+	for za0021 := range z.Vouch {
+		s += z.Vouch[za0021].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0017 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0017].Msgsize()
+	for za0022 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0022].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -1495,8 +2064,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0018 := range z.Audits {
-		s += z.Audits[za0018].Msgsize()
+	for za0023 := range z.Audits {
+		s += z.Audits[za0023].Msgsize()
 	}
 	return
 }
@@ -1611,6 +2180,56 @@ func (z *Fix) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Right))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Bucket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Right")
+			return
+		}
+		z.Right = Right(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Grant) Msgsize() (s int) {
+	s = 1 + z.Bucket.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Handover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1721,6 +2340,187 @@ func (z *Hash) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hash) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.ID.Born))
+	o = msgp.AppendUint64(o, z.ID.Token)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, int64(z.Created))
+	o = msgp.AppendBool(o, z.Admin)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+	for za0001 := range z.Grants {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Grants[za0001].Bucket.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants", za0001, "Bucket")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.Grants[za0001].Right))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID", "Born")
+			return
+		}
+		z.ID.Born = Version(zb0003)
+	}
+	z.ID.Token, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID", "Token")
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	{
+		var zb0004 int64
+		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
+		z.Created = Time(zb0004)
+	}
+	z.Admin, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Admin")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Grants")
+		return
+	}
+	if zb0005 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Grants) >= int(zb0005) {
+		z.Grants = (z.Grants)[:zb0005]
+	} else {
+		z.Grants = make([]Grant, zb0005)
+	}
+	for za0001 := range z.Grants {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants", za0001)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		bts, err = z.Grants[za0001].Bucket.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants", za0001, "Bucket")
+			return
+		}
+		{
+			var zb0007 uint8
+			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants", za0001, "Right")
+				return
+			}
+			z.Grants[za0001].Right = Right(zb0007)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Key) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Grants {
+		s += 1 + z.Grants[za0001].Bucket.Msgsize() + msgp.Uint8Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z KeyID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Born))
+	o = msgp.AppendUint64(o, z.Token)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Born")
+			return
+		}
+		z.Born = Version(zb0002)
+	}
+	z.Token, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeyID) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2422,6 +3222,112 @@ func (z *Progress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Quota) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt64(o, z.Files)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Files")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Quota) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *QuotaChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Quota.Bytes)
+	o = msgp.AppendInt64(o, z.Quota.Files)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *QuotaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Bucket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota", "Bytes")
+		return
+	}
+	z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota", "Files")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *QuotaChange) Msgsize() (s int) {
+	s = 1 + z.Bucket.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Redeploy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -2529,6 +3435,34 @@ func (z *Redeploy) Msgsize() (s int) {
 		s += z.Turns[za0001].Msgsize()
 	}
 	s += 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Right) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Right) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Right(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Right) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -3157,9 +4091,9 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Version"
-	o = append(o, 0x8d, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8e, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
@@ -3261,11 +4195,25 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0007 := range z.Keys {
+		if z.Keys[za0007] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Keys[za0007].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0007)
+				return
+			}
+		}
+	}
 	// string "Earlier"
 	o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
-	for za0007 := range z.Earlier {
-		o = msgp.AppendUint64(o, z.Earlier[za0007])
+	for za0008 := range z.Earlier {
+		o = msgp.AppendUint64(o, z.Earlier[za0008])
 	}
 	return
 }
@@ -3516,26 +4464,60 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Earlier":
+		case "Keys":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Earlier")
+				err = msgp.WrapError(err, "Keys")
 				return
 			}
 			if zb0010 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Earlier) >= int(zb0010) {
-				z.Earlier = (z.Earlier)[:zb0010]
+			if cap(z.Keys) >= int(zb0010) {
+				z.Keys = (z.Keys)[:zb0010]
 			} else {
-				z.Earlier = make([]uint64, zb0010)
+				z.Keys = make([]*Key, zb0010)
 			}
-			for za0007 := range z.Earlier {
-				z.Earlier[za0007], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0007 := range z.Keys {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Keys[za0007] = nil
+				} else {
+					if z.Keys[za0007] == nil {
+						z.Keys[za0007] = new(Key)
+					}
+					bts, err = z.Keys[za0007].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Keys", za0007)
+						return
+					}
+				}
+			}
+		case "Earlier":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier")
+				return
+			}
+			if zb0011 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Earlier) >= int(zb0011) {
+				z.Earlier = (z.Earlier)[:zb0011]
+			} else {
+				z.Earlier = make([]uint64, zb0011)
+			}
+			for za0008 := range z.Earlier {
+				z.Earlier[za0008], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Earlier", za0007)
+					err = msgp.WrapError(err, "Earlier", za0008)
 					return
 				}
 			}
@@ -3594,6 +4576,14 @@ func (z *Snapshot) Msgsize() (s int) {
 	s += 7 + msgp.ArrayHeaderSize
 	for za0006 := range z.Audits {
 		s += z.Audits[za0006].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0007 := range z.Keys {
+		if z.Keys[za0007] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Keys[za0007].Msgsize()
+		}
 	}
 	s += 8 + msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size))
 	return

@@ -60,6 +60,8 @@ type Bucket struct {
 	Name    string
 	Created Time
 	Routes  []RouteRef
+	Quota   Quota      `msg:",omitempty"`
+	CORS    []CORSRule `msg:",omitempty"`
 }
 
 // RouteRef says that a route serves the hashes from From up to the next route's.
@@ -85,6 +87,7 @@ type Config struct {
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]
 	plans   btree.Map[PlanID, *Plan]
+	keys    btree.Map[uint64, *Key]    // by token
 	earlier btree.Map[Version, uint64] // the short hashes of the versions just before this one
 }
 

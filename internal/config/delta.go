@@ -15,6 +15,10 @@ type Delta struct {
 	WriteOff      []WriteOff        `msg:",omitempty"`
 	Split         []RouteID         `msg:",omitempty"`
 	CreateBuckets []NewBucket       `msg:",omitempty"`
+	CreateKeys    []Key             `msg:",omitempty"`
+	RevokeKeys    []KeyID           `msg:",omitempty"`
+	Quotas        []QuotaChange     `msg:",omitempty"`
+	CORS          []CORSChange      `msg:",omitempty"`
 	Settle        []Progress        `msg:",omitempty"`
 	AllPulled     []Progress        `msg:",omitempty"`
 	Complete      []Progress        `msg:",omitempty"`

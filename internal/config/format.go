@@ -27,6 +27,7 @@ type Snapshot struct {
 	Plans      []*Plan
 	Redeploy   *Redeploy
 	Audits     []Audit
+	Keys       []*Key
 	Earlier    []uint64 // short hashes, ending with that of the version before this one
 }
 
@@ -58,7 +59,7 @@ func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
-		c.Audits, c.earlier.Values(),
+		c.Audits, slices.Collect(c.KeysFrom(0)), c.earlier.Values(),
 	})
 }
 
@@ -69,7 +70,7 @@ func Decode(b []byte) (*Config, error) {
 		return nil, fmt.Errorf("config snapshot: %w", err)
 	}
 	if slices.Contains(s.Servers, nil) || slices.Contains(s.Buckets, nil) || slices.Contains(s.Routes, nil) ||
-		slices.Contains(s.Plans, nil) {
+		slices.Contains(s.Plans, nil) || slices.Contains(s.Keys, nil) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
 	c := &Config{
@@ -93,6 +94,9 @@ func Decode(b []byte) (*Config, error) {
 	}
 	for _, v := range s.Plans {
 		c.plans.Set(v.ID, v)
+	}
+	for _, v := range s.Keys {
+		c.keys.Set(v.ID.Token, v)
 	}
 	if err := c.check(&s); err != nil {
 		return nil, fmt.Errorf("config snapshot: %w", err)

@@ -20,6 +20,10 @@ func (d *draft) changeBucket(req *wire.BucketChange) *wire.Reply {
 	if b == nil {
 		return &wire.Reply{Status: wire.Absent}
 	}
+	if req.Action == wire.SetCORS {
+		d.delta.CORS = append(d.delta.CORS, config.CORSChange{Bucket: b.ID, Rules: req.CORS})
+		return &wire.Reply{}
+	}
 	routes := routesOf(d.config, b)
 	if slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.claimed[r.ID]; return claimed }) {
 		return nil

@@ -91,6 +91,14 @@ func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply 
 		return order(t, from, payload, (*draft).salvage)
 	case admin.CommandCancel:
 		return order(t, from, payload, (*draft).cancel)
+	case admin.CommandCreateKey:
+		return order(t, from, payload, (*draft).createKey)
+	case admin.CommandRevokeKey:
+		return order(t, from, payload, (*draft).revokeKey)
+	case admin.CommandQuota:
+		return order(t, from, payload, (*draft).setQuota)
+	case admin.CommandKeys:
+		return inquire(m, payload, listKeys)
 	case admin.CommandStatus:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
 	case admin.CommandRoutes:

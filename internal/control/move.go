@@ -95,9 +95,9 @@ func (d *draft) candidates(bucket string, from config.ServerID) (routes []*confi
 }
 
 func routesNamed(c *config.Config, bucket string) ([]*config.Route, error) {
-	b := c.BucketNamed(bucket)
-	if b == nil {
-		return nil, fmt.Errorf("there is no bucket %q", bucket)
+	b, err := bucketNamed(c, bucket)
+	if err != nil {
+		return nil, err
 	}
 	return routesOf(c, b), nil
 }

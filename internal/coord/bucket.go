@@ -40,17 +40,21 @@ func (c *Coordinator) Latest() (*config.Config, error) {
 // findBucket refreshes the config before it says that there is no such bucket.
 func (c *Coordinator) findBucket(name string) (*config.Config, *config.Bucket, error) {
 	cfg := c.Feed.Current()
-	if b := cfg.BucketNamed(name); b != nil {
-		return cfg, b, nil
+	b := cfg.BucketNamed(name)
+	if b == nil && c.allows(cfg, nil) {
+		var err error
+		if cfg, err = c.Latest(); err != nil {
+			return nil, nil, err
+		}
+		b = cfg.BucketNamed(name)
 	}
-	cfg, err := c.Latest()
-	if err != nil {
-		return nil, nil, err
+	switch {
+	case !c.allows(cfg, b):
+		return nil, nil, ErrDenied
+	case b == nil:
+		return nil, nil, ErrNoSuchBucket
 	}
-	if b := cfg.BucketNamed(name); b != nil {
-		return cfg, b, nil
-	}
-	return nil, nil, ErrNoSuchBucket
+	return cfg, b, nil
 }
 
 // HeadBucket returns nil if the bucket exists. It asks the owners, who would be fenced if it had been deleted,

@@ -35,13 +35,17 @@ type Options struct {
 // Coordinator runs requests. Its methods block, and are safe for concurrent use.
 type Coordinator struct {
 	Options
-	writes  atomic.Uint32
-	tidying atomic.Int32
+	access *config.Key // nil unless As has confined it
+	// As copies a Coordinator, so all state is behind pointers.
+	writes  *atomic.Uint32
+	recency *recency
+	meters  *meters
+	tidying *atomic.Int32
 }
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
-	c := &Coordinator{Options: o}
+	c := &Coordinator{Options: o, writes: new(atomic.Uint32), tidying: new(atomic.Int32), recency: new(recency), meters: new(meters)}
 	c.writes.Store(uint32(o.Runtime.Uint64()))
 	return c
 }
@@ -142,6 +146,8 @@ func (o *op) findChain() (err error) {
 			}
 			o.key.Bucket, o.opened = b.ID, 0
 		}
+	} else if !o.allows(o.config, o.config.Bucket(o.key.Bucket)) {
+		return ErrDenied
 	}
 	if o.only != 0 {
 		if o.chain = o.config.Route(o.only); o.chain == nil {

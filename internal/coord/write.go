@@ -90,6 +90,12 @@ func (w *writer) takeBody() (err error) {
 	if err := w.route(); err != nil || w.Body == nil {
 		return err
 	}
+	if w.Size > record.ChunkSize {
+		// This only spares the upload. The check that counts comes after the body, which may take hours.
+		if err := w.checkQuota(w.Size); err != nil {
+			return err
+		}
+	}
 	// A manifest can name only blobs, so no part is inline.
 	if w.Size == 0 || w.Size <= record.InlineLimit && !record.Internal(w.key.Name) {
 		w.value.Inline, err = readBody(w.Body, w.Size)
@@ -101,6 +107,9 @@ func (w *writer) takeBody() (err error) {
 	}
 	w.value.Live, w.value.Size = true, w.Size
 	w.value.Meta, err = w.Describe()
+	if err == nil {
+		err = w.checkQuota(w.Size)
+	}
 	w.progressed()
 	return err
 }

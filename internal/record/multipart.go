@@ -68,6 +68,9 @@ const (
 // Internal reports whether a name is not a file's.
 func Internal(name string) bool { return strings.HasPrefix(name, FirstInternal) }
 
+// IsPart reports whether a name is that of a part.
+func IsPart(name string) bool { return strings.HasPrefix(name, partMark) }
+
 // Upload names a multipart upload within its bucket.
 //
 //msgp:ignore Upload

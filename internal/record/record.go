@@ -50,6 +50,9 @@ type Span struct {
 // Whole reports whether the span covers its bucket.
 func (s Span) Whole() bool { return s.From == 0 && s.To == 1<<64-1 }
 
+// Share is the part of its bucket's hashes that the span covers.
+func (s Span) Share() float64 { return (float64(s.To-s.From) + 1) / (1 << 64) }
+
 // Has reports whether k lies in the span.
 func (s Span) Has(k Key) bool {
 	if k.Bucket != s.Bucket || s.Whole() {

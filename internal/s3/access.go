@@ -1,9 +1,13 @@
 package s3
 
 import (
-	"net/http"
+	"iter"
 	"net/url"
+	"slices"
 	"strings"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/coord"
 )
 
 // need is the right that an operation needs on the bucket in its path. The zero need is no need at all, and
@@ -16,6 +20,8 @@ const (
 	needsRead
 	needsWrite
 	needsAdmin
+	// needsCreate is needsAdmin, but a key that has the bucket is told that it exists. rclone creates a bucket before it uploads.
+	needsCreate
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"
@@ -26,7 +32,7 @@ type source struct{ bucket, key string }
 // authorize is the gate between a request and its operation. It is also the only place that reads a copy's source,
 // so an operation can name no bucket but those that have passed here.
 func (q *request) authorize(op *operation) error {
-	if err := q.require(op.need, q.bucket); err != nil {
+	if err := q.require(op.need, q.found); err != nil {
 		return err
 	}
 	if q.r.Header[copySourceHeader] == nil {
@@ -36,7 +42,7 @@ func (q *request) authorize(op *operation) error {
 	if err != nil {
 		return err
 	}
-	if err := q.require(needsRead, from.bucket); err != nil {
+	if err := q.require(needsRead, q.config.BucketNamed(from.bucket)); err != nil {
 		return err
 	}
 	q.source = from
@@ -44,11 +50,41 @@ func (q *request) authorize(op *operation) error {
 }
 
 // require gives one answer for a bucket that is another's and for one that does not exist.
-func (q *request) require(n need, _ string) error {
-	if n > q.granted {
-		return &apiError{http.StatusForbidden, "AccessDenied", "The access key does not allow this."}
+func (q *request) require(n need, b *config.Bucket) error {
+	switch right := q.access.RightOn(b); {
+	case n == needsKey, n == needsRead && right >= config.Read, n == needsWrite && right >= config.Write, right == config.Admin:
+		return nil
+	case n == needsCreate && right != config.NoRight:
+		return coord.ErrBucketExists
 	}
-	return nil
+	return coord.ErrDenied
+}
+
+// bucketIn finds the request's bucket in a later config, in which its name may have gone to another team.
+func (q *request) bucketIn(cfg *config.Config) (*config.Bucket, error) {
+	b := cfg.BucketNamed(q.bucket)
+	if err := q.require(needsRead, b); err != nil {
+		return nil, err
+	}
+	if b == nil {
+		return nil, coord.ErrNoSuchBucket
+	}
+	return b, nil
+}
+
+// visibleBuckets yields the buckets that the key may read, in order of name from the given one on.
+func (q *request) visibleBuckets(cfg *config.Config, from string) iter.Seq[*config.Bucket] {
+	if q.access.Admin {
+		return cfg.BucketsFrom(from)
+	}
+	var buckets []*config.Bucket
+	for _, g := range q.access.Grants {
+		if b := cfg.Bucket(g.Bucket); b != nil && b.Name >= from {
+			buckets = append(buckets, b)
+		}
+	}
+	slices.SortFunc(buckets, func(a, b *config.Bucket) int { return strings.Compare(a.Name, b.Name) })
+	return slices.Values(buckets)
 }
 
 func parseSource(header string) (*source, error) {

@@ -107,8 +107,8 @@ func (q *request) listBuckets() error {
 	}
 	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
 	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
-	for b := range cfg.Buckets() {
-		if b.Name < from || !strings.HasPrefix(b.Name, list.Prefix) || region != "" && region != sigv4.Region {
+	for b := range q.visibleBuckets(cfg, from) {
+		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && region != sigv4.Region {
 			continue
 		}
 		if paged && len(list.Buckets.Bucket) == limit {

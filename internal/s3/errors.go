@@ -44,6 +44,10 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusBadRequest, e.Code, e.Message}
 	}
 	switch {
+	case errors.Is(err, coord.ErrDenied):
+		return &apiError{http.StatusForbidden, "AccessDenied", "The access key does not allow this."}
+	case errors.Is(err, coord.ErrOverQuota):
+		return &apiError{http.StatusForbidden, "QuotaExceeded", "Nothing was stored, because " + err.Error() + "."}
 	case errors.Is(err, coord.ErrNoSuchKey):
 		return &apiError{http.StatusNotFound, "NoSuchKey", "The key does not exist."}
 	case errors.Is(err, coord.ErrNoSuchUpload):

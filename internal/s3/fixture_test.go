@@ -19,6 +19,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/s3/s3test"
@@ -60,6 +61,7 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
+		SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
 	}, f.limits)
 	if f.secure {
 		f.server.StartTLS()
@@ -76,6 +78,8 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	})
 	return f
 }
+
+func secretOf(accessKey string) string { return "secret of " + accessKey }
 
 func (f *fixture) must(err error) {
 	f.Helper()

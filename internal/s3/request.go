@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/json"
 	"encoding/xml"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/sigv4"
 )
 
@@ -21,11 +23,18 @@ type request struct {
 
 	bucket, key string
 	source      *source // of a copy, once authorize has passed it
-	granted     need
 	query       sigv4.Query
 	payload     sigv4.Payload
 
 	trace trace
+
+	// These hide the handler's. They are nil until the request is authenticated, and then confined to its key.
+	Backend   Backend
+	Multipart Multipart
+
+	access *config.Key
+	config *config.Config
+	found  *config.Bucket // the bucket in that config, or nil
 
 	// values backs the response's header values, which would otherwise cost an allocation each.
 	values [11]string
@@ -57,11 +66,14 @@ func (q *request) serve() (err error) {
 	if q.query, err = sigv4.ParseQuery(q.r.URL.RawQuery); err != nil {
 		return err
 	}
-	if q.payload, err = q.keyring.Verify(q.r, q.query, q.Now()); err != nil {
+	if err := q.parsePath(); err != nil {
 		return err
 	}
-	q.granted = needsAdmin
-	if err := q.parsePath(); err != nil {
+	if q.goBy(q.root.backend.Config()); q.r.Method == http.MethodOptions {
+		return q.preflight()
+	}
+	q.setCORSHeaders()
+	if err := q.authenticate(); err != nil {
 		return err
 	}
 	op, err := q.operation()
@@ -125,6 +137,15 @@ func (q *request) respondWith(status int, contentType string, body []byte) error
 	_ = q.respond(status)
 	_, _ = q.Write(body) // if the client has gone, there is nobody to tell
 	return nil
+}
+
+// respondJSON sends a struct that encoding/json can marshal.
+func (q *request) respondJSON(document any) error {
+	body, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	return q.respondWith(http.StatusOK, "application/json", body)
 }
 
 // respondXML sends a struct that encoding/xml can marshal.

@@ -12,7 +12,7 @@ import (
 )
 
 // A token is, in base64: its format (1 byte), the reservation's fields in order (big-endian), and an HMAC-SHA256
-// of those bytes and of the path that it is for. A change to coord.Reservation needs a new format.
+// of those bytes and of the bucket and key that it is for. A change to coord.Reservation needs a new format.
 const tokenFormat = 1
 
 func (q *request) reserve() error {
@@ -31,7 +31,7 @@ func (q *request) reserve() error {
 func (q *request) tokenMAC(fields []byte) []byte {
 	mac := hmac.New(sha256.New, q.ReservationKey)
 	mac.Write(fields)
-	mac.Write([]byte(q.r.URL.Path))
+	mac.Write([]byte(q.bucket + "/" + q.key))
 	return mac.Sum(nil)
 }
 

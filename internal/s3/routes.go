@@ -1,35 +1,31 @@
 package s3
 
 import (
-	"encoding/json"
-	"net/http"
 	"strconv"
 
-	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/s3/extension"
 )
 
 // setStamp lets a routing client see, at no cost in requests, that its copy of the key's route is out of date.
 func (q *request) setStamp() {
-	cfg := q.Backend.Config()
-	if b := cfg.BucketNamed(q.bucket); b != nil {
-		route := cfg.RouteOf(record.Key{Bucket: b.ID, Name: q.key})
+	if q.found != nil {
+		route := q.config.RouteOf(record.Key{Bucket: q.found.ID, Name: q.key})
 		q.set(extension.StampHeader, strconv.FormatUint(uint64(route.Last().FixedAt), 10))
 	}
 }
 
 func (q *request) getRoutes() error {
-	if q.Backend.Config().BucketNamed(q.bucket) == nil {
+	if q.found == nil {
 		// This server's config may be behind. Asking for the bucket brings it up to date.
 		if err := q.Backend.HeadBucket(q.bucket); err != nil {
 			return err
 		}
 	}
 	cfg := q.Backend.Config()
-	b := cfg.BucketNamed(q.bucket)
-	if b == nil {
-		return coord.ErrNoSuchBucket
+	b, err := q.bucketIn(cfg)
+	if err != nil {
+		return err
 	}
 	routes := extension.Routes{Format: extension.RoutesFormat, Version: uint64(cfg.Version)}
 	for _, ref := range b.Routes {
@@ -43,9 +39,5 @@ func (q *request) getRoutes() error {
 		}
 		routes.Routes = append(routes.Routes, route)
 	}
-	body, err := json.Marshal(routes)
-	if err != nil {
-		return err
-	}
-	return q.respondWith(http.StatusOK, "application/json", body)
+	return q.respondJSON(routes)
 }

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/wire"
 )
 
 // Backend is what the front end needs of a coordinator. Package coord states each method's contract.
@@ -25,7 +26,10 @@ type Backend interface {
 	DeleteBucket(name string) error
 	HeadBucket(name string) error
 	Latest() (*config.Config, error)
+	Recent() (*config.Config, error)
 	Config() *config.Config
+	SetCORS(bucket string, rules []config.CORSRule) error
+	Usage(bucket string) (wire.BucketUsage, error)
 }
 
 // Options configure a front end. All but the last two are required.
@@ -34,7 +38,11 @@ type Options struct {
 	Multipart Multipart
 	// Domains come from the function of that name. Without any, all requests are in path style.
 	Domains     []string
-	Credentials sigv4.Credentials
+	Credentials sigv4.Credentials // the root's, which may do anything
+	// SecretOf derives the secret of an access key in the config.
+	SecretOf func(accessKey string) string
+	// Confine returns backends that reach only what the key may.
+	Confine func(*config.Key) (Backend, Multipart)
 	// ReservationKey protects reservations from forgery. All servers of a cluster need the same one.
 	ReservationKey []byte
 	Now            func() time.Time
@@ -77,7 +85,8 @@ func defaultLimits() limits {
 type handler struct {
 	Options
 	limits             limits
-	keyring            *sigv4.Keyring
+	root               caller
+	callers            callers
 	operations         []operation
 	uploads, downloads *budget
 	connections        atomic.Int64
@@ -95,9 +104,10 @@ func newServer(o Options, l limits) *http.Server {
 		panic("s3: credentials and a reservation key are required")
 	}
 	h := &handler{
-		Options: o, limits: l, keyring: sigv4.NewKeyring(o.Credentials), operations: operations(),
+		Options: o, limits: l, operations: operations(),
 		uploads: newBudget(l), downloads: newBudget(l),
 	}
+	h.root = caller{&config.Key{Admin: true}, sigv4.NewKeyring(o.Credentials), o.Backend, o.Multipart}
 	for _, op := range h.operations {
 		if op.need == 0 {
 			panic("s3: the operation " + op.method + " " + op.selector + " does not state the right that it needs")

@@ -100,6 +100,11 @@ func (s Secret) ConsolePassword() string {
 	return hex.EncodeToString(s.derive("console password")[:16])
 }
 
+// S3SecretKey returns the secret key of an access key other than the root's.
+func (s Secret) S3SecretKey(accessKey string) string {
+	return hex.EncodeToString(s.derive("s3 secret key of " + accessKey))[:40]
+}
+
 func (s Secret) derive(label string) []byte {
 	return must(hkdf.Key(sha256.New, []byte(s.text()), []byte(salt), label, 32))
 }

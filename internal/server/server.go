@@ -181,6 +181,10 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.owner.Scan(req.Scan)
 	case req.Collect != nil:
 		return r.owner.Collect(req.Collect)
+	case req.Measure != nil:
+		return r.owner.Measure(req.Measure)
+	case req.Tally != nil:
+		return r.coord.Tally(req.Tally)
 	case req.Ping != nil:
 		return &wire.Reply{}
 	case req.Witness != nil:

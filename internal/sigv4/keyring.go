@@ -34,21 +34,30 @@ type Credentials struct{ AccessKey, SecretKey string }
 // Keyring signs and verifies with one pair of credentials. It is safe for concurrent use.
 type Keyring struct {
 	credentials Credentials
+	signers     *sync.Pool // of *signer
 	// days caches signing keys by day number. It has more slots than there are days on which a valid request can have been signed.
 	days [16]atomic.Pointer[dayKey]
 }
 
 // NewKeyring returns a keyring for the credentials.
-func NewKeyring(c Credentials) *Keyring { return &Keyring{credentials: c} }
+func NewKeyring(c Credentials) *Keyring {
+	return &Keyring{credentials: c, signers: &sync.Pool{New: func() any { return new(signer) }}}
+}
+
+// With returns a keyring for other credentials that shares this one's scratch space. A pool for each of many thousand
+// keys would cost more memory than the keys, and be empty whenever it was needed.
+func (k *Keyring) With(c Credentials) *Keyring { return &Keyring{credentials: c, signers: k.signers} }
 
 // dayKey is the signing key of one day.
 type dayKey struct {
 	day     int64
-	signers sync.Pool // of *signer
+	secret  []byte
+	signers *sync.Pool
 }
 
 // signer is a keyed MAC with its scratch space. Reusing both keeps signing free of allocations.
 type signer struct {
+	key *dayKey
 	mac hash.Hash
 	buf []byte
 }
@@ -70,8 +79,7 @@ func (k *Keyring) keyFor(t time.Time) *dayKey {
 		mac.Write([]byte(part))
 		secret = mac.Sum(nil)
 	}
-	key := &dayKey{day: day}
-	key.signers.New = func() any { return &signer{mac: hmac.New(sha256.New, secret)} }
+	key := &dayKey{day, secret, k.signers}
 	slot.Store(key)
 	return key
 }
@@ -80,6 +88,9 @@ func (k *Keyring) keyFor(t time.Time) *dayKey {
 func (k *dayKey) sign(kind, stamp string, appendRest func([]byte) []byte) (sig signature) {
 	s := k.signers.Get().(*signer)
 	defer k.signers.Put(s)
+	if s.key != k {
+		s.key, s.mac = k, hmac.New(sha256.New, k.secret)
+	}
 	b := appendAll(s.buf[:0], kind, "\n", stamp, "\n", stamp[:dayLength], scopeSuffix, "\n")
 	b = appendRest(b)
 	s.mac.Reset()

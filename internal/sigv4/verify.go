@@ -70,6 +70,16 @@ func (c *claim) malformed(why string) error {
 	return &Error{"AuthorizationHeaderMalformed", why}
 }
 
+// AccessKey returns the access key that a request seems to name. It only picks the keyring, whose Verify has the last word.
+func AccessKey(h http.Header, query Query) string {
+	credential := query.Get(credentialParam)
+	if header := h["Authorization"]; len(header) > 0 && header[0] != "" {
+		_, credential, _ = strings.Cut(header[0], "Credential=")
+	}
+	key, _, _ := strings.Cut(credential, "/")
+	return key
+}
+
 // Verify checks the signature of r, whose parsed query is given. Every error is an *Error.
 func (k *Keyring) Verify(r *http.Request, query Query, now time.Time) (Payload, error) {
 	c, err := parseClaim(r.Header, query)

@@ -25,7 +25,7 @@ func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
 	}
 }
 
-// Size returns how many files the store has in a bucket, and the bytes of those and of unfinished uploads.
+// Size returns how many files and unfinished uploads the store has in a bucket, and their bytes.
 // Voided records count until they have been erased.
 func (s *Store) Size(b record.BucketID) (files, bytes int64) {
 	s.sizes.mu.Lock()
@@ -45,7 +45,7 @@ func sizeOf(k record.Key, r *record.Record) sizeRow {
 	switch {
 	case !r.Live:
 		return sizeRow{}
-	case record.Internal(k.Name):
+	case record.IsPart(k.Name):
 		return sizeRow{0, r.Size}
 	case r.Manifest != nil:
 		return sizeRow{1, 0}

@@ -111,26 +111,51 @@ func (z BucketAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Action"
-	o = append(o, 0x84, 0xa6, 0x41, 0x63, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint8(o, uint8(z.Action))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "ID"
-	o = append(o, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.CORS == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "ClosedAt"
-	o = append(o, 0xa8, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64, 0x41, 0x74)
-	o, err = z.ClosedAt.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ClosedAt")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Action"
+		o = append(o, 0xa6, 0x41, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint8(o, uint8(z.Action))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "ClosedAt"
+		o = append(o, 0xa8, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64, 0x41, 0x74)
+		o, err = z.ClosedAt.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ClosedAt")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "CORS"
+			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
+			for za0001 := range z.CORS {
+				o, err = z.CORS[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0001)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -185,6 +210,29 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClosedAt")
 				return
 			}
+		case "CORS":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0003) {
+				z.CORS = (z.CORS)[:zb0003]
+			} else {
+				z.CORS = make([]config.CORSRule, zb0003)
+			}
+			for za0001 := range z.CORS {
+				bts, err = z.CORS[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -199,7 +247,106 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketChange) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 9 + z.ClosedAt.Msgsize()
+	s = 1 + 7 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 9 + z.ClosedAt.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.CORS {
+		s += z.CORS[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, z.Files)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o, err = z.Quota.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Certainty))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Files")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	bts, err = z.Quota.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Certainty")
+			return
+		}
+		z.Certainty = Certainty(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BucketUsage) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + z.Quota.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Certainty) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Certainty) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Certainty(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Certainty) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -788,6 +935,119 @@ func (z *Fetch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Files)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendFloat64(o, z.Share)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0001 := range z.Routes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Routes[za0001].Route.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001, "Route")
+			return
+		}
+		o, err = z.Routes[za0001].Window.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001, "Window")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Bucket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Files")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Share")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Routes")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Routes) >= int(zb0002) {
+		z.Routes = (z.Routes)[:zb0002]
+	} else {
+		z.Routes = make([]Reach, zb0002)
+	}
+	for za0001 := range z.Routes {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Routes[za0001].Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001, "Route")
+			return
+		}
+		bts, err = z.Routes[za0001].Window.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001, "Window")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Held) Msgsize() (s int) {
+	s = 1 + z.Bucket.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Routes {
+		s += 1 + z.Routes[za0001].Route.Msgsize() + z.Routes[za0001].Window.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -1244,6 +1504,89 @@ func (z *LocateReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Measure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Buckets"
+	o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0001 := range z.Buckets {
+		o, err = z.Buckets[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Measure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Buckets":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Buckets) >= int(zb0002) {
+				z.Buckets = (z.Buckets)[:zb0002]
+			} else {
+				z.Buckets = make([]record.BucketID, zb0002)
+			}
+			for za0001 := range z.Buckets {
+				bts, err = z.Buckets[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Measure) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Buckets {
+		s += z.Buckets[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Ping) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 0
@@ -1359,6 +1702,56 @@ func (z *Query) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Reach) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	o, err = z.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Route.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	bts, err = z.Window.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Reach) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + z.Window.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -1435,8 +1828,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -1486,9 +1879,17 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Cover == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.Cover == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1648,6 +2049,30 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Held"
+			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+			for za0003 := range z.Held {
+				o, err = z.Held[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Usage"
+			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0004 := range z.Usage {
+				o, err = z.Usage[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -1657,8 +2082,8 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Routes"
 				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Cover.Routes)))
-				for za0003 := range z.Cover.Routes {
-					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0003]))
+				for za0005 := range z.Cover.Routes {
+					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0005]))
 				}
 			}
 		}
@@ -2008,6 +2433,52 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Held":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+			if zb0010 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Held) >= int(zb0010) {
+				z.Held = (z.Held)[:zb0010]
+			} else {
+				z.Held = make([]Held, zb0010)
+			}
+			for za0003 := range z.Held {
+				bts, err = z.Held[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0003)
+					return
+				}
+			}
+		case "Usage":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Usage")
+				return
+			}
+			if zb0011 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Usage) >= int(zb0011) {
+				z.Usage = (z.Usage)[:zb0011]
+			} else {
+				z.Usage = make([]BucketUsage, zb0011)
+			}
+			for za0004 := range z.Usage {
+				bts, err = z.Usage[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0004)
+					return
+				}
+			}
 		case "Cover":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2019,18 +2490,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cover == nil {
 					z.Cover = new(CoverReply)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cover")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cover")
@@ -2038,30 +2509,30 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0011 uint32
-						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0013 uint32
+						zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Cover", "Routes")
 							return
 						}
-						if zb0011 > zf88ce922limitArrays {
+						if zb0013 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Cover.Routes) >= int(zb0011) {
-							z.Cover.Routes = (z.Cover.Routes)[:zb0011]
+						if cap(z.Cover.Routes) >= int(zb0013) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0013]
 						} else {
-							z.Cover.Routes = make([]Coverage, zb0011)
+							z.Cover.Routes = make([]Coverage, zb0013)
 						}
-						for za0003 := range z.Cover.Routes {
+						for za0005 := range z.Cover.Routes {
 							{
-								var zb0012 uint8
-								zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+								var zb0014 uint8
+								zb0014, bts, err = msgp.ReadUint8Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Cover", "Routes", za0003)
+									err = msgp.WrapError(err, "Cover", "Routes", za0005)
 									return
 								}
-								z.Cover.Routes[za0003] = Coverage(zb0012)
+								z.Cover.Routes[za0005] = Coverage(zb0014)
 							}
 						}
 					default:
@@ -2124,6 +2595,14 @@ func (z *Reply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 8 + z.Locate.Version.Msgsize() + 9 + msgp.BoolSize
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Held {
+		s += z.Held[za0003].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0004 := range z.Usage {
+		s += z.Usage[za0004].Msgsize()
 	}
 	s += 6
 	if z.Cover == nil {
@@ -2500,8 +2979,8 @@ func (z ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -2543,37 +3022,45 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Cover == nil {
+	if z.Measure == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Watch == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Witness == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Register == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Report == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Bucket == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Latest == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Admin == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2735,6 +3222,40 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Measure"
+			o = append(o, 0xa7, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65)
+			if z.Measure == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Buckets"
+				o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Measure.Buckets)))
+				for za0001 := range z.Measure.Buckets {
+					o, err = z.Measure.Buckets[za0001].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Measure", "Buckets", za0001)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Tally"
+			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
+			if z.Tally == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "From"
+				o = append(o, 0x82, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+				o = msgp.AppendString(o, z.Tally.From)
+				// string "Limit"
+				o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+				o = msgp.AppendInt(o, z.Tally.Limit)
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -2747,7 +3268,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2773,7 +3294,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2789,7 +3310,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2812,7 +3333,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2825,7 +3346,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2838,7 +3359,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2849,7 +3370,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -3113,6 +3634,117 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Measure":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Measure = nil
+			} else {
+				if z.Measure == nil {
+					z.Measure = new(Measure)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Measure")
+					return
+				}
+				if zb0004 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Measure")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Buckets":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Measure", "Buckets")
+							return
+						}
+						if zb0005 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Measure.Buckets) >= int(zb0005) {
+							z.Measure.Buckets = (z.Measure.Buckets)[:zb0005]
+						} else {
+							z.Measure.Buckets = make([]record.BucketID, zb0005)
+						}
+						for za0001 := range z.Measure.Buckets {
+							bts, err = z.Measure.Buckets[za0001].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Measure", "Buckets", za0001)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Measure")
+							return
+						}
+					}
+				}
+			}
+		case "Tally":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Tally = nil
+			} else {
+				if z.Tally == nil {
+					z.Tally = new(Tally)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tally")
+					return
+				}
+				if zb0006 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tally")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "From":
+						z.Tally.From, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Tally", "From")
+							return
+						}
+					case "Limit":
+						z.Tally.Limit, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Tally", "Limit")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Tally")
+							return
+						}
+					}
+				}
+			}
 		case "Cover":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3141,18 +3773,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0004 > zf88ce922limitMaps {
+				if zb0007 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -3197,18 +3829,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0005 > zf88ce922limitMaps {
+				if zb0008 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -3241,18 +3873,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0006 > zf88ce922limitMaps {
+				if zb0009 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -3325,18 +3957,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0007 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -3363,18 +3995,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0008 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -3475,6 +4107,21 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Locate.Msgsize()
+	}
+	s += 8
+	if z.Measure == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.ArrayHeaderSize
+		for za0001 := range z.Measure.Buckets {
+			s += z.Measure.Buckets[za0001].Msgsize()
+		}
+	}
+	s += 6
+	if z.Tally == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Tally.From) + 6 + msgp.IntSize
 	}
 	s += 6
 	if z.Cover == nil {
@@ -4224,6 +4871,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Tally) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "From"
+	o = append(o, 0x82, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendString(o, z.From)
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.Limit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "From":
+			z.From, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		case "Limit":
+			z.Limit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Tally) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.From) + 6 + msgp.IntSize
 	return
 }
 

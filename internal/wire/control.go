@@ -77,6 +77,7 @@ const (
 	// ReopenBucket and DeleteBucket answer Conflict unless the windows fixed at ClosedAt are still the last.
 	ReopenBucket
 	DeleteBucket
+	SetCORS
 )
 
 // BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.
@@ -86,6 +87,7 @@ type BucketChange struct {
 	Name     string
 	ID       record.BucketID
 	ClosedAt config.Version
+	CORS     []config.CORSRule `msg:",omitempty"`
 }
 
 // Latest asks for a Version no lower than any that was committed before the request was sent.

@@ -70,6 +70,8 @@ type Request struct {
 	Collect *Collect `msg:",omitempty"`
 	Ping    *Ping    `msg:",omitempty"`
 	Locate  *Locate  `msg:",omitempty"`
+	Measure *Measure `msg:",omitempty"`
+	Tally   *Tally   `msg:",omitempty"`
 	Cover   *Cover   `msg:",omitempty"`
 
 	// To a server or a control member.
@@ -128,12 +130,14 @@ type Reply struct {
 	Missing uint32           `msg:",omitempty"`
 	Version config.Version   `msg:",omitempty"`
 
-	Scan    *ScanReply   `msg:",omitempty"`
-	Watch   *WatchReply  `msg:",omitempty"`
-	Witness *Sender      `msg:",omitempty"`
-	Report  *ReportReply `msg:",omitempty"`
-	Locate  *LocateReply `msg:",omitempty"`
-	Cover   *CoverReply  `msg:",omitempty"`
+	Scan    *ScanReply    `msg:",omitempty"`
+	Watch   *WatchReply   `msg:",omitempty"`
+	Witness *Sender       `msg:",omitempty"`
+	Report  *ReportReply  `msg:",omitempty"`
+	Locate  *LocateReply  `msg:",omitempty"`
+	Held    []Held        `msg:",omitempty"`
+	Usage   []BucketUsage `msg:",omitempty"`
+	Cover   *CoverReply   `msg:",omitempty"`
 
 	Payload []byte `msg:"-"`
 }

@@ -19,6 +19,8 @@ const (
 
 	// RoutesParam makes a GET of a bucket return its Routes.
 	RoutesParam = "baton-routes"
+	// UsageParam makes a GET of a bucket return what it holds, and its quota.
+	UsageParam = "baton-usage"
 	// ReserveParam makes a POST to a key reserve a version for one write.
 	ReserveParam = "baton-reserve"
 

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/secret"
+)
+
+func keyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "key", Short: "Create, list and revoke access keys", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(createKeyCommand(), listKeysCommand(), revokeKeyCommand())
+	return cmd
+}
+
+type createdKey struct {
+	*admin.Key
+	SecretKey string `json:"secret_key"`
+}
+
+func createKeyCommand() *cobra.Command {
+	var order admin.CreateKey
+	cmd := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Create an access key, and print its secret",
+		Long:    "NAME is a label, which several keys may share. The buckets must exist. No other command shows the secret.",
+		Example: "  baton key create team-ink --write ink-designs --read brand-assets",
+		Args:    arguments(1),
+	}
+	cmd.Flags().StringSliceVar(&order.Read, "read", nil, "`buckets` whose files it may read and list")
+	cmd.Flags().StringSliceVar(&order.Write, "write", nil, "`buckets` whose files it may also write and delete")
+	cmd.Flags().BoolVar(&order.Admin, "admin", false, "it may do all that S3 offers, with every bucket")
+	return operate(cmd, func(client *admin.Client, args []string) (*createdKey, error) {
+		cluster, err := loadCluster(cmd)
+		if err != nil {
+			return nil, err
+		}
+		root, err := secret.Load(cluster.SecretFile)
+		if err != nil {
+			return nil, err
+		}
+		order.Name = args[0]
+		key, err := client.CreateKey(order)
+		if err != nil {
+			return nil, err
+		}
+		return &createdKey{key, root.S3SecretKey(key.AccessKey)}, nil
+	}, func(w io.Writer, k *createdKey) {
+		_, _ = fmt.Fprintf(w, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", k.AccessKey, k.SecretKey)
+	})
+}
+
+func listKeysCommand() *cobra.Command {
+	var query admin.KeysQuery
+	cmd := &cobra.Command{Use: "list", Short: "List the access keys and their rights", Args: cobra.NoArgs}
+	cmd.Flags().StringVar(&query.Name, "name", "", "only the keys of this name")
+	cmd.Flags().StringVar(&query.Bucket, "bucket", "", "only the keys that can read this bucket")
+	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Key, error) { return client.Keys(query) },
+		func(w io.Writer, keys []admin.Key) {
+			_, _ = fmt.Fprintln(w, "NAME\tACCESS KEY\tCREATED\tRIGHTS")
+			for _, k := range keys {
+				_, _ = fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.AccessKey, timeText(k.Created), rightsText(k))
+			}
+		})
+}
+
+func rightsText(k admin.Key) string {
+	var rights []string
+	if k.Admin {
+		rights = append(rights, "admin")
+	}
+	if len(k.Write) > 0 {
+		rights = append(rights, "write "+strings.Join(k.Write, ","))
+	}
+	if len(k.Read) > 0 {
+		rights = append(rights, "read "+strings.Join(k.Read, ","))
+	}
+	return cmp.Or(strings.Join(rights, "; "), "none: its buckets have been deleted")
+}
+
+func revokeKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke ACCESS_KEY",
+		Short: "Revoke an access key, and with it every URL that it has signed",
+		Long:  "Returns once every server that can be reached refuses the key, and names the others.",
+		Args:  arguments(1),
+	}
+	return operate(cmd, func(client *admin.Client, args []string) (*admin.Revoked, error) { return client.RevokeKey(args[0]) },
+		func(w io.Writer, r *admin.Revoked) {
+			_, _ = fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
+			if len(r.Unreachable) > 0 {
+				_, _ = fmt.Fprintf(w, "Could not reach %s. A server that returns learns of it before it serves a key.\n", strings.Join(r.Unreachable, ", "))
+			}
+		})
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/admin"
+)
+
+func quotaCommand() *cobra.Command {
+	var order admin.SetQuota
+	cmd := &cobra.Command{
+		Use:     "quota BUCKET",
+		Short:   "Set or show the limits on what a bucket holds",
+		Long:    "A limit that is not named stays as it is. Reads and deletes always work.",
+		Example: "  baton quota ink-designs --bytes 500GiB --files none",
+		Args:    arguments(1),
+	}
+	cmd.Flags().Func("bytes", "the most that its files may add up to, as a `size` such as 500GiB, or none", limitFlag(&order.Bytes, humanize.ParseBytes))
+	cmd.Flags().Func("files", "the most files that it may hold, as a `number`, or none",
+		limitFlag(&order.Files, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }))
+	return operate(cmd, func(client *admin.Client, args []string) (*admin.Quota, error) {
+		order.Bucket = args[0]
+		return client.SetQuota(order)
+	}, func(w io.Writer, q *admin.Quota) {
+		_, _ = fmt.Fprintf(w, "BUCKET\tMAX SIZE\tMAX FILES\n%s\t%s\t%s\n", q.Bucket, limitText(q.MaxBytes, byteCount), limitText(q.MaxFiles, humanize.Comma))
+	})
+}
+
+// limitFlag refuses 0, which some would take for no limit and others for no room.
+func limitFlag(into **int64, parse func(string) (uint64, error)) func(string) error {
+	return func(text string) error {
+		if strings.EqualFold(text, "none") {
+			*into = new(int64)
+			return nil
+		}
+		n, err := parse(text)
+		if err != nil || n == 0 || n > 1<<60 {
+			return errors.New("want an amount above 0, or none")
+		}
+		*into = new(int64(n))
+		return nil
+	}
+}
+
+func limitText(limit int64, format func(int64) string) string {
+	if limit == 0 {
+		return "none"
+	}
+	return format(limit)
+}
+
+func usageCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "usage [BUCKET]", Short: "Show what each bucket holds, and its quota", Args: cobra.MaximumNArgs(1)}
+	return operate(cmd, func(client *admin.Client, args []string) ([]admin.Usage, error) {
+		return client.Usage(strings.Join(args, ""))
+	}, func(w io.Writer, all []admin.Usage) {
+		_, _ = fmt.Fprintln(w, "BUCKET\tSIZE\tMAX SIZE\tFILES\tMAX FILES\tCERTAINTY")
+		for _, u := range all {
+			_, _ = fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", u.Bucket,
+				byteCount(u.Bytes), limitText(u.MaxBytes, byteCount), humanize.Comma(u.Files), limitText(u.MaxFiles, humanize.Comma), u.Certainty)
+		}
+	})
+}

@@ -1,0 +1,124 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
+)
+
+// keysPage is about how many keys and grants one answer holds.
+const keysPage = 10000
+
+func bucketNamed(c *config.Config, name string) (*config.Bucket, error) {
+	if b := c.BucketNamed(name); b != nil {
+		return b, nil
+	}
+	return nil, fmt.Errorf("there is no bucket %q", name)
+}
+
+func (d *draft) createKey(order *admin.CreateKey) (*admin.Key, error) {
+	if err := order.Check(); err != nil {
+		return nil, err
+	}
+	if k := d.config.KeyWithToken(order.Token); k != nil {
+		return new(describeKey(d.config, k)), nil
+	}
+	if i := slices.IndexFunc(d.delta.CreateKeys, func(k config.Key) bool { return k.ID.Token == order.Token }); i >= 0 {
+		return new(describeKey(d.config, &d.delta.CreateKeys[i])), nil
+	}
+	if d.config.KeyCount()+len(d.delta.CreateKeys) >= config.MaxKeys {
+		return nil, fmt.Errorf("the cluster has %d keys, the most that it can have", config.MaxKeys)
+	}
+	rights := map[record.BucketID]config.Right{}
+	for right, names := range [][]string{config.Read: order.Read, config.Write: order.Write} {
+		for _, name := range names {
+			b, err := bucketNamed(d.config, name)
+			if err != nil {
+				return nil, err
+			}
+			rights[b.ID] = config.Right(right)
+		}
+	}
+	k := config.Key{ID: config.KeyID{Born: d.config.Version + 1, Token: order.Token}, Name: order.Name, Created: d.now, Admin: order.Admin}
+	for _, id := range slices.Sorted(maps.Keys(rights)) {
+		k.Grants = append(k.Grants, config.Grant{Bucket: id, Right: rights[id]})
+	}
+	d.delta.CreateKeys = append(d.delta.CreateKeys, k)
+	return new(describeKey(d.config, &k)), nil
+}
+
+func (d *draft) revokeKey(order *admin.RevokeKey) (*admin.Revoked, error) {
+	if d.config.Key(order.Key) == nil {
+		return &admin.Revoked{Version: d.config.Version}, nil
+	}
+	if !slices.Contains(d.delta.RevokeKeys, order.Key) {
+		d.delta.RevokeKeys = append(d.delta.RevokeKeys, order.Key)
+	}
+	return &admin.Revoked{Version: d.config.Version + 1}, nil
+}
+
+func describeKey(c *config.Config, k *config.Key) admin.Key {
+	key := admin.Key{AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Admin: k.Admin, Read: []string{}, Write: []string{}}
+	for _, g := range k.Grants {
+		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {
+			key.Write = append(key.Write, b.Name)
+		} else if b != nil {
+			key.Read = append(key.Read, b.Name)
+		}
+	}
+	return key
+}
+
+func listKeys(c *config.Config, query admin.KeysQuery) (_ *admin.KeysPage, err error) {
+	var bucket *config.Bucket
+	if query.Bucket != "" {
+		if bucket, err = bucketNamed(c, query.Bucket); err != nil {
+			return nil, err
+		}
+	}
+	page, size := &admin.KeysPage{}, 0
+	for k := range c.KeysFrom(query.From) {
+		if query.Only && k.ID.Token != query.From {
+			break
+		}
+		if size >= keysPage {
+			page.Next = k.ID.Token
+			break
+		}
+		if (query.Name == "" || k.Name == query.Name) && (bucket == nil || k.RightOn(bucket) != config.NoRight) {
+			page.Keys, size = append(page.Keys, describeKey(c, k)), size+1+len(k.Grants)
+		}
+	}
+	return page, nil
+}
+
+func (d *draft) setQuota(order *admin.SetQuota) (*admin.QuotaSet, error) {
+	b, err := bucketNamed(d.config, order.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	old := b.Quota
+	for _, change := range d.delta.Quotas {
+		if change.Bucket == b.ID {
+			old = change.Quota
+		}
+	}
+	quota := config.Quota{Bytes: *cmp.Or(order.Bytes, &old.Bytes), Files: *cmp.Or(order.Files, &old.Files)}
+	if quota.Bytes < 0 || quota.Files < 0 {
+		return nil, errors.New("a quota cannot be negative")
+	}
+	version := d.config.Version
+	if quota != old {
+		d.delta.Quotas = append(d.delta.Quotas, config.QuotaChange{Bucket: b.ID, Quota: quota})
+	}
+	if len(d.delta.Quotas) > 0 {
+		version++
+	}
+	return &admin.QuotaSet{Quota: admin.Quota{Bucket: b.Name, MaxBytes: quota.Bytes, MaxFiles: quota.Files}, Version: version}, nil
+}

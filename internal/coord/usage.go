@@ -1,0 +1,179 @@
+package coord
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/peers"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	measureTimeout = time.Second
+	maxTally       = 2000
+)
+
+// Usage measures one bucket.
+func (c *Coordinator) Usage(bucket string) (wire.BucketUsage, error) {
+	cfg, b, err := c.findBucket(bucket)
+	if err != nil {
+		return wire.BucketUsage{}, err
+	}
+	return c.measure(cfg, []*config.Bucket{b}, measureTimeout)[0], nil
+}
+
+// Tally answers an operator.
+func (c *Coordinator) Tally(t *wire.Tally) *wire.Reply {
+	cfg, err := c.Latest()
+	if err != nil {
+		return wire.Fail(err)
+	}
+	var buckets []*config.Bucket
+	reply := &wire.Reply{}
+	for b := range cfg.BucketsFrom(t.From) {
+		if reply.More = len(buckets) >= min(t.Limit, maxTally); reply.More {
+			break
+		}
+		buckets = append(buckets, b)
+	}
+	reply.Usage = c.measure(cfg, buckets, measureTimeout)
+	return reply
+}
+
+// amount is what one server holds of one route. The store counts by bucket, so a route gets its share of that.
+type amount struct{ files, bytes float64 }
+
+// reading is one server's amount, which has every record from before a window.
+type reading struct {
+	amount
+	server config.ServerID
+	window record.WindowNum
+}
+
+// measure asks each owner of the buckets once. When every route has been heard of, it gives the other owners only grace.
+func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grace time.Duration) []wire.BucketUsage {
+	questions, readings := map[config.ServerID]*wire.Measure{}, map[config.RouteID][]reading{}
+	for _, b := range buckets {
+		for _, ref := range b.Routes {
+			r := cfg.Route(ref.ID)
+			readings[r.ID] = nil
+			for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
+				if questions[id] == nil {
+					questions[id] = &wire.Measure{}
+				}
+				if q := questions[id]; len(q.Buckets) == 0 || q.Buckets[len(q.Buckets)-1] != b.ID {
+					q.Buckets = append(q.Buckets, b.ID)
+				}
+			}
+		}
+	}
+	answers := env.NewMailbox[peers.Answer](c.Runtime)
+	for _, id := range slices.Sorted(maps.Keys(questions)) {
+		c.Peers.Post(answers, id, wire.Request{Measure: questions[id]}, measureTimeout)
+	}
+	deadline, unheard := c.Runtime.Elapsed()+measureTimeout, len(readings)
+	for range questions {
+		a, ok := answers.Take(deadline - c.Runtime.Elapsed())
+		if !ok {
+			break
+		}
+		if a.Problem() != nil {
+			continue
+		}
+		if unheard -= credit(cfg, readings, a); unheard == 0 {
+			deadline = min(deadline, c.Runtime.Elapsed()+grace)
+		}
+		if len(readings) == 1 && usageOf(cfg, buckets[0], readings).Certainty == wire.Counted {
+			break
+		}
+	}
+	usage := make([]wire.BucketUsage, len(buckets))
+	for i, b := range buckets {
+		usage[i] = usageOf(cfg, b, readings)
+	}
+	return usage
+}
+
+// credit notes one server's answer, and returns for how many routes it is the first.
+func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer peers.Answer) (first int) {
+	for _, held := range answer.Reply.Held {
+		for _, reach := range held.Routes {
+			others, asked := readings[reach.Route]
+			if !asked {
+				continue // the server's config is not this one
+			}
+			share := cfg.Route(reach.Route).Span.Share() / held.Share
+			a := amount{float64(held.Files) * share, float64(held.Bytes) * share}
+			if readings[reach.Route] = append(others, reading{a, answer.From, reach.Window}); others == nil {
+				first++
+			}
+		}
+	}
+	return first
+}
+
+// current keeps the amounts of those who own the latest window that any has caught up with. Earlier owners get no more writes.
+func current(r *config.Route, readings []reading) (all []amount) {
+	latest := r.Floor()
+	for _, x := range readings {
+		latest = max(latest, x.window)
+	}
+	for _, x := range readings {
+		if x.window == latest || r.Window(min(latest, r.Last().Num)).Owners.Has(x.server) {
+			all = append(all, x.amount)
+		}
+	}
+	return all
+}
+
+func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][]reading) wire.BucketUsage {
+	var sum amount
+	heard, counted := 0.0, true
+	for _, ref := range b.Routes {
+		r := cfg.Route(ref.ID)
+		all := current(r, readings[r.ID])
+		if len(all) == 0 {
+			counted = false
+			continue
+		}
+		a, sure := mean(all), len(all) == len(config.Owners{}) && len(r.Planned) == 0 && len(config.OwnersOf(r.Windows)) == len(all)
+		if len(b.Routes) == 1 {
+			a, sure = agreed(all)
+			sure = sure && r.Last().Owners == r.Window(r.Settled).Owners
+		}
+		sum, heard, counted = amount{sum.files + a.files, sum.bytes + a.bytes}, heard+r.Span.Share(), counted && sure
+	}
+	usage := wire.BucketUsage{Name: b.Name, Quota: b.Quota}
+	if heard == 0 {
+		return usage
+	}
+	usage.Files, usage.Bytes, usage.Certainty = int64(math.Round(sum.files/heard)), int64(math.Round(sum.bytes/heard)), wire.Estimated
+	if counted {
+		usage.Certainty = wire.Counted
+	}
+	return usage
+}
+
+// agreed is for a bucket of one route. An acknowledged write is on two owners, so any two that agree have it.
+func agreed(all []amount) (amount, bool) {
+	for i, a := range all {
+		if slices.Contains(all[:i], a) {
+			return a, true
+		}
+	}
+	return mean(all), false
+}
+
+// mean is for a split bucket. A route's share is a guess, but the means add up to a third of all that the servers hold,
+// which is the bucket's size when each route is on three of them.
+func mean(all []amount) (m amount) {
+	for _, a := range all {
+		m.files, m.bytes = m.files+a.files/float64(len(all)), m.bytes+a.bytes/float64(len(all))
+	}
+	return m
+}

@@ -1,0 +1,74 @@
+package s3
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/sigv4"
+)
+
+// caller is whoever signed a request.
+type caller struct {
+	access  *config.Key
+	keyring *sigv4.Keyring
+	// These are confined to the key.
+	backend   Backend
+	multipart Multipart
+}
+
+// callers spares the keys in use the derivation of their signing keys. It says nothing about which keys exist.
+// Tokens are random, so a slot for each does without a lock or eviction: a clash only costs a derivation.
+type callers [1 << 17]atomic.Pointer[caller]
+
+func unknownKey() error {
+	return &apiError{http.StatusForbidden, "InvalidAccessKeyId", "The access key is not known."}
+}
+
+// authenticate sets the caller, and the config by which it is judged. Until the signature has been verified,
+// a request causes no message to another process.
+func (q *request) authenticate() (err error) {
+	id, named := config.ParseKeyID(sigv4.AccessKey(q.r.Header, q.query))
+	if !named {
+		if q.payload, err = q.root.keyring.Verify(q.r, q.query, q.Now()); err == nil {
+			q.access, q.Backend, q.Multipart = q.root.access, q.root.backend, q.root.multipart
+		}
+		return err
+	}
+	if id.Born <= q.config.Version && q.config.Key(id) == nil {
+		return unknownKey() // no later config has it either
+	}
+	slot := &q.callers[id.Token%uint64(len(q.callers))]
+	c := slot.Load()
+	if c == nil || c.access.ID != id {
+		c = &caller{keyring: q.root.keyring.With(sigv4.Credentials{AccessKey: id.String(), SecretKey: q.SecretOf(id.String())})}
+	}
+	if q.payload, err = c.keyring.Verify(q.r, q.query, q.Now()); err != nil {
+		return err
+	}
+	cfg, err := q.root.backend.Recent()
+	if err == nil && cfg.Version < id.Born {
+		cfg, err = q.root.backend.Latest()
+	}
+	if err != nil {
+		return err
+	}
+	if q.access = cfg.Key(id); q.access == nil {
+		return unknownKey()
+	}
+	if c.access == nil {
+		c.access = q.access
+		c.backend, c.multipart = q.Confine(q.access)
+		slot.Store(c)
+	}
+	q.Backend, q.Multipart = c.backend, c.multipart
+	q.goBy(cfg)
+	return nil
+}
+
+// goBy looks up the request's bucket in a config.
+func (q *request) goBy(cfg *config.Config) {
+	if cfg != q.config {
+		q.config, q.found = cfg, cfg.BucketNamed(q.bucket)
+	}
+}

@@ -1,0 +1,87 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"baton.example/baton/internal/config"
+)
+
+// preflight answers a browser's OPTIONS, which is never signed. So it goes by this server's config as it stands,
+// and a bucket that does not exist gets the same answer as one with no matching rule.
+func (q *request) preflight() error {
+	origin, method := q.header("Origin"), q.header("Access-Control-Request-Method")
+	if origin == "" || method == "" {
+		return badRequest("BadRequest", "A preflight request needs Origin and Access-Control-Request-Method.")
+	}
+	headers := strings.FieldsFunc(strings.ToLower(q.header("Access-Control-Request-Headers")), func(r rune) bool {
+		return r == ',' || r == ' ' || r == '\t'
+	})
+	if len(headers) > maxPreflightHeaders {
+		return badRequest("BadRequest", "A preflight request may name at most 100 headers.")
+	}
+	q.set("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	rule := q.allowOrigin(origin, method, headers)
+	if rule == nil {
+		return &apiError{http.StatusForbidden, "AccessForbidden", "No CORS rule of the bucket allows this origin, method and headers."}
+	}
+	if len(headers) > 0 {
+		q.set("Access-Control-Allow-Headers", strings.Join(headers, ", "))
+	}
+	if rule.MaxAge != nil {
+		q.set("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAge)))
+	}
+	return q.respond(http.StatusOK)
+}
+
+// setCORSHeaders comes before authentication, so that a page can read why it was refused.
+func (q *request) setCORSHeaders() {
+	if q.found == nil || len(q.found.CORS) == 0 {
+		return
+	}
+	// Also without an Origin: a cache must not answer a script with what it fetched for an <img>.
+	q.set("Vary", "Origin")
+	if origin := q.header("Origin"); origin != "" {
+		q.allowOrigin(origin, q.r.Method, nil)
+	}
+}
+
+// allowOrigin applies the first rule that matches, if any.
+func (q *request) allowOrigin(origin, method string, headers []string) *config.CORSRule {
+	if q.found == nil {
+		return nil
+	}
+	for i := range q.found.CORS {
+		rule := &q.found.CORS[i]
+		if !slices.Contains(rule.Methods, method) || !matchesAny(rule.Origins, origin) ||
+			slices.ContainsFunc(headers, func(h string) bool { return !matchesAny(rule.Headers, h) }) {
+			continue
+		}
+		if slices.Contains(rule.Origins, "*") {
+			q.set("Access-Control-Allow-Origin", "*")
+		} else {
+			q.set("Access-Control-Allow-Origin", origin)
+			q.set("Access-Control-Allow-Credentials", "true")
+		}
+		q.set("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
+		if len(rule.ExposedHeaders) > 0 {
+			q.set("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
+		}
+		return rule
+	}
+	return nil
+}
+
+// matchesAny ignores case. A pattern has at most one *, which stands for any text.
+func matchesAny(patterns []string, text string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		before, after, wild := strings.Cut(pattern, "*")
+		if !wild {
+			return strings.EqualFold(pattern, text)
+		}
+		return len(text) >= len(before)+len(after) &&
+			strings.EqualFold(text[:len(before)], before) && strings.EqualFold(text[len(text)-len(after):], after)
+	})
+}

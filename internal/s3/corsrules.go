@@ -1,0 +1,125 @@
+package s3
+
+import (
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"baton.example/baton/internal/config"
+)
+
+// The limits on CORS. The first three are S3's.
+const (
+	maxCORSBytes        = 64 << 10
+	maxCORSRules        = 100
+	maxCORSRuleID       = 255
+	maxPreflightHeaders = 100
+)
+
+type corsDocument struct {
+	XMLName   xml.Name   `xml:"CORSConfiguration"`
+	Namespace string     `xml:"xmlns,attr"`
+	Rules     []corsRule `xml:"CORSRule"`
+	Unknown   *xml.Name  `xml:",any"`
+}
+
+type corsRule struct {
+	ID                                                        string `xml:",omitempty"`
+	AllowedOrigin, AllowedMethod, AllowedHeader, ExposeHeader []string
+	MaxAgeSeconds                                             *int32
+	Unknown                                                   *xml.Name `xml:",any"`
+}
+
+func (q *request) putBucketCORS() error {
+	b, err := q.openBody(maxCORSBytes)
+	if err != nil {
+		return err
+	}
+	defer b.close()
+	var document corsDocument
+	if err := decodeXML(b, maxXMLTags, &document); err != nil {
+		return err
+	}
+	if document.Unknown != nil || len(document.Rules) == 0 || len(document.Rules) > maxCORSRules {
+		return badRequest("MalformedXML", "CORSConfiguration must hold from 1 to 100 CORSRule elements, and nothing else.")
+	}
+	rules := make([]config.CORSRule, len(document.Rules))
+	for i, r := range document.Rules {
+		if problem := r.tidy(); problem != "" {
+			return badRequest("InvalidRequest", fmt.Sprintf("CORS rule %d: %s.", i+1, problem))
+		}
+		rules[i] = config.CORSRule{
+			ID: r.ID, Origins: r.AllowedOrigin, Methods: r.AllowedMethod, Headers: r.AllowedHeader, ExposedHeaders: r.ExposeHeader, MaxAge: r.MaxAgeSeconds,
+		}
+	}
+	if err := q.Backend.SetCORS(q.bucket, rules); err != nil {
+		return err
+	}
+	return q.respond(http.StatusOK)
+}
+
+// tidy trims the rule's values, and returns what is wrong with it. It refuses a value that no browser could match.
+func (r *corsRule) tidy() (problem string) {
+	switch {
+	case r.Unknown != nil:
+		return "the element " + r.Unknown.Local + " is not known"
+	case len(r.AllowedOrigin) == 0 || len(r.AllowedMethod) == 0:
+		return "it needs an AllowedOrigin and an AllowedMethod"
+	case len(r.ID) > maxCORSRuleID || r.MaxAgeSeconds != nil && *r.MaxAgeSeconds < 0:
+		return "its ID is at most 255 bytes, and MaxAgeSeconds is not negative"
+	}
+	for _, values := range [][]string{r.AllowedOrigin, r.AllowedMethod, r.AllowedHeader, r.ExposeHeader} {
+		for i, v := range values {
+			if values[i] = strings.TrimSpace(v); strings.Count(v, "*") > 1 {
+				return fmt.Sprintf("%q has more than one *", v)
+			}
+		}
+	}
+	for i, method := range r.AllowedMethod {
+		r.AllowedMethod[i] = strings.ToUpper(method)
+		if !slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}, r.AllowedMethod[i]) {
+			return fmt.Sprintf("the method %q is not one of GET, HEAD, PUT, POST and DELETE", method)
+		}
+	}
+	for _, origin := range r.AllowedOrigin {
+		if origin == "" || strings.ContainsFunc(strings.Replace(origin, "://", "", 1), func(r rune) bool { return r <= ' ' || r > '~' || r == '/' || r == ',' }) {
+			return fmt.Sprintf("the origin %q is not like https://app.example.com, in ASCII and with no path or final slash", origin)
+		}
+	}
+	for _, name := range slices.Concat(r.AllowedHeader, r.ExposeHeader) {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return fmt.Sprintf("%q is not the name of one header", name)
+		}
+	}
+	return ""
+}
+
+func (q *request) getBucketCORS() error {
+	cfg, err := q.Backend.Latest()
+	if err != nil {
+		return err
+	}
+	b, err := q.bucketIn(cfg)
+	if err != nil {
+		return err
+	}
+	if len(b.CORS) == 0 {
+		return &apiError{http.StatusNotFound, "NoSuchCORSConfiguration", "The bucket has no CORS rules."}
+	}
+	document := corsDocument{Namespace: "http://s3.amazonaws.com/doc/2006-03-01/"}
+	for _, r := range b.CORS {
+		document.Rules = append(document.Rules, corsRule{r.ID, r.Origins, r.Methods, r.Headers, r.ExposedHeaders, r.MaxAge, nil})
+	}
+	return q.respondXML(http.StatusOK, document)
+}
+
+func (q *request) deleteBucketCORS() error {
+	if err := q.Backend.SetCORS(q.bucket, nil); err != nil {
+		return err
+	}
+	return q.respond(http.StatusNoContent)
+}
