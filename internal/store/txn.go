@@ -63,6 +63,9 @@ func (s *Store) transact(f func(t *txn)) error {
 		return err
 	}
 	s.view.Store(t.view)
+	if t.ownView && t.view.voids.Len() > 0 {
+		s.wakeErase.Notify() // any earlier, it could find no void and go back to sleep
+	}
 	s.head.Store(uint64(s.state.Head))
 	return nil
 }

@@ -19,7 +19,6 @@ func (v *view) addVoid(added void) {
 func (t *txn) addVoid(v void) {
 	t.editView().addVoid(v)
 	t.put(voids.number(v.number), &v.voidRow)
-	t.s.wakeErase.Notify()
 }
 
 // runEraser deletes the rows that voids hide, and then the voids. It takes the buckets in turn.
