@@ -27,6 +27,16 @@ func fetch(url string) (status int, body string) {
 	return response.StatusCode, string(text)
 }
 
+func (c *cluster) awaitStatus(url string, want int) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if status, body := fetch(url); status != want {
+			return fmt.Errorf("%s: status %d: %s", url, status, body)
+		}
+		return nil
+	})
+}
+
 func withDefaultNotice(p *local.Process) {
 	if i := slices.Index(p.Command, "--stop-notice"); i >= 0 {
 		p.Command = slices.Delete(p.Command, i, i+2)
@@ -69,14 +79,6 @@ func TestNoRequestFailsWhileAServerStops(t *testing.T) {
 			}
 		}
 	}
-	awaitStatus := func(url string, want int) {
-		c.eventually(func() error {
-			if status, body := fetch(url); status != want {
-				return fmt.Errorf("%s: status %d: %s", url, status, body)
-			}
-			return nil
-		})
-	}
 
 	slow := content(0, 3<<20)
 	rest, feed := io.Pipe()
@@ -96,12 +98,12 @@ func TestNoRequestFailsWhileAServerStops(t *testing.T) {
 
 	exited := make(chan error, 1)
 	go func() { exited <- c.Terminate("s1") }()
-	awaitStatus(leaving+"/-/ready", http.StatusServiceUnavailable)
-	awaitStatus(leaving+"/-/live", http.StatusOK)
+	c.awaitStatus(leaving+"/-/ready", http.StatusServiceUnavailable)
+	c.awaitStatus(leaving+"/-/live", http.StatusOK)
 	awaitMore(0) // a load balancer takes a while to act
 	chosen.Store(1)
-	awaitStatus(leaving+"/-/live", 0)
-	awaitStatus(c.Process("s1").Monitor+"/-/ready", http.StatusServiceUnavailable)
+	c.awaitStatus(leaving+"/-/live", 0)
+	c.awaitStatus(c.Process("s1").Monitor+"/-/ready", http.StatusServiceUnavailable)
 	_, err := feed.Write(slow[1<<20:])
 	must(t, err)
 	must(t, feed.Close())

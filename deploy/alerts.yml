@@ -1,0 +1,91 @@
+# Prometheus alert rules for Baton. docs/monitoring.md says what to do about each.
+# They take one job to be one cluster.
+groups:
+  - name: baton
+    rules:
+      - alert: BatonRoutesRefusing
+        expr: max by (job) (baton_cluster_routes_refusing) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} routes have no quorum, and refuse requests."}
+
+      - alert: BatonRequestsFailing
+        expr: |
+          sum by (job) (rate(baton_s3_requests_total{code=~"5..", code!="501"}[2m]))
+            / sum by (job) (rate(baton_s3_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of S3 requests fail."}
+
+      - alert: BatonNoController
+        # The range keeps it firing when no control member can be scraped at all.
+        expr: |
+          group by (job) (last_over_time(baton_controller[1d]))
+            unless max by (job) (baton_controller) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No control member leads. Files are served, but nothing moves and no server can start."}
+
+      - alert: BatonMassOutage
+        expr: max by (job) (baton_cluster_mass_outage) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "So many servers are down that none is being replaced."}
+
+      - alert: BatonDiskFull
+        expr: baton_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} takes no new files."}
+
+      - alert: BatonRoutesShortOfCopies
+        expr: max by (job) (baton_cluster_routes_short) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} routes have fewer than three copies."}
+
+      - alert: BatonServerDown
+        expr: max by (job, server) (baton_cluster_server_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} is down."}
+
+      - alert: BatonControlMemberDown
+        expr: |
+          group by (job, instance) (last_over_time(baton_controller[1d]))
+            unless on (job, instance) baton_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The control member {{ $labels.instance }} is down, or outside the quorum."}
+
+      - alert: BatonDiskFilling
+        expr: baton_disk_free_bytes / (baton_disk_free_bytes + baton_disk_used_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."}
+
+      - alert: BatonSlowReads
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_s3_wait_seconds_bucket{operation="get"}[5m]))) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "One GET in a hundred waits {{ $value | humanizeDuration }} or more."}
+
+      - alert: BatonClockSkew
+        expr: |
+          max by (job) (baton_cluster_server_clock_offset_seconds)
+            - min by (job) (baton_cluster_server_clock_offset_seconds) > 2.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The servers' clocks are {{ $value | humanizeDuration }} apart."}
+
+      - alert: BatonWindowsOverdue
+        expr: max by (job) (baton_cluster_windows_overdue) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} planned windows should have opened."}
+
+      - alert: BatonFloorStuck
+        expr: max by (job) (baton_cluster_floor_age_seconds) > 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A route has completed no window for {{ $value | humanizeDuration }}."}

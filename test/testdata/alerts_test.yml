@@ -1,0 +1,53 @@
+# For promtool test rules. Each case lists every alert that fires.
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - name: a server restarts, and the controller changes
+    interval: 1m
+    input_series:
+      - {series: 'baton_controller{job="a", instance="c1"}', values: 1x5 0x60}
+      - {series: 'baton_controller{job="a", instance="c2"}', values: 0x5 1x60}
+      - {series: 'baton_ready{job="a", instance="c1"}', values: 1x65}
+      - {series: 'baton_ready{job="a", instance="c2"}', values: 1x65}
+      - {series: 'baton_cluster_server_up{job="a", server="s1"}', values: 1x5 0x2 1x60}
+      - {series: 'baton_cluster_routes_short{job="a"}', values: 0x5 90x2 0x60}
+      - {series: 'baton_cluster_server_clock_offset_seconds{job="a", server="s1"}', values: -1x65}
+      - {series: 'baton_cluster_server_clock_offset_seconds{job="a", server="s2"}', values: 1x65}
+      - {series: 'baton_s3_requests_total{job="a", code="200"}', values: 0+1000x65}
+      - {series: 'baton_s3_requests_total{job="a", code="501"}', values: 0+100x65}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 60m, exp_samples: []}
+
+  - name: every control member is gone
+    interval: 1m
+    input_series:
+      - {series: 'baton_controller{job="a", instance="c1"}', values: 1 1 stale}
+      - {series: 'baton_ready{job="a", instance="c1"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="BatonNoController"}', value: 1}
+          - {labels: '{alertname="BatonControlMemberDown"}', value: 1}
+
+  - name: all else goes wrong
+    interval: 1m
+    input_series:
+      - {series: 'baton_cluster_routes_refusing{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_routes_short{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_mass_outage{job="a"}', values: 1x60}
+      - {series: 'baton_cluster_windows_overdue{job="a"}', values: 1x60}
+      - {series: 'baton_cluster_floor_age_seconds{job="a"}', values: 90000x60}
+      - {series: 'baton_cluster_server_up{job="a", server="s1"}', values: 0x60}
+      - {series: 'baton_cluster_server_clock_offset_seconds{job="a", server="s2"}', values: -2x60}
+      - {series: 'baton_cluster_server_clock_offset_seconds{job="a", server="s3"}', values: 1x60}
+      - {series: 'baton_disk_full{job="a"}', values: 1x60}
+      - {series: 'baton_disk_free_bytes{job="a"}', values: 1x60}
+      - {series: 'baton_disk_used_bytes{job="a"}', values: 9x60}
+      - {series: 'baton_s3_requests_total{job="a", code="200"}', values: 0+1000x60}
+      - {series: 'baton_s3_requests_total{job="a", code="503"}', values: 0+20x60}
+      - {series: 'baton_s3_wait_seconds_bucket{job="a", operation="get", le="0.512"}', values: 0+90x60}
+      - {series: 'baton_s3_wait_seconds_bucket{job="a", operation="get", le="+Inf"}', values: 0+100x60}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{}', value: 11}]
