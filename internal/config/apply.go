@@ -14,7 +14,7 @@ import (
 // It refuses a delta that would break an invariant of Route. Calls on one Config must not overlap.
 func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	var d Delta
-	if err := decode(encoded, &d); err != nil {
+	if err := d.Decode(encoded); err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", c.Version+1, err)
 	}
 	e := editor{Config: &Config{

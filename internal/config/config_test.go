@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -168,5 +169,24 @@ func TestOverrides(t *testing.T) {
 		if _, err := ParseOverrides([]string{bad}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", bad, err, want)
 		}
+	}
+}
+
+func TestALargeConfigIsCompressed(t *testing.T) {
+	var d Delta
+	const buckets = 5000
+	for i := range buckets {
+		d.CreateBuckets = append(d.CreateBuckets, NewBucket{Name: "team-" + strconv.Itoa(i), Owners: Owners{1, 2, 3}})
+	}
+	c := apply(t, sample(t), d)
+	encoded := c.Encode()
+	if len(encoded) > 40*buckets {
+		t.Errorf("%d buckets take %d bytes", buckets, len(encoded))
+	}
+	if again, err := Decode(encoded); err != nil || again.Hash != c.Hash || again.BucketNamed("team-4999") == nil {
+		t.Errorf("it does not decode as it was: %v", err)
+	}
+	if _, err := Decode(encoded[:len(encoded)/2]); err == nil {
+		t.Error("half a snapshot was accepted")
 	}
 }

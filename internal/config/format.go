@@ -5,13 +5,24 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/tinylib/msgp/msgp"
 
 	"baton.example/baton/internal/record"
 )
 
-// format is the first byte of every encoded delta and snapshot.
-const format = 1
+// The first byte of every encoded delta and snapshot says what follows.
+const (
+	format       = 1 // MessagePack
+	packedFormat = 2 // the same in a Zstandard frame
+)
+
+const (
+	// packFrom is the size from which compressing pays: every server is sent these bytes, and stores them.
+	packFrom = 16 << 10
+	// maxUnpacked bounds what a frame may expand to. It is a snapshot of five million routes.
+	maxUnpacked = 1 << 30
+)
 
 // Snapshot is the encoded shape of a whole Config.
 type Snapshot struct {
@@ -33,26 +44,57 @@ type Snapshot struct {
 
 func encode(m msgp.Marshaler) []byte {
 	b, err := m.MarshalMsg([]byte{format})
+	if err == nil && len(b) >= packFrom {
+		b, err = pack(b[1:])
+	}
 	if err != nil {
 		panic(fmt.Sprintf("encoding %T: %v", m, err))
 	}
 	return b
 }
 
-func decode(b []byte, into msgp.Unmarshaler) error {
-	if len(b) == 0 || b[0] != format {
-		return fmt.Errorf("not config format %d", format)
+func pack(plain []byte) ([]byte, error) {
+	packer, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10))
+	if err != nil {
+		return nil, err
 	}
-	// Skipping first proves that every length in b is backed by bytes, before anything is allocated for it.
-	if _, err := msgp.Skip(b[1:]); err != nil {
+	return packer.EncodeAll(plain, []byte{packedFormat}), nil
+}
+
+// unpack returns the MessagePack of either format.
+func unpack(b []byte) ([]byte, error) {
+	switch {
+	case len(b) == 0 || b[0] != format && b[0] != packedFormat:
+		return nil, fmt.Errorf("not config format %d or %d", format, packedFormat)
+	case b[0] == format:
+		return b[1:], nil
+	}
+	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxUnpacked))
+	if err != nil {
+		return nil, err
+	}
+	defer unpacker.Close()
+	return unpacker.DecodeAll(b[1:], nil)
+}
+
+func decode(b []byte, into msgp.Unmarshaler) error {
+	b, err := unpack(b)
+	if err != nil {
 		return err
 	}
-	_, err := into.UnmarshalMsg(b[1:])
+	// Skipping first proves that every length in b is backed by bytes, before anything is allocated for it.
+	if _, err := msgp.Skip(b); err != nil {
+		return err
+	}
+	_, err = into.UnmarshalMsg(b)
 	return err
 }
 
 // Encode returns the bytes that Apply takes.
 func (d *Delta) Encode() []byte { return encode(d) }
+
+// Decode reverses Encode.
+func (d *Delta) Decode(b []byte) error { return decode(b, d) }
 
 // Encode returns the whole config as bytes that Decode takes.
 func (c *Config) Encode() []byte {

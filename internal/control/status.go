@@ -24,14 +24,26 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
 	named := make([]bool, c.ServerCount()+1)
-	for r := range c.Routes() {
-		countRoute(s, c, r, now)
-		countRisks(s, c, r, now)
-		for _, id := range config.OwnersOf(r.Windows) {
-			named[id] = true
+	// A window fixed after this version counts the server, and needs no renewal for it.
+	sound := make([]config.Version, c.ServerCount()+1)
+	for server := range c.Servers() {
+		if sound[server.ID] = server.Boot; judged.describe(server.ID) == admin.Down {
+			sound[server.ID] = c.Version
 		}
+	}
+	for r := range c.Routes() {
+		if countRoute(s, c, r, now); !atRest(r, sound) {
+			countAwaited(s, c, r)
+			countRisks(s, c, r)
+		}
+		for i := range r.Windows {
+			for _, id := range r.Windows[i].Owners {
+				named[id] = true
+			}
+		}
+		bytes := int64(t.loads.of(r).bytes)
 		for _, id := range r.Last().Owners {
-			s.Servers[id-1].Bytes += int64(t.loads.of(r).bytes)
+			s.Servers[id-1].Bytes += bytes
 		}
 		for _, p := range r.Planned {
 			for _, id := range p.Owners {
@@ -69,6 +81,13 @@ func (h healths) describe(id config.ServerID) admin.Health {
 	return admin.Down
 }
 
+// atRest reports whether a route is complete on three sound owners. Nearly all are, and need no closer look.
+func atRest(r *config.Route, sound []config.Version) bool {
+	w := r.Last()
+	return len(r.Windows) == 1 && len(r.Planned) == 0 &&
+		!slices.ContainsFunc(w.Owners[:], func(id config.ServerID) bool { return !w.Counts(id, sound[id]) })
+}
+
 // countRoute needs s.Servers in order of id.
 func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.Time) {
 	last := r.Last()
@@ -92,7 +111,14 @@ func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.T
 	default:
 		s.Routes.Fixed++
 	}
+	if age := time.Duration(now - r.Windows[0].Start); age > s.FloorAge {
+		s.FloorAge, s.FloorBucket = age, c.Bucket(r.Span.Bucket).Name
+	}
+}
 
+// countAwaited needs s.Servers in order of id.
+func countAwaited(s *admin.Status, c *config.Config, r *config.Route) {
+	last := r.Last()
 	// The renewal that a restarted owner is about to get is awaited as a plan is.
 	more := len(r.Planned) > 0 || slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
 		return bootedSince(c, id, last) && s.Servers[id-1].Health != admin.Down
@@ -106,16 +132,13 @@ func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.T
 }
 
 // countRisks needs s.Servers in order of id.
-func countRisks(s *admin.Status, c *config.Config, r *config.Route, now config.Time) {
+func countRisks(s *admin.Status, c *config.Config, r *config.Route) {
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != admin.Down }
 	if copies(c, r, alive) < len(config.Owners{}) {
 		s.Routes.Short++
 	}
 	if !serves(c, r, alive) {
 		s.Routes.Refusing++
-	}
-	if age := time.Duration(now - r.Windows[0].Start); age > s.FloorAge {
-		s.FloorAge, s.FloorBucket = age, c.Bucket(r.Span.Bucket).Name
 	}
 }
 

@@ -14,9 +14,11 @@ import (
 
 const (
 	keptDeltas = config.KeptHashes
-	keptBytes  = 32 << 20
-	replyBytes = 4 << 20 // a reply stops at the first delta past this
-	maxWait    = 30 * time.Second
+	keptBytes  = 16 << 20
+	// A reply stops at the first delta past either of these. Its receiver holds a config for each until all are synced.
+	replyBytes  = 512 << 10
+	replyDeltas = 1024
+	maxWait     = 30 * time.Second
 )
 
 // Feed is safe for concurrent use, with one task publishing.
@@ -31,13 +33,16 @@ type Feed struct {
 
 type state struct {
 	config   *config.Config
+	snapshot func() []byte // encodes it once, however many ask
 	replaced env.Latch
 }
+
+func newState(c *config.Config) *state { return &state{config: c, snapshot: sync.OnceValue(c.Encode)} }
 
 // New returns a feed that starts at c.
 func New(rt env.Runtime, c *config.Config) *Feed {
 	f := &Feed{rt: rt}
-	f.state.Store(&state{config: c})
+	f.state.Store(newState(c))
 	return f
 }
 
@@ -47,7 +52,7 @@ func (f *Feed) Current() *config.Config { return f.state.Load().config }
 // Publish makes next the current config. delta led to it, or is nil if it came as a snapshot.
 func (f *Feed) Publish(next *config.Config, delta []byte) {
 	f.mu.Lock()
-	old := f.state.Swap(&state{config: next})
+	old := f.state.Swap(newState(next))
 	if delta == nil {
 		f.recent, f.bytes = nil, 0
 	} else {
@@ -77,28 +82,30 @@ func (f *Feed) Await(v config.Version, timeout time.Duration) (*config.Config, b
 // Answer serves a Watch. A watcher that is ahead gets nothing: this process may simply be late.
 func (f *Feed) Answer(w *wire.Watch) *wire.Reply {
 	f.Await(w.Have+1, min(w.Wait, maxWait))
-	c, deltas := f.since(w.Have)
+	s, deltas := f.since(w.Have)
+	c := s.config
 	reply := &wire.Reply{Version: c.Version, Watch: &wire.WatchReply{}}
 	switch {
 	case c.Contradicts(w.Have, w.Hash):
 		return &wire.Reply{Status: wire.Conflict, Version: c.Version}
 	case c.Version > w.Have && len(deltas) == 0:
-		reply.Watch.Snapshot = c.Encode()
+		reply.Watch.Snapshot = s.snapshot()
 	}
-	for size := 0; len(deltas) > 0 && size < replyBytes; deltas = deltas[1:] {
+	for size := 0; len(deltas) > 0 && size < replyBytes && len(reply.Watch.Deltas) < replyDeltas; deltas = deltas[1:] {
 		reply.Watch.Deltas = append(reply.Watch.Deltas, deltas[0])
 		size += len(deltas[0])
 	}
 	return reply
 }
 
-// since returns the current config and the deltas from version have to it, or none if they are not all kept.
-func (f *Feed) since(have config.Version) (*config.Config, [][]byte) {
+// since returns the current state and the deltas from version have to it, or none if they are not all kept.
+func (f *Feed) since(have config.Version) (*state, [][]byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	c := f.Current()
+	s := f.state.Load()
+	c := s.config
 	if have >= c.Version || c.Version-have > config.Version(len(f.recent)) {
-		return c, nil
+		return s, nil
 	}
-	return c, f.recent[len(f.recent)-int(c.Version-have):]
+	return s, f.recent[len(f.recent)-int(c.Version-have):]
 }

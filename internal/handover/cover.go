@@ -79,13 +79,13 @@ func (h *Handover) hasBytesBefore(u wire.Under) (bool, error) {
 	}
 	has := true
 	var errGet error
-	err := h.Store.Wanted(record.Key{Bucket: r.Span.Bucket}, func(w store.Want) bool {
+	err := h.Store.WantedIn(r.Span.Bucket, func(w store.Want) bool {
 		if r.Span.Has(w.Key) {
 			var e record.Entry
 			e, errGet = h.Store.Get(w.Key, false)
 			has = errGet == nil && e.Record.Stamp >= u.Window
 		}
-		return has && w.Key.Bucket == r.Span.Bucket
+		return has
 	})
 	return has, cmp.Or(err, errGet)
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 )
 
@@ -45,9 +44,9 @@ func (h *Handover) hasBytes(d *duty) bool {
 		return false
 	}
 	has := true
-	err := h.Store.Wanted(record.Key{Bucket: r.Span.Bucket}, func(w store.Want) bool {
+	err := h.Store.WantedIn(r.Span.Bucket, func(w store.Want) bool {
 		has = !r.Span.Has(w.Key) || w.Since > d.merged
-		return has && w.Key.Bucket == r.Span.Bucket
+		return has
 	})
 	if err != nil {
 		h.Log.Error("cannot read the missing blobs", "error", err)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// repairEvery is how often a source is asked whether its log has grown.
+	// repairEvery is how often a source is asked whether its entries have changed, unless all is quiet.
 	repairEvery = time.Second
 	// retryAfter is the wait after a scan has failed, or a route has been refused.
 	retryAfter = 100 * time.Millisecond
@@ -28,6 +28,7 @@ type source struct {
 	id    config.ServerID
 	wake  env.Signal
 	links btree.Map[config.RouteID, *link]
+	pulse pulse
 }
 
 // link is one duty's interest in one source.
@@ -65,8 +66,7 @@ func (h *Handover) follow(s *source) {
 		case idle:
 			s.wake.Wait(env.Forever)
 		case now >= nextRepair && (p == nil || !p.request.Pull):
-			nextRepair = now + env.Jitter(h.Runtime, repairEvery)
-			h.ping(s)
+			nextRepair = h.ping(s, now)
 		case p == nil:
 			s.wake.Wait(min(nextDue, nextRepair) - now)
 		default:
@@ -79,25 +79,6 @@ func (h *Handover) follow(s *source) {
 			}
 		}
 	}
-}
-
-// ping makes the links that have caught up due again if the source's log has grown. So idle routes cost nothing.
-// It does not wait for the answer, which would keep a pull waiting behind a silent source.
-func (h *Handover) ping(s *source) {
-	h.Peers.Send(s.id, wire.Request{Ping: &wire.Ping{}}, scanTimeout, func(reply *wire.Reply, err error) {
-		if err != nil {
-			return
-		}
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		s.links.Scan(func(_ config.RouteID, l *link) bool {
-			if l.due == env.Forever && l.reached != reply.From.Log && l.duty.stage != pulling {
-				l.due = 0
-				s.wake.Notify()
-			}
-			return true
-		})
-	})
 }
 
 // nextPage gathers the links that are due, of the most urgent kind. If none is, it says when one will be.

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -14,7 +15,10 @@ const (
 	controlAttempt = time.Second
 	// witnessWait is how long the disk check waits for servers that may be paused or cut off.
 	witnessWait = 300 * time.Millisecond
-	bootRetry   = 100 * time.Millisecond
+	// In a cluster of more than askAllUpTo servers, it asks only those that share a route with this one.
+	// Asking all would take a million connections to restart a thousand servers.
+	askAllUpTo = 100
+	bootRetry  = 100 * time.Millisecond
 	// complainEvery is how often a server says that it is still waiting to boot.
 	complainEvery = 5 * time.Second
 )
@@ -87,7 +91,7 @@ func (s *Server) askController(req *wire.Request) (*config.Config, error) {
 }
 
 // checkDisk reports whether this disk continues the log of the server's last boot, as far as the config,
-// the controller or any server that answers has seen that log reach. An empty disk, another server's or an old copy fails.
+// the controller or any witness that answers has seen that log reach. An empty disk, another server's or an old copy fails.
 func (s *Server) checkDisk(cfg *config.Config, before *config.Server) (bool, error) {
 	req := &wire.Request{Witness: &wire.Witness{Server: before.ID}}
 	reply, err := s.control.Call(req, controlAttempt, controlAttempt)
@@ -102,16 +106,31 @@ func (s *Server) checkDisk(cfg *config.Config, before *config.Server) (bool, err
 	}
 	weigh(reply)
 
-	answers, asked := env.NewMailbox[*wire.Reply](s.Runtime), 0
-	for other := range cfg.Servers() {
-		if other.ID != before.ID {
-			asked++
-			s.Network.Send(other.Address, req, witnessWait, func(r *wire.Reply, _ error) { answers.Put(r) })
-		}
+	answers, asked := env.NewMailbox[*wire.Reply](s.Runtime), witnesses(cfg, before.ID)
+	for _, other := range asked {
+		s.Network.Send(other.Address, req, witnessWait, func(r *wire.Reply, _ error) { answers.Put(r) })
 	}
 	for range asked {
 		r, _ := answers.Take(env.Forever)
 		weigh(r)
 	}
 	return intact, nil
+}
+
+// witnesses returns the servers that the disk check asks. Those that share a route follow this server's log.
+func witnesses(cfg *config.Config, self config.ServerID) (asked []*config.Server) {
+	shares := make([]bool, cfg.ServerCount()+1)
+	for r := range cfg.Routes() {
+		if slices.ContainsFunc(r.Windows, func(w config.Window) bool { return w.Owners.Has(self) }) {
+			for _, id := range config.OwnersOf(r.Windows) {
+				shares[id] = true
+			}
+		}
+	}
+	for other := range cfg.Servers() {
+		if other.ID != self && (shares[other.ID] || cfg.ServerCount() <= askAllUpTo) {
+			asked = append(asked, other)
+		}
+	}
+	return asked
 }

@@ -15,8 +15,13 @@ const (
 	// watchWait is how long a control member holds a watch open. One that has nothing to say by then may be cut off
 	// from the others, so the next watch goes to another.
 	watchWait = 2 * time.Second
-	// watchTimeout is how much longer an answer may take.
+	// watchTimeout is how much longer an answer may take. It doubles after each that was late, up to slowestWatch:
+	// when a whole zone fetches the config at once, giving up and starting again would never end.
 	watchTimeout = time.Second
+	slowestWatch = 32 * time.Second
+	// watchSpacing, for each server in the cluster, is the rest after a watch that brought news. So a run of changes
+	// costs the control plane a bounded number of answers a second, whatever the size of the fleet.
+	watchSpacing = 200 * time.Microsecond
 	watchRetry   = 100 * time.Millisecond
 	// headStart is how long the control plane has to deliver a config before others who have it are asked.
 	headStart = 20 * time.Millisecond
@@ -32,6 +37,7 @@ type follower struct {
 	changed func([]config.RouteID)
 
 	lagging env.Signal
+	hurry   env.Signal // ends the rest between two watches
 	mu      sync.Mutex
 	wanted  config.Version
 	ahead   config.ServerID // who has the wanted version, or 0 for the control members
@@ -40,12 +46,12 @@ type follower struct {
 }
 
 func newFollower(o Options, tasks *env.Group, changed func([]config.RouteID)) (*follower, error) {
-	disk := &storedConfig{store: o.Store}
+	disk := &storedConfig{store: o.Store, slack: 1 + float64(o.Runtime.Uint64()%1024)/1024}
 	cfg, err := disk.load()
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{Options: o, tasks: tasks, feed: feed.New(o.Runtime, cfg), disk: disk, changed: changed, lagging: tasks.NewSignal()}
+	f := &follower{Options: o, tasks: tasks, feed: feed.New(o.Runtime, cfg), disk: disk, changed: changed, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}
 	f.absorbing = &env.Latch{}
 	f.absorbing.Open()
 	return f, nil
@@ -57,10 +63,19 @@ func (f *follower) start() {
 }
 
 func (f *follower) watchControl() {
-	for member := int(f.Runtime.Uint64() >> 33); !f.tasks.Stopped(); {
-		if !f.watch(f.Controls[member%len(f.Controls)], watchWait) {
+	for member, timeout := int(f.Runtime.Uint64()>>33), watchTimeout; !f.tasks.Stopped(); {
+		err := f.watch(f.Controls[member%len(f.Controls)], watchWait, timeout)
+		if errors.Is(err, wire.ErrTimeout) {
+			timeout = min(2*timeout, slowestWatch)
+		} else {
+			timeout = watchTimeout
+		}
+		rest := watchSpacing * time.Duration(f.feed.Current().ServerCount())
+		if err != nil {
 			member++
 			f.tasks.Sleep(watchRetry)
+		} else if rest > 0 {
+			f.hurry.Wait(rest)
 		}
 	}
 }
@@ -76,6 +91,9 @@ func (f *follower) behind(v config.Version, ahead config.ServerID) {
 // catchUp waits for a version that the controller has named.
 func (f *follower) catchUp(v config.Version, timeout time.Duration) (*config.Config, bool) {
 	for deadline := f.Runtime.Elapsed() + timeout; ; {
+		if f.feed.Current().Version < v {
+			f.hurry.Notify()
+		}
 		if cfg, ok := f.feed.Await(v, headStart); ok || f.Runtime.Elapsed() >= deadline {
 			return cfg, ok
 		}
@@ -97,24 +115,28 @@ func (f *follower) chase() {
 		if s := cfg.Server(ahead); s != nil {
 			address = s.Address
 		}
-		f.watch(address, 0)
+		_ = f.watch(address, 0, watchTimeout) // whoever is still ahead will be heard from again
 	}
 }
 
-// watch asks one process for what follows this server's config, and reports whether it had anything.
-func (f *follower) watch(address string, wait time.Duration) bool {
+var errNoNews = errors.New("it has nothing that extends this server's config")
+
+// watch asks one process for what follows this server's config, and applies that.
+func (f *follower) watch(address string, wait, timeout time.Duration) error {
 	base := f.feed.Current()
 	req := &wire.Request{Watch: &wire.Watch{Have: base.Version, Hash: base.Hash, Wait: wait}}
-	reply, err := wire.Call(f.Runtime, f.Network, address, req, wait+watchTimeout)
+	reply, err := wire.Call(f.Runtime, f.Network, address, req, wait+timeout)
 	switch {
-	case err != nil, f.tasks.Stopped():
-		return false
+	case err != nil:
+		return err
+	case f.tasks.Stopped():
+		return ErrStopped
 	case reply.Status == wire.Conflict:
 		f.Log.Error("refusing a config that does not extend this server's own", "from", address, "version", base.Version)
 		f.tasks.Sleep(complainEvery)
-		return false
+		return errNoNews
 	case reply.Watch == nil || reply.Watch.Snapshot == nil && len(reply.Watch.Deltas) == 0:
-		return false
+		return errNoNews
 	}
 
 	turn := &env.Latch{}
@@ -128,7 +150,7 @@ func (f *follower) watch(address string, wait time.Duration) bool {
 	if err != nil {
 		f.Log.Error("cannot apply the config", "from", address, "error", err)
 	}
-	return err == nil
+	return err
 }
 
 // absorb applies what follows base, as far as it is new. One task runs it at a time.
@@ -142,7 +164,7 @@ func (f *follower) absorb(base *config.Config, news *wire.WatchReply) error {
 		if next.Contradicts(cfg.Version, cfg.Hash) {
 			return errors.New("it does not extend this server's own")
 		}
-		if err := f.disk.saveSnapshot(next); err != nil {
+		if err := f.disk.saveSnapshot(next.Version, news.Snapshot); err != nil {
 			return err
 		}
 		f.feed.Publish(next, nil)
@@ -161,12 +183,12 @@ func (f *follower) absorb(base *config.Config, news *wire.WatchReply) error {
 		}
 		cfg, steps[i], routes = next, next, append(routes, changed...)
 	}
-	if err := f.disk.saveDeltas(cfg, deltas); err != nil {
+	if err := f.disk.saveDeltas(deltas); err != nil {
 		return err
 	}
 	for i, next := range steps {
 		f.feed.Publish(next, deltas[i])
 	}
 	f.changed(routes)
-	return nil
+	return f.disk.compact(cfg)
 }

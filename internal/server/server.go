@@ -186,7 +186,7 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 	case req.Tally != nil:
 		return r.coord.Tally(req.Tally)
 	case req.Ping != nil:
-		return &wire.Reply{}
+		return r.handover.Pinged(req.From.Server, req.Ping)
 	case req.Witness != nil:
 		seen := r.peers.Furthest(req.Witness.Server)
 		return &wire.Reply{Witness: &seen}

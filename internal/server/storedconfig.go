@@ -21,6 +21,8 @@ type storedConfig struct {
 	store                  *store.Store
 	snapshot, latest       config.Version
 	snapshotSize, deltaSum int
+	// slack, from 1 to 2, differs among servers, so that a route's owners do not all write a snapshot at one instant.
+	slack float64
 }
 
 func deltaName(v config.Version) string { return fmt.Sprintf("%s%016x", deltaPrefix, uint64(v)) }
@@ -51,25 +53,30 @@ func (s *storedConfig) load() (*config.Config, error) {
 	return cfg, nil
 }
 
-// saveDeltas stores the deltas that lead to cfg.
-func (s *storedConfig) saveDeltas(cfg *config.Config, deltas [][]byte) error {
+// saveDeltas stores the deltas that follow the latest.
+func (s *storedConfig) saveDeltas(deltas [][]byte) error {
 	values := make([]store.Value, len(deltas))
 	for i, delta := range deltas {
 		values[i] = store.Value{Name: deltaName(s.latest + 1 + config.Version(i)), Data: delta}
 		s.deltaSum += len(delta) + deltaWeight
 	}
-	if s.deltaSum > max(s.snapshotSize, leastSnapshot) {
-		return s.saveSnapshot(cfg)
-	}
-	s.latest = cfg.Version
+	s.latest += config.Version(len(deltas))
 	return s.store.Submit(store.Batch{Values: values}).Wait()
 }
 
-func (s *storedConfig) saveSnapshot(cfg *config.Config) error {
-	values := []store.Value{{Name: snapshotName, Data: cfg.Encode()}}
+// compact replaces the deltas by a snapshot of cfg, to which they lead, if that is due.
+func (s *storedConfig) compact(cfg *config.Config) error {
+	if float64(s.deltaSum) <= s.slack*float64(max(s.snapshotSize, leastSnapshot)) {
+		return nil
+	}
+	return s.saveSnapshot(cfg.Version, cfg.Encode())
+}
+
+func (s *storedConfig) saveSnapshot(version config.Version, encoded []byte) error {
+	values := []store.Value{{Name: snapshotName, Data: encoded}}
 	for v := s.snapshot + 1; v <= s.latest; v++ {
 		values = append(values, store.Value{Name: deltaName(v)})
 	}
-	s.snapshot, s.latest, s.snapshotSize, s.deltaSum = cfg.Version, cfg.Version, len(values[0].Data), 0
+	s.snapshot, s.latest, s.snapshotSize, s.deltaSum = version, version, len(encoded), 0
 	return s.store.Submit(store.Batch{Values: values}).Wait()
 }

@@ -91,7 +91,7 @@ func (s *sim) appended(encoded []byte) {
 	var d config.Delta
 	next, changed, err := s.config.Apply(encoded)
 	if err == nil {
-		_, err = d.UnmarshalMsg(encoded[1:])
+		err = d.Decode(encoded)
 	}
 	if err != nil {
 		s.Fail(fmt.Errorf("the ledger was given a bad change: %w", err))

@@ -22,6 +22,9 @@ func (s *Store) Head() record.Position {
 	return record.Position{Epoch: epochs[len(epochs)-1].Epoch, Seq: record.Seq(s.head.Load())}
 }
 
+// Changed returns a place in the log after which no entry has changed in this epoch. Named values move only Head.
+func (s *Store) Changed() record.Seq { return record.Seq(s.changed.Load()) }
+
 // Continues reports whether this log provably holds the whole history up to p, which Head once returned.
 // It is false for a position from another disk, or from after the moment to which this disk was rolled back.
 func (s *Store) Continues(p record.Position) bool {
@@ -72,6 +75,7 @@ func (s *Store) Changes(after, upTo record.Seq, yield func(record.Seq, record.Di
 func (t *txn) logChange(seq record.Seq, d record.Digest) {
 	t.put(changes.number(uint64(seq)), &changeRow{d})
 	t.s.state.Changes++
+	t.s.changed.Store(uint64(seq))
 }
 
 func (t *txn) markTime(clock time.Duration) {

@@ -107,6 +107,8 @@ type Store struct {
 	viewMu sync.RWMutex
 	view   atomic.Pointer[view]
 	head   atomic.Uint64
+	// changed is the seq of the last change to an entry in this epoch or its replay. It may be ahead of head.
+	changed atomic.Uint64
 
 	failure atomic.Pointer[error]
 	closed  atomic.Bool

@@ -16,7 +16,16 @@ type Want struct {
 
 // Wanted yields the wants from a key on, in order across buckets. A want ends by itself when the bytes arrive.
 func (s *Store) Wanted(from record.Key, yield func(Want) bool) error {
-	_, err := scan(s, wants.key(from), wants.end(), func(v *view, key []byte, r *wantRow) bool {
+	return s.wanted(from, wants.end(), yield)
+}
+
+// WantedIn yields a bucket's wants. It never steps over the deleted rows of other buckets, of which a copy leaves many.
+func (s *Store) WantedIn(b record.BucketID, yield func(Want) bool) error {
+	return s.wanted(record.Key{Bucket: b}, wants.bucketEnd(b), yield)
+}
+
+func (s *Store) wanted(from record.Key, to []byte, yield func(Want) bool) error {
+	_, err := scan(s, wants.key(from), to, func(v *view, key []byte, r *wantRow) bool {
 		k, _ := parseKey(key)
 		return v.hides(k, r.Since) || yield(Want{k, r.Since})
 	})

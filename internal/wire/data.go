@@ -120,8 +120,11 @@ type Collect struct {
 	Keys   []record.Key
 }
 
-// Ping asks only for the Sender of the reply.
-type Ping struct{}
+// Ping asks for the Sender of the reply, and in Changed for the place in its log of the last change to an entry.
+type Ping struct {
+	// Busy says that the sender's own entries have changed since its last ping, so it is worth asking back.
+	Busy bool `msg:",omitempty"`
+}
 
 // Locate asks what one server holds of a key, whatever the windows say. With Resolve, the server reads the key
 // as a coordinator instead, and Entries has the winner.

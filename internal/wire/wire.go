@@ -129,6 +129,7 @@ type Reply struct {
 	Tag     record.WindowNum `msg:"t,omitempty"`
 	Missing uint32           `msg:",omitempty"`
 	Version config.Version   `msg:",omitempty"`
+	Changed record.Seq       `msg:",omitempty"`
 
 	Scan    *ScanReply    `msg:",omitempty"`
 	Watch   *WatchReply   `msg:",omitempty"`
