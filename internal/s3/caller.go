@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"net/http"
 	"sync/atomic"
 
 	"baton.example/baton/internal/config"
@@ -21,29 +20,25 @@ type caller struct {
 // Tokens are random, so a slot for each does without a lock or eviction: a clash only costs a derivation.
 type callers [1 << 17]atomic.Pointer[caller]
 
-func unknownKey() error {
-	return &apiError{http.StatusForbidden, "InvalidAccessKeyId", "The access key is not known."}
-}
-
 // authenticate sets the caller, and the config by which it is judged. Until the signature has been verified,
 // a request causes no message to another process.
 func (q *request) authenticate() (err error) {
 	id, named := config.ParseKeyID(sigv4.AccessKey(q.r.Header, q.query))
 	if !named {
-		if q.payload, err = q.root.keyring.Verify(q.r, q.query, q.Now()); err == nil {
+		if err = q.verify(q.root.keyring); err == nil {
 			q.access, q.Backend, q.Multipart = q.root.access, q.root.backend, q.root.multipart
 		}
 		return err
 	}
 	if id.Born <= q.config.Version && q.config.Key(id) == nil {
-		return unknownKey() // no later config has it either
+		return sigv4.UnknownKey() // no later config has it either
 	}
 	slot := &q.callers[id.Token%uint64(len(q.callers))]
 	c := slot.Load()
 	if c == nil || c.access.ID != id {
 		c = &caller{keyring: q.root.keyring.With(sigv4.Credentials{AccessKey: id.String(), SecretKey: q.SecretOf(id.String())})}
 	}
-	if q.payload, err = c.keyring.Verify(q.r, q.query, q.Now()); err != nil {
+	if err := q.verify(c.keyring); err != nil {
 		return err
 	}
 	cfg, err := q.root.backend.Recent()
@@ -54,7 +49,7 @@ func (q *request) authenticate() (err error) {
 		return err
 	}
 	if q.access = cfg.Key(id); q.access == nil {
-		return unknownKey()
+		return sigv4.UnknownKey()
 	}
 	if c.access == nil {
 		c.access = q.access

@@ -67,6 +67,12 @@ func TestPresignedURLs(t *testing.T) {
 	if got := f.reply(f.server.Client().Get(get.URL)); got.body != "from a browser" || got.header.Get("Content-Type") != "text/plain" {
 		t.Errorf("PUT %+v, then GET %+v", stored, got)
 	}
+	// The first is what the JavaScript SDK puts in a URL for which it was given no body.
+	for sum, code := range map[string]string{"AAAAAA%3D%3D": "", "AAAAAQ%3D%3D": "BadDigest"} {
+		if got := f.do(http.MethodPut, "/files/k?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="+sum, "x"); got.code != code {
+			t.Errorf("with the checksum %s in the URL: %+v", sum, got)
+		}
+	}
 	f.do(http.MethodPut, "/files/k?x-amz-meta-from=query", "x")
 	if got := f.do(http.MethodHead, "/files/k", "").header.Get("X-Amz-Meta-From"); got != "query" {
 		t.Errorf("metadata in the query was stored as %q", got)

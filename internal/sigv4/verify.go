@@ -32,6 +32,13 @@ type Error struct{ Code, Message string }
 
 func (e *Error) Error() string { return e.Code + ": " + e.Message }
 
+// UnknownKey is the refusal of an access key that does not exist.
+func UnknownKey() error { return &Error{"InvalidAccessKeyId", "The access key is not known."} }
+
+func mismatch() error {
+	return &Error{"SignatureDoesNotMatch", "The signature does not match the request. Check the secret key and the signing method."}
+}
+
 // IsAuthParam reports whether a query parameter is part of a presigned URL's signature.
 func IsAuthParam(name string) bool {
 	switch name {
@@ -72,6 +79,9 @@ func (c *claim) malformed(why string) error {
 
 // AccessKey returns the access key that a request seems to name. It only picks the keyring, whose Verify has the last word.
 func AccessKey(h http.Header, query Query) string {
+	if IsLegacyURL(h, query) {
+		return query.Get(legacyKeyParam)
+	}
 	credential := query.Get(credentialParam)
 	if header := h["Authorization"]; len(header) > 0 && header[0] != "" {
 		_, credential, _ = strings.Cut(header[0], "Credential=")
@@ -96,7 +106,7 @@ func (k *Keyring) Verify(r *http.Request, query Query, now time.Time) (Payload, 
 	key := k.keyFor(signedAt)
 	sig := key.signRequest(r, query, c.stamp, c.signedHeaders, c.payload)
 	if !sig.matches(c.signature) {
-		return Payload{}, &Error{"SignatureDoesNotMatch", "The signature does not match the request. Check the secret key and the signing method."}
+		return Payload{}, mismatch()
 	}
 	var p Payload
 	switch c.payload {
@@ -122,7 +132,7 @@ func parseClaim(h http.Header, query Query) (claim, error) {
 		return claim{}, &Error{"InvalidArgument", "A request may be signed in its Authorization header or in its query, not in both."}
 	case presigned:
 		return parsePresigned(h, query)
-	case header == "" && !query.Has("AWSAccessKeyId"):
+	case header == "" && !query.Has(legacyKeyParam):
 		return claim{}, &Error{"AccessDenied", "The request is not signed."}
 	}
 	fields, ok := strings.CutPrefix(header, algorithm+" ")
@@ -191,7 +201,7 @@ func (c *claim) checkCredential(accessKey string) error {
 		return c.malformed("The credential's scope must be " + c.stamp[:dayLength] + scopeSuffix + ": the region is " + Region + ".")
 	}
 	if key != accessKey {
-		return &Error{"InvalidAccessKeyId", "The access key is not known."}
+		return UnknownKey()
 	}
 	return nil
 }
