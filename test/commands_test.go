@@ -3,6 +3,8 @@ package test
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -56,5 +58,22 @@ func TestAnInterruptedDemoLeavesNothingBehind(t *testing.T) {
 	}
 	if left, err := os.ReadDir(dir); err != nil || len(left) > 0 {
 		t.Errorf("left behind: %v, %v", left, err)
+	}
+}
+
+func TestTheShellCompletesNamesFromTheCluster(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	must(t, c.user("s1").createBucket("designs"))
+	must(t, c.user("s1").createBucket("other"))
+	for typed, want := range map[string]string{"drain ": "s1\ns2\ns3\n:", "move --bucket d": "designs\n:", "wait --until ": "settled\ncomplete\n:"} {
+		c.eventually(func() error { // it offers nothing when the machine is slow
+			cmd := exec.Command(binary, strings.Split("__complete "+typed, " ")...)
+			cmd.Env = append(os.Environ(), "BATON_CLUSTER="+c.File)
+			if out, err := cmd.Output(); err != nil || !strings.HasPrefix(string(out), want) {
+				return errors.Join(err, fmt.Errorf("%q is completed with %q", typed, out))
+			}
+			return nil
+		})
 	}
 }

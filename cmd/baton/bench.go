@@ -47,9 +47,10 @@ type benchReport struct {
 func benchCommand() *cobra.Command {
 	o := benchOptions{workload: bench.DefaultWorkload()}
 	cmd := &cobra.Command{
-		Use:   "bench",
-		Short: "Put load on any S3 store, measure the waits and check every answer",
-		Args:  cobra.NoArgs,
+		Use:     "bench",
+		Short:   "Put load on any S3 store, measure the waits and check every answer",
+		Example: "  baton bench --duration 30s\n  baton bench --rate 5000 --size 300KB --tail 1.5",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			debug.SetGCPercent(400) // the generator shares its cores with the servers
 			followKeys(cmd.Flags(), &o.workload)

@@ -1,6 +1,14 @@
 package main
 
-import "runtime/debug"
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/wire"
+)
 
 // version is set only by the linker: go build -ldflags "-X main.version=NAME".
 var version string
@@ -11,4 +19,17 @@ func build() string {
 		return info.Main.Version
 	}
 	return version
+}
+
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Show the version of this program, and of the protocol that it speaks",
+		Example: "  baton version",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "baton %s (protocol %d, %s, %s/%s)\n", build(), wire.Protocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			return err
+		},
+	}
 }

@@ -22,9 +22,10 @@ type demoOptions struct {
 func demoCommand() *cobra.Command {
 	o := demoOptions{storm: storm.Default()}
 	cmd := &cobra.Command{
-		Use:   "demo",
-		Short: "Hand 5,000 routes over at one instant under load while a server dies, and check every answer",
-		Args:  cobra.NoArgs,
+		Use:     "demo",
+		Short:   "Hand 5,000 routes over at one instant under load while a server dies, and check every answer",
+		Example: "  baton demo\n  baton demo --servers 6 --buckets 500 --rate 200 --fault pause",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			followKeys(cmd.Flags(), &o.storm.Workload)
 			return o.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())

@@ -60,9 +60,14 @@ func createKeyCommand() *cobra.Command {
 
 func listKeysCommand() *cobra.Command {
 	var query admin.KeysQuery
-	cmd := &cobra.Command{Use: "list", Short: "List the access keys and their rights", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List the access keys and their rights",
+		Example: "  baton key list --bucket ink-designs",
+		Args:    cobra.NoArgs,
+	}
 	cmd.Flags().StringVar(&query.Name, "name", "", "only the keys of this name")
-	cmd.Flags().StringVar(&query.Bucket, "bucket", "", "only the keys that can read this bucket")
+	cmd.Flags().StringVar(&query.Bucket, "bucket", "", "only the keys that can read this `BUCKET`")
 	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Key, error) { return client.Keys(query) },
 		func(w io.Writer, keys []admin.Key) {
 			_, _ = fmt.Fprintln(w, "NAME\tACCESS KEY\tCREATED\tRIGHTS")
@@ -88,10 +93,11 @@ func rightsText(k admin.Key) string {
 
 func revokeKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "revoke ACCESS_KEY",
-		Short: "Revoke an access key, and with it every URL that it has signed",
-		Long:  "Returns once every server that can be reached refuses the key, and names the others.",
-		Args:  arguments(1),
+		Use:     "revoke ACCESS_KEY",
+		Short:   "Revoke an access key, and with it every URL that it has signed",
+		Long:    "Returns once every server that can be reached refuses the key, and names the others.",
+		Example: "  baton key revoke BATONAAAAAAAAAAAAAAA",
+		Args:    arguments(1),
 	}
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Revoked, error) { return client.RevokeKey(args[0]) },
 		func(w io.Writer, r *admin.Revoked) {

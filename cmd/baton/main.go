@@ -30,16 +30,27 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "baton",
 		Short:         "A blob store that speaks S3 and hands buckets from server to server on a schedule",
+		Example:       "  baton up --dir baton-data\n  BATON_CLUSTER=baton-data/cluster.json baton status",
 		Version:       build(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		// A failure is one line.
 		DisableSuggestions: true,
 	}
-	root.AddCommand(upCommand(), initCommand(), controlCommand())
-	root.AddCommand(benchCommand(), demoCommand())
-	root.AddCommand(operatorCommands()...)
-	root.AddCommand(serverCommand())
-	root.AddCommand(redeployCommand(), consoleCommand())
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	group("Try it:", demoCommand(), upCommand(), benchCommand())
+	group("Run a cluster:", initCommand(), controlCommand(), serverCommand())
+	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), changesCommand())
+	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
+		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand())
+	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand())
+	root.AddCommand(versionCommand())
+	completeNames(root)
 	return root
 }

@@ -69,9 +69,10 @@ func showMoved(w io.Writer, m *admin.Moved) {
 
 func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "cancel PLAN",
-		Short: "Cancel a plan, or hand its routes back if it is already fixed",
-		Args:  arguments(1),
+		Use:     "cancel PLAN",
+		Short:   "Cancel a plan, or hand its routes back if it is already fixed",
+		Example: "  baton cancel p12",
+		Args:    arguments(1),
 	}
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Cancelled, error) { return client.Cancel(args[0]) }, showCancelled)
 }
@@ -87,9 +88,10 @@ func showCancelled(w io.Writer, c *admin.Cancelled) {
 
 func waitCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "wait --until settled|complete",
-		Short: "Wait until no plan is pending and every route has settled, or completed",
-		Args:  cobra.NoArgs,
+		Use:     "wait --until settled|complete",
+		Short:   "Wait until no plan is pending and every route has settled, or completed",
+		Example: "  baton wait --until complete --timeout 30m",
+		Args:    cobra.NoArgs,
 	}
 	until := (*admin.State)(cmd.Flags().String("until", "", "the `STATE` to wait for: settled or complete"))
 	timeout := cmd.Flags().Duration("timeout", 5*time.Minute, "fail after this long")

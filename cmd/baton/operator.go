@@ -15,14 +15,6 @@ import (
 	"baton.example/baton/internal/env"
 )
 
-func operatorCommands() []*cobra.Command {
-	return []*cobra.Command{
-		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand(),
-		keyCommand(), quotaCommand(), usageCommand(),
-		moveCommand(), cancelCommand(), waitCommand(), statusCommand(), routesCommand(), locateCommand(), changesCommand(),
-	}
-}
-
 // operate completes an operator's command: it adds the common flags, connects, asks, and prints the result, either as
 // JSON or with show, whose tabs make columns.
 func operate[Result any](

@@ -57,7 +57,12 @@ func limitText(limit int64, format func(int64) string) string {
 }
 
 func usageCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "usage [BUCKET]", Short: "Show what each bucket holds, and its quota", Args: cobra.MaximumNArgs(1)}
+	cmd := &cobra.Command{
+		Use:     "usage [BUCKET]",
+		Short:   "Show what each bucket holds, and its quota",
+		Example: "  baton usage\n  baton usage ink-designs",
+		Args:    cobra.MaximumNArgs(1),
+	}
 	return operate(cmd, func(client *admin.Client, args []string) ([]admin.Usage, error) {
 		return client.Usage(strings.Join(args, ""))
 	}, func(w io.Writer, all []admin.Usage) {

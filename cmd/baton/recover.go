@@ -22,7 +22,8 @@ func recoverCommand() *cobra.Command {
 		Short: "Show what a control plane without a quorum is waiting for, or tell it to stop waiting",
 		Long: "Control members that have lost their config rebuild it from the servers by themselves, once every server has answered.\n" +
 			"Name with --lost the ones that never will. A server or member that was declared lost must not return with its old disk.",
-		Args: cobra.NoArgs,
+		Example: "  baton control recover\n  baton control recover --lost s4",
+		Args:    cobra.NoArgs,
 	}
 	connect := clusterFlag(cmd)
 	lost := cmd.Flags().StringSlice("lost", nil, "servers (by name or peer address) and control members (by address) that are gone for good")
@@ -53,17 +54,19 @@ func recoverCommand() *cobra.Command {
 // clusterFlag adds --cluster to cmd, and returns the function that opens the cluster that it names.
 func clusterFlag(cmd *cobra.Command) func() (*local.Cluster, *rpc.Client, error) {
 	cmd.Flags().String("cluster", "", "the cluster.json `FILE` (default $BATON_CLUSTER)")
-	return func() (*local.Cluster, *rpc.Client, error) {
-		cluster, err := loadCluster(cmd)
-		if err != nil {
-			return nil, nil, err
-		}
-		key, err := secret.Load(cluster.SecretFile)
-		if err != nil {
-			return nil, nil, err
-		}
-		return cluster, rpc.NewClient(key.TLS()), nil
+	return func() (*local.Cluster, *rpc.Client, error) { return openCluster(cmd) }
+}
+
+func openCluster(cmd *cobra.Command) (*local.Cluster, *rpc.Client, error) {
+	cluster, err := loadCluster(cmd)
+	if err != nil {
+		return nil, nil, err
 	}
+	key, err := secret.Load(cluster.SecretFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	return cluster, rpc.NewClient(key.TLS()), nil
 }
 
 // loadCluster reads the file that clusterFlag names.

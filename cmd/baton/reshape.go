@@ -83,9 +83,10 @@ func showOutcome(w io.Writer, o outcome) {
 
 func drainCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "drain SERVER",
-		Short: "Move everything off a server, and return once it may be destroyed",
-		Args:  arguments(1),
+		Use:     "drain SERVER",
+		Short:   "Move everything off a server, and return once it may be destroyed",
+		Example: "  baton drain s4 --dry-run\n  baton drain s4",
+		Args:    arguments(1),
 	}
 	run := planning(cmd, soon, true)
 	undo := cmd.Flags().Bool("undo", false, "let a drained server take routes again")
@@ -101,7 +102,12 @@ func drainCommand() *cobra.Command {
 }
 
 func rebalanceCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "rebalance", Short: "Even out the servers' bytes and requests, by weight", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use:     "rebalance",
+		Short:   "Even out the servers' bytes and requests, by weight",
+		Example: "  baton rebalance --dry-run\n  baton rebalance --in 10m",
+		Args:    cobra.NoArgs,
+	}
 	run := planning(cmd, soon, false)
 	return operate(cmd, func(client *admin.Client, _ []string) (outcome, error) {
 		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Rebalance(admin.Rebalance{Order: o}) })
@@ -109,7 +115,12 @@ func rebalanceCommand() *cobra.Command {
 }
 
 func splitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "split BUCKET", Short: "Halve each of a bucket's routes, and spread the halves", Args: arguments(1)}
+	cmd := &cobra.Command{
+		Use:     "split BUCKET",
+		Short:   "Halve each of a bucket's routes, and spread the halves",
+		Example: "  baton split designs",
+		Args:    arguments(1),
+	}
 	run := planning(cmd, 0, false)
 	return operate(cmd, func(client *admin.Client, args []string) (outcome, error) {
 		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Split(admin.Split{Order: o, Bucket: args[0]}) })

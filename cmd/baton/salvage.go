@@ -18,6 +18,7 @@ func salvageCommand() *cobra.Command {
 
 Name the servers that are gone for good. One that came back with an empty disk need not be named.
 Without --accept-data-loss it only says what may be lost. If a server can be started with its disk, do that instead.`,
+		Example: "  baton salvage s4 s5\n  baton salvage s4 s5 --accept-data-loss",
 	}
 	confirm := cmd.Flags().Bool("accept-data-loss", false, "go ahead; this cannot be undone")
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Salvaged, error) {

@@ -17,7 +17,12 @@ import (
 const endedPlansShown = 5
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show the servers, the plans, and how many routes are in each state", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the servers, the plans, and how many routes are in each state",
+		Example: "  baton status\n  baton status --json",
+		Args:    cobra.NoArgs,
+	}
 	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Status, error) { return client.Status() }, showStatus)
 }
 
@@ -84,7 +89,12 @@ func planState(p admin.Plan, now time.Time) string {
 }
 
 func routesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "routes", Short: "List the routes and their windows", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use:     "routes",
+		Short:   "List the routes and their windows",
+		Example: "  baton routes --bucket designs",
+		Args:    cobra.NoArgs,
+	}
 	bucket := cmd.Flags().String("bucket", "", "list only the routes of this `BUCKET`")
 	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Route, error) { return client.Routes(*bucket) }, showRoutes)
 }
@@ -112,9 +122,10 @@ func showRoutes(w io.Writer, routes []admin.Route) {
 
 func locateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "locate BUCKET KEY",
-		Short: "Show a key's winning version, and the servers that hold its record and its bytes",
-		Args:  arguments(2),
+		Use:     "locate BUCKET KEY",
+		Short:   "Show a key's winning version, and the servers that hold its record and its bytes",
+		Example: "  baton locate designs covers/2027.png",
+		Args:    arguments(2),
 	}
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Location, error) {
 		return client.Locate(args[0], args[1])

@@ -19,7 +19,8 @@ func upCommand() *cobra.Command {
 		Short: "Run a cluster on this machine",
 		Long: "Starts three control members and some servers on loopback, and stays in the foreground until it is interrupted.\n" +
 			"Run again on the same directory, it reopens the same cluster.",
-		Args: cobra.NoArgs,
+		Example: "  baton up --dir baton-data\n  baton up --servers 9 --skew 2s --set renew-every=1m",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// To local, zero means that the flag was left out.
 			for name, value := range map[string]*int{"servers": &o.Servers, "port": &o.Port} {

@@ -1,0 +1,24 @@
+# docker build --build-arg VERSION=v0.1.0 -t baton .
+# docs/install.md says how to run it.
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY client client
+COPY cmd cmd
+COPY internal internal
+ARG VERSION=dev
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /out/usr/local/bin/baton ./cmd/baton \
+    && install -d -m 1777 /out/tmp \
+    && install -d -o 65532 -g 65532 -m 700 /out/data
+
+FROM scratch
+COPY --from=build /out/ /
+COPY LICENSE /
+USER 65532:65532
+ENV BATON_DIR=/data
+VOLUME /data
+# A server's S3, peer and monitoring ports; a control member's own, etcd's and monitoring ports.
+EXPOSE 9000 9001 9002 9100 9101 9102
+ENTRYPOINT ["/usr/local/bin/baton"]
+CMD ["--help"]

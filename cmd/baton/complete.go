@@ -1,0 +1,86 @@
+package main
+
+import (
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/env"
+)
+
+const (
+	completionTimeout = time.Second
+	completedBuckets  = 200
+)
+
+// completeNames has the shell complete whatever a command's usage calls SERVER, BUCKET or PLAN, by asking the cluster.
+func completeNames(cmd *cobra.Command) {
+	byPlaceholder := map[string]cobra.CompletionFunc{
+		"SERVER": fromCluster(serverNames), "PLAN": fromCluster(planNames),
+		"BUCKET": fromCluster(func(client *admin.Client, prefix string) ([]string, error) {
+			return client.BucketNames(prefix, completedBuckets)
+		}),
+		"STATE": cobra.FixedCompletions([]string{string(admin.Settled), string(admin.Complete)}, cobra.ShellCompDirectiveNoFileComp),
+	}
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if placeholder, _ := pflag.UnquoteUsage(flag); byPlaceholder[placeholder] != nil {
+			cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag.Name, byPlaceholder[placeholder]))
+		}
+	})
+	if words := strings.Fields(cmd.Use); len(words) > 1 {
+		cmd.ValidArgsFunction = byPlaceholder[strings.Trim(words[1], "[.]")]
+	}
+	for _, sub := range cmd.Commands() {
+		completeNames(sub)
+	}
+}
+
+// fromCluster offers nothing if the cluster does not answer at once.
+func fromCluster(ask func(client *admin.Client, prefix string) ([]string, error)) cobra.CompletionFunc {
+	return func(cmd *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
+		answered := make(chan []string, 1)
+		go func() {
+			defer close(answered)
+			cluster, network, err := openCluster(cmd)
+			if err != nil {
+				return
+			}
+			defer network.Close()
+			names, _ := ask(admin.NewClient(env.Real(0), network, cluster.ControlAddresses()), prefix)
+			answered <- names
+		}()
+		var names []string
+		select {
+		case names = <-answered:
+		case <-time.After(completionTimeout):
+		}
+		return names, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+func serverNames(client *admin.Client, _ string) (names []string, err error) {
+	status, err := client.Status()
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range status.Servers {
+		names = append(names, s.Name)
+	}
+	return names, nil
+}
+
+func planNames(client *admin.Client, _ string) (names []string, err error) {
+	status, err := client.Status()
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range status.Plans {
+		if !p.Cancelled {
+			names = append(names, cobra.CompletionWithDesc(p.Plan, string(p.Kind)+" of "+routeCount(p.Routes)))
+		}
+	}
+	return names, nil
+}
