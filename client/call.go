@@ -125,6 +125,8 @@ func (k *call) onFailure(a *attempt) bool {
 		a.server.penalize()
 	case a.response.StatusCode == http.StatusInsufficientStorage:
 		return false // any server would write to the same owners
+	case wasShed(a.response) && !k.client.hedging.afford():
+		return false // if it is more than a few calls, the other servers are probably overloaded too
 	}
 	if !k.repeatable && !a.unsent() || !k.launch() {
 		return false

@@ -48,6 +48,7 @@ type Stats struct {
 	Failovers uint64 // further attempts because a server failed
 	Resumes   uint64 // downloads continued from another server
 	Fetches   uint64 // buckets' routes fetched
+	Throttled uint64 // requests answered with SlowDown without being sent
 }
 
 // Client is safe for concurrent use. A process needs only one for each cluster.
@@ -58,11 +59,13 @@ type Client struct {
 	routes  routeCache
 	hedging hedging
 
+	throttles [256]throttle
+
 	// background ends at Close, and with it all fetches and probes.
 	background context.Context
 	stop       func()
 
-	requests, routed, hedges, failovers, resumes, fetches atomic.Uint64
+	requests, routed, hedges, failovers, resumes, fetches, throttled atomic.Uint64
 }
 
 // New returns a client. It contacts no server.
@@ -102,7 +105,7 @@ func (c *Client) Close() { c.stop() }
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {
-	return Stats{c.requests.Load(), c.routed.Load(), c.hedges.Load(), c.failovers.Load(), c.resumes.Load(), c.fetches.Load()}
+	return Stats{c.requests.Load(), c.routed.Load(), c.hedges.Load(), c.failovers.Load(), c.resumes.Load(), c.fetches.Load(), c.throttled.Load()}
 }
 
 // RoundTrip sends a path-style S3 request to the cluster, whatever host its URL names, and signs it if it is unsigned.
@@ -120,11 +123,15 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 		c.routed.Add(1)
 	}
 	if isWrite(r) {
-		return k.write()
+		return k.throttled(k.write)
 	}
-	k.repeatable = replayable(r)
+	return k.throttled(k.read)
+}
+
+func (k *call) read() (*http.Response, error) {
+	k.repeatable = replayable(k.request)
 	response, err := k.run()
-	if err == nil && r.Method == http.MethodGet && k.key != "" {
+	if err == nil && k.request.Method == http.MethodGet && k.key != "" {
 		k.makeResumable(response)
 	}
 	return response, err

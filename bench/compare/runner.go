@@ -65,7 +65,8 @@ func (r *runner) withCluster(ctx context.Context, s store, do func(*cluster) err
 // report is the part of the JSON of `baton bench` that the tables use.
 type report struct {
 	bench.Result
-	History history.Report `json:"history"`
+	Before, After bench.Waits
+	History       history.Report `json:"history"`
 }
 
 // peersWorkload is 2,000 files in 8 buckets to read, and a new key for each PUT.

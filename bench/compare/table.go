@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
 
@@ -64,4 +65,37 @@ func flaws(runs ...report) string {
 		return ""
 	}
 	return fmt.Sprintf("; **%d calls failed, %d checks failed%s**", failed, broken, first)
+}
+
+// grid is a table with a row for each figure and a column for each store.
+type grid struct {
+	rows    []string
+	figures map[[2]string][]float64 // by row and store
+}
+
+func (g *grid) add(row, store string, figure float64) {
+	if g.figures == nil {
+		g.figures = map[[2]string][]float64{}
+	}
+	if !slices.Contains(g.rows, row) {
+		g.rows = append(g.rows, row)
+	}
+	at := [2]string{row, store}
+	g.figures[at] = append(g.figures[at], figure)
+	fmt.Fprintf(os.Stderr, "%s: %s: %s\n", store, row, number(figure))
+}
+
+func (g *grid) print(title string, stores []store, remark func(store string) string) {
+	heading := []string{title}
+	for _, s := range stores {
+		heading = append(heading, s.name+remark(s.name))
+	}
+	printHeading(heading...)
+	for _, row := range g.rows {
+		cells := []string{row}
+		for _, s := range stores {
+			cells = append(cells, spread(slices.Sorted(slices.Values(g.figures[[2]string{row, s.name}]))).String())
+		}
+		printRow(cells...)
+	}
 }

@@ -33,6 +33,7 @@ type benchOptions struct {
 	samples    string
 	keep       bool
 	json       bool
+	split      time.Duration
 	writeLimit byteSize
 }
 
@@ -41,6 +42,8 @@ type benchReport struct {
 	*bench.Result
 	Boundary time.Time      `json:"boundary,omitzero"`
 	Span     *bench.Waits   `json:"span,omitempty"`
+	Before   *bench.Waits   `json:"before,omitempty"`
+	After    *bench.Waits   `json:"after,omitempty"`
 	History  history.Report `json:"history"`
 }
 
@@ -63,10 +66,12 @@ func benchCommand() *cobra.Command {
 	f.DurationVar(&o.timeout, "timeout", bench.DefaultTimeout, "the limit on one attempt")
 	f.Float64Var(&o.pace.Rate, "rate", 0, "open loop: requests a second")
 	f.IntVar(&o.pace.Workers, "workers", 128, "closed loop: the number of clients")
+	f.BoolVar(&o.pace.Overload, "overload", false, "give each call one attempt, and count SlowDown apart instead of as a failure")
 	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long the load runs")
 	f.DurationVar(&o.boundary, "boundary", 0, "also report the span from 5 s before to 25 s after this time into the load")
 	f.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this `time`, to join that of other machines")
 	f.StringVar(&o.samples, "samples", "", "save every wait in this `file`, for baton-scale merge")
+	f.DurationVar(&o.split, "split", 0, "also report the waits before and after this time into the load")
 	f.Var(&o.writeLimit, "write-limit", "end the load early once the run has sent this much, the preload included")
 	f.BoolVar(&o.keep, "keep", false, "leave the files in the store")
 	f.BoolVar(&o.json, "json", false, "print the result as JSON")
@@ -78,6 +83,7 @@ func benchCommand() *cobra.Command {
 func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
 	f.StringVar((*string)(client), "client", string(bench.Plain), "plain (any S3 client), routing (Baton's own) or both")
 	f.IntVar(&w.Buckets, "buckets", w.Buckets, "the number of buckets")
+	f.StringVar(&w.Name, "bucket-prefix", w.Name, "what the buckets' names start with")
 	f.IntVar(&w.Keys, "keys", w.Keys, "the number of keys in each bucket")
 	f.IntVar(&w.Preload, "preload", 0, "how many of those are written beforehand (default all)")
 	f.Float64Var(&w.Zipf, "zipf", w.Zipf, "the exponent of the popularity of buckets and keys; 0 is uniform")
@@ -88,6 +94,8 @@ func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
 	f.Float64Var(&w.Heads, "heads", w.Heads, "the share of HEADs")
 	f.Float64Var(&w.Lists, "lists", w.Lists, "the share of listings")
 	f.Float64Var(&w.NewKeys, "new-keys", w.NewKeys, "the share of PUTs that go to a key of their own")
+	f.Float64Var(&w.HotGets, "hot-gets", 0, "the share of GETs that go to one key")
+	f.Float64Var(&w.HotPuts, "hot-puts", 0, "the share of PUTs that go to that key")
 	f.IntVar(&w.Tricklers, "tricklers", w.Tricklers, "extra clients that send slow uploads")
 	f.Var((*byteSize)(&w.TrickleSize), "trickle-size", "the size of a slow upload")
 	f.DurationVar(&w.TrickleFor, "trickle-for", w.TrickleFor, "how long a slow upload takes")
@@ -169,6 +177,11 @@ func (o *benchOptions) run(ctx context.Context, stdout, stderr io.Writer) error 
 		report.Boundary = report.Began.Add(o.boundary)
 		report.Span = new(report.Around(report.Boundary))
 		text += "\n" + report.Span.Row(bench.SpanLabel)
+	}
+	if o.split > 0 {
+		split := report.Began.Add(o.split)
+		report.Before, report.After = new(report.Between(report.Began, split)), new(report.Between(split, split.Add(o.duration)))
+		text += "\n" + report.Before.Row("  before the split") + "\n" + report.After.Row("  after it")
 	}
 	report.History, err = b.Verify(ctx, history.PromisedRefusal, progress)
 	if err == nil && !o.keep {

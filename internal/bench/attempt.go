@@ -19,6 +19,7 @@ import (
 const (
 	plainAttempts = 4 // at most 1<<attemptBits
 	firstBackoff  = 25 * time.Millisecond
+	slowDown      = "SlowDown" // the code with which a store sheds a request unserved
 )
 
 // caller makes one call at a time.
@@ -27,6 +28,7 @@ type caller struct {
 	ctx   context.Context
 	tally *tally
 	rng   *rand.Rand
+	once  bool                 // a call gets one attempt
 	using atomic.Pointer[conn] // the connection of its present attempt
 
 	// A plain attempt reuses these.
@@ -81,7 +83,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 			return nil
 		}
 		c.tally.attempts.note("", err)
-		if routed || n+1 == plainAttempts || rejected(err) {
+		if routed || c.once || n+1 == plainAttempts || rejected(err) {
 			return err
 		}
 		pause := time.Duration(c.rng.Int64N(int64(firstBackoff << (2 * n))))
@@ -137,7 +139,7 @@ func (a *attempt) outcome(err error) history.Outcome {
 	switch {
 	case err == nil:
 		return history.OK
-	case !a.routed && (neverSent(err) || rejected(err)):
+	case !a.routed && (neverSent(err) || rejected(err) || errorCode(err) == slowDown):
 		return history.Refused
 	default:
 		return history.Unknown
@@ -206,7 +208,10 @@ func readError(response answer) error {
 	if err != nil {
 		return err
 	}
-	// An error without a document, such as a HEAD's, has no code. Under overload most answers come here, so it is not parsed.
+	if len(text) == 0 && response.status == http.StatusServiceUnavailable {
+		return &statusError{status: response.status, Code: slowDown} // a HEAD's error has no document to say which 503 it is
+	}
+	// Under overload most answers come here, so the document is searched rather than parsed.
 	_, text, _ = bytes.Cut(text, []byte("<Code>"))
 	code, _, _ := bytes.Cut(text, []byte("<"))
 	return &statusError{status: response.status, Code: string(code)}

@@ -48,7 +48,7 @@ func New(target Target, w Workload) (*Bench, error) {
 		prefix: fmt.Sprintf("%08x/", rand.Uint32()), epoch: time.Now(),
 	}
 	for i := range w.Buckets {
-		b.bucketNames = append(b.bucketNames, fmt.Sprintf("bench-%05d", i))
+		b.bucketNames = append(b.bucketNames, fmt.Sprintf("%s-%05d", w.Name, i))
 	}
 	return b, nil
 }

@@ -18,7 +18,7 @@ import (
 func smallWorkload() Workload {
 	w := DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Tail = 3, 60, 40, 1.5
-	w.Deletes, w.Heads, w.Lists = 0.1, 0.1, 0.02
+	w.Deletes, w.Heads, w.Lists, w.HotGets, w.HotPuts = 0.1, 0.1, 0.02, 0.05, 0.1
 	w.Tricklers, w.TrickleSize, w.TrickleFor, w.Swappers = 2, 100_000, 100*time.Millisecond, 6
 	return w
 }
@@ -68,7 +68,7 @@ func TestEveryFlawIsCaught(t *testing.T) {
 				}
 				return
 			}
-			if err != nil || report.Listings == 0 || report.Versioned == 0 || len(result.ByKind) != int(classes) {
+			if err != nil || report.Listings == 0 || report.Versioned == 0 || len(result.ByKind) != int(classShed) {
 				t.Fatalf("%v\n%+v\n%v", err, report, result)
 			}
 			if retried := f == failsAfterWrites; retried != (result.Retries > 0) || retried != (report.Unknown > 0) {

@@ -8,9 +8,10 @@ import (
 
 // cpuMeter adds up the CPU time of processes. Sampling it often keeps what a process used before it died.
 type cpuMeter struct {
-	pids  func() []int
-	last  map[int]float64
-	total float64
+	pids       func() []int
+	last       map[int]float64
+	total      float64
+	peakMemory int // of any one process
 }
 
 func newCPUMeter(pids func() []int) *cpuMeter {
@@ -29,6 +30,7 @@ func (m *cpuMeter) sample() time.Duration {
 		if stat, err := process.Stat(); err == nil {
 			m.total += stat.CPUTime() - m.last[pid]
 			m.last[pid] = stat.CPUTime()
+			m.peakMemory = max(m.peakMemory, stat.ResidentMemory())
 		}
 	}
 	return time.Duration(m.total * float64(time.Second))

@@ -17,7 +17,9 @@ import (
 const (
 	// maxInFlight bounds an open loop's connections. Past it requests queue, and their waits show that.
 	maxInFlight = 4096
-	listLimit   = 50
+	// An overload must reach the store, and not queue in the generator.
+	maxInOverload = 16384
+	listLimit     = 50
 	// Swappers race in groups on one key, which changes after swapsPerKey turns so that the race visits many routes.
 	swapGroup   = 3
 	swapsPerKey = 60
@@ -29,6 +31,8 @@ type Pace struct {
 	Rate     float64 // requests a second, due at random times whether or not earlier ones have been answered
 	Workers  int     // clients that each send a request when their last has been answered
 	MainOnly bool    // leaves out the tricklers and the swappers
+	// Overload gives each call one attempt, and counts those that get SlowDown apart instead of as failures.
+	Overload bool
 }
 
 // Validate names a setting that is out of range.
@@ -43,6 +47,7 @@ func (p Pace) Validate() error {
 type Load struct {
 	bench *Bench
 	ctx   context.Context
+	pace  Pace
 	began time.Time
 	tally tally
 
@@ -61,7 +66,7 @@ type Load struct {
 
 // Start begins a load at a valid pace. It runs until Stop; ending ctx cuts its requests short.
 func (b *Bench) Start(ctx context.Context, pace Pace) *Load {
-	l := &Load{bench: b, ctx: ctx, servers: newCPUMeter(b.connection.pids)}
+	l := &Load{bench: b, ctx: ctx, pace: pace, servers: newCPUMeter(b.connection.pids)}
 	l.client = newCPUMeter(func() []int { return []int{os.Getpid()} })
 	l.running, l.stop = context.WithCancel(ctx)
 	l.stopAt.Store(1<<63 - 1)
@@ -117,7 +122,7 @@ func (l *Load) dispatch(rate float64) {
 		select {
 		case work <- due:
 		default:
-			if workers == maxInFlight {
+			if workers == maxInFlight && !l.pace.Overload || workers == maxInOverload {
 				work <- due
 				break
 			}
@@ -150,6 +155,7 @@ func (l *Load) Stop() *Result {
 		r.ServerCPU = float64(l.servers.sample().Microseconds()) / done
 		r.ClientCPU = float64(l.client.sample().Microseconds()) / done
 	}
+	r.ServerMemory = l.servers.peakMemory
 	l.side.Wait()
 	r.Retries, r.Misses, r.samples = l.tally.retries.Load(), l.tally.misses.Load(), l.samples
 	r.Errors, r.Failures = l.tally.attempts.all(), l.tally.calls.all()
@@ -168,6 +174,7 @@ type worker struct {
 func (l *Load) spawn(group *sync.WaitGroup, run func(*worker)) {
 	group.Go(func() {
 		w := &worker{caller: l.bench.newCaller(l.ctx, &l.tally), load: l}
+		w.once = l.pace.Overload
 		run(w)
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -178,6 +185,9 @@ func (l *Load) spawn(group *sync.WaitGroup, run func(*worker)) {
 func (w *worker) record(c class, due time.Duration, err error) {
 	l := w.load
 	wait := max(0, l.now()-due)
+	if l.pace.Overload && errorCode(err) == slowDown {
+		c, err = classShed, nil
+	}
 	w.samples = append(w.samples, sample{due: due, wait: wait, class: c, failed: err != nil})
 	if err != nil {
 		l.failed.Add(1)
@@ -204,8 +214,10 @@ func (w *worker) pickKeyToPut() keyID {
 
 func (w *worker) mixed(due time.Duration) {
 	var err error
-	c, mix := classGet, &w.workload
+	c, mix, hotKey := classGet, &w.workload, keyID{family: sharedKeys}
 	switch x := w.rng.Float64(); {
+	case x < mix.Puts*mix.HotPuts:
+		c, err = classHotPut, w.put(hotKey, putOptions{})
 	case x < mix.Puts:
 		c, err = classPut, w.put(w.pickKeyToPut(), putOptions{})
 	case x < mix.Puts+mix.Deletes:
@@ -217,6 +229,9 @@ func (w *worker) mixed(due time.Duration) {
 		c = classList
 		from := w.key(w.pickKey())
 		_, err = w.list(from.Bucket, w.prefix+string(sharedKeys), from.Name, listLimit)
+	case mix.HotGets > 0 && w.rng.Float64() < mix.HotGets:
+		c = classHotGet
+		_, err = w.read(history.Get, hotKey)
 	default:
 		_, err = w.read(history.Get, w.pickKey())
 	}

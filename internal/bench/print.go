@@ -31,7 +31,8 @@ func (r *Result) String() string {
 		lines = append(lines, fmt.Sprintf("  %d attempts: %s", r.Errors[cause], cause))
 	}
 	if r.ServerCPU > 0 {
-		lines = append(lines, fmt.Sprintf("servers: %.0f µs of CPU an operation, or %.0f operations a second for each core", r.ServerCPU, 1e6/r.ServerCPU))
+		lines = append(lines, fmt.Sprintf("servers: %.0f µs of CPU an operation, or %.0f operations a second for each core; the largest held %d MiB",
+			r.ServerCPU, 1e6/r.ServerCPU, r.ServerMemory>>20))
 	}
 	lines = append(lines, fmt.Sprintf("load generator: %.0f µs of CPU an operation, at most %.1f ms late", r.ClientCPU, r.MaxLag), "", WaitsHeading)
 	for c := range classes {

@@ -21,6 +21,7 @@ import (
 
 const (
 	connBuffer = 8 << 10
+	mostIdle   = 1024
 	maxIdle    = 10 * time.Second // below the idle timeout of any server that we know
 )
 
@@ -220,6 +221,9 @@ func (c *conn) Close() (err error) {
 	e := c.endpoint
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if len(e.idle) == mostIdle {
+		return c.Conn.Close()
+	}
 	e.idle = append(e.idle, c)
 	return nil
 }

@@ -13,16 +13,19 @@ type class uint8
 const (
 	classGet class = iota
 	classPut
+	classHotGet
+	classHotPut
 	classDelete
 	classHead
 	classList
 	classTrickled // its wait runs from when its last byte was due
 	classSwap     // a GET, then a write that races with conditional writes
+	classShed     // any call of an overload that got SlowDown
 	classes
 )
 
 func (c class) String() string {
-	return [classes]string{"get", "put", "delete", "head", "list", "trickled", "swap"}[c]
+	return [classes]string{"get", "put", "hot get", "hot put", "delete", "head", "list", "trickled", "swap", "shed"}[c]
 }
 
 // sample is one call. Its wait runs from when it was due until its last attempt ended.
@@ -68,7 +71,7 @@ func summarize(samples []sample, include func(*sample) bool) Waits {
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
-func getOrPut(s *sample) bool { return s.class == classGet || s.class == classPut }
+func getOrPut(s *sample) bool { return s.class <= classHotPut }
 
 // The span around a boundary over which a handover is judged.
 const (
@@ -99,6 +102,8 @@ type Result struct {
 	// CPU time for each successful call. The servers' is 0 if their processes are not known.
 	ServerCPU float64 `json:"server_cpu_us_per_op"`
 	ClientCPU float64 `json:"client_cpu_us_per_op"`
+	// ServerMemory is the most that any one of the store's processes held.
+	ServerMemory int `json:"server_peak_rss_bytes"`
 
 	samples []sample // by due time, which counts from Began
 }

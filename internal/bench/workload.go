@@ -11,6 +11,7 @@ import (
 
 // Workload says which requests to send. Pace says how fast.
 type Workload struct {
+	Name    string // what the names of its buckets start with
 	Buckets int
 	Keys    int     // in each bucket
 	Preload int     // how many of each bucket's keys are written beforehand, hottest first
@@ -23,6 +24,9 @@ type Workload struct {
 	Puts, Deletes, Heads, Lists float64
 	// NewKeys is the share of puts that go to a key of their own. Nothing overwrites those, so no loss can hide.
 	NewKeys float64
+
+	// HotGets and HotPuts are the shares of GETs and of PUTs that go to one key, the first of the first bucket.
+	HotGets, HotPuts float64
 
 	// Tricklers clients each send one upload of TrickleSize bytes after another, taking TrickleFor over each.
 	Tricklers   int
@@ -43,7 +47,7 @@ const (
 // DefaultWorkload returns a design app's mix, with 22% writes, on small files.
 func DefaultWorkload() Workload {
 	return Workload{
-		Buckets: 100, Keys: 100, Preload: 100, Zipf: 0.9, Size: 4 << 10,
+		Name: "bench", Buckets: 100, Keys: 100, Preload: 100, Zipf: 0.9, Size: 4 << 10,
 		Puts: 0.2, Deletes: 0.02, Heads: 0.02, Lists: 0.002, NewKeys: 0.25,
 		TrickleSize: 2500_000, TrickleFor: 10 * time.Second, Seed: 1,
 	}
@@ -63,8 +67,8 @@ func (w Workload) Validate() error {
 		return errors.New("a size must be from 8 bytes to 1 GiB")
 	case min(w.Puts, w.Deletes, w.Heads, w.Lists) < 0 || !within(w.Puts+w.Deletes+w.Heads+w.Lists, 1+1e-9):
 		return errors.New("the shares of puts, deletes, heads and lists must not be negative or add up to more than 1")
-	case !within(w.NewKeys, 1):
-		return errors.New("the share of new keys must be from 0 to 1")
+	case !within(w.NewKeys, 1) || !within(w.HotGets, 1) || !within(w.HotPuts, 1):
+		return errors.New("the shares of new keys and of the hot key must each be from 0 to 1")
 	case min(w.Tricklers, w.Swappers) < 0 || max(w.Tricklers, w.Swappers) > maxInFlight || w.TrickleFor <= 0:
 		return errors.New("tricklers and swappers must each be from 0 to 4096, and a trickle must take some time")
 	}

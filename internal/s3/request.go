@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"baton.example/baton/internal/admission"
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/sigv4"
 )
@@ -26,7 +27,8 @@ type request struct {
 	query       sigv4.Query
 	payload     sigv4.Payload
 
-	trace trace
+	trace  trace
+	ticket admission.Ticket
 
 	// These hide the handler's. They are nil until the request is authenticated, and then confined to its key.
 	Backend   Backend
@@ -84,7 +86,7 @@ func (q *request) serve() (err error) {
 		return err
 	}
 	q.setStamp()
-	return op.serve(q)
+	return q.serveInTurn(op)
 }
 
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.

@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/admission"
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/record"
@@ -73,12 +75,13 @@ type limits struct {
 	keepAlive   time.Duration // longer than clients keep idle connections, so that they close first
 	bodyBytes   int64         // held by uploads, and again by downloads
 	admission   time.Duration // the wait for a share of bodyBytes
+	gate        gate
 }
 
 func defaultLimits() limits {
 	return limits{
 		connections: 16384, header: 20 * time.Second, idle: time.Minute, keepAlive: 2 * time.Minute,
-		bodyBytes: 512 << 20, admission: 5 * time.Second,
+		bodyBytes: 512 << 20, admission: 5 * time.Second, gate: admission.New(runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -88,6 +91,7 @@ type handler struct {
 	root               caller
 	callers            callers
 	operations         []operation
+	refusals           *refusals
 	uploads, downloads *budget
 	connections        atomic.Int64
 }
@@ -105,7 +109,7 @@ func newServer(o Options, l limits) *http.Server {
 	}
 	h := &handler{
 		Options: o, limits: l, operations: operations(),
-		uploads: newBudget(l), downloads: newBudget(l),
+		refusals: newRefusals(), uploads: newBudget(l), downloads: newBudget(l),
 	}
 	h.root = caller{&config.Key{Admin: true}, sigv4.NewKeyring(o.Credentials), o.Backend, o.Multipart}
 	for _, op := range h.operations {

@@ -14,6 +14,8 @@ const (
 	StampHeader = "X-Baton-Routes"
 	// ReservationHeader carries a token: in the response to ReserveParam, and then in every attempt of the write.
 	ReservationHeader = "X-Baton-Reservation"
+	// OverloadHeader marks the 503 of a server that is shedding load.
+	OverloadHeader = "Retry-After"
 	// StatusExpired answers an attempt whose reservation is too old to use. That attempt stored nothing.
 	StatusExpired = http.StatusGone
 

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/bench"
+)
+
+// preparation is how long a run may take to create its buckets and files, when its load must begin with another's.
+const preparation = 6 * time.Second
+
+// overload measures each store's peak, and then offers it loads in proportion to that.
+type overload struct {
+	*runner
+	size      string
+	duration  time.Duration
+	scenarios []string
+	grid
+	runs map[string][]report
+}
+
+// trial is one store's turn.
+type trial struct {
+	*overload
+	ctx    context.Context
+	store  store
+	repeat int
+	peak   float64
+}
+
+func overloadCommand(r *runner) *cobra.Command {
+	o := &overload{runner: r, runs: map[string][]report{}}
+	scenarios := map[string]func(*trial, *cluster) error{
+		"twice": (*trial).twice, "hot": (*trial).hotKey,
+		"clients": func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256") },
+		"flood":   func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2)) },
+	}
+	cmd := &cobra.Command{
+		Use: "overload STORE...", Short: "Twice the peak load, a noisy bucket, and a hot key", Long: storesHelp, Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			steps := []func(*trial, *cluster) error{(*trial).findPeak}
+			for _, name := range o.scenarios {
+				if steps = append(steps, scenarios[name]); scenarios[name] == nil {
+					return fmt.Errorf("--scenarios takes twice, clients, flood and hot, not %q", name)
+				}
+			}
+			defer func() { o.print(o.size, o.stores, func(name string) string { return flaws(o.runs[name]...) }) }()
+			return r.alternate(cmd.Context(), args, func(s store, repeat int) error {
+				t := &trial{overload: o, ctx: cmd.Context(), store: s, repeat: repeat}
+				for _, step := range steps {
+					if err := r.withCluster(t.ctx, s, func(c *cluster) error { return step(t, c) }); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.size, "size", "4KiB", "the size of files")
+	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long each load runs")
+	f.StringSliceVar(&o.scenarios, "scenarios", []string{"twice", "clients", "flood", "hot"}, "what to run once the peak is known")
+	return cmd
+}
+
+func (t *trial) rate(shareOfPeak float64) string {
+	return fmt.Sprintf("--rate=%.0f", shareOfPeak*t.peak)
+}
+
+func (t *trial) arguments(d time.Duration, more ...string) []string {
+	return slices.Concat(peersWorkload(t.size, "0.22"), []string{"--overload", fmt.Sprint("--duration=", d)}, more)
+}
+
+func (t *trial) load(c *cluster, label string, args []string) (report, error) {
+	return runBench[report](t.ctx, t.runner, c, fmt.Sprintf("%s-%s-%d", t.size, label, t.repeat), args, nil)
+}
+
+// checked is load, with failed calls and checks noted for the table.
+func (t *trial) checked(c *cluster, label string, args []string) (report, error) {
+	r, err := t.load(c, label, args)
+	t.runs[c.name] = append(t.runs[c.name], r)
+	return r, err
+}
+
+func (t *trial) note(row string, figure float64) { t.add(row, t.store.name, figure) }
+
+func (t *trial) findPeak(c *cluster) error {
+	for _, workers := range []int{128, 384} {
+		r, err := t.checked(c, fmt.Sprint("peak", workers), t.arguments(t.duration/2, fmt.Sprint("--workers=", workers)))
+		if err != nil {
+			return err
+		}
+		t.peak = max(t.peak, r.Rate)
+	}
+	t.note("Peak, operations a second", t.peak)
+	return nil
+}
+
+func (t *trial) twice(c *cluster) error {
+	r, err := t.checked(c, "twice", t.arguments(t.duration, t.rate(2)))
+	if err != nil {
+		return err
+	}
+	t.note("Twice the peak: goodput, % of the peak", 100*r.Rate/t.peak)
+	t.note("Twice the peak: median wait when served, ms", r.Waits.P50)
+	t.note("Twice the peak: p99 wait when served, ms", r.Waits.P99)
+	t.note("Twice the peak: median wait for SlowDown, ms", r.ByKind["shed"].P50)
+	t.note("Twice the peak: most memory of one server, MB", float64(r.ServerMemory)/1e6)
+	return nil
+}
+
+// noisy runs 8 quiet buckets at a tenth of the peak, and halfway through adds another bucket's load.
+func (t *trial) noisy(c *cluster, name, pace string) error {
+	begin := time.Now().Add(preparation).Truncate(time.Second)
+	at := func(after time.Duration) string { return "--start-at=" + begin.Add(after).Format(time.RFC3339) }
+	var noisy report
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		noisy, err = t.load(c, "noisy"+pace, t.arguments(t.duration, pace, at(t.duration), "--bucket-prefix=noisy", "--buckets=1"))
+		return err
+	})
+	quiet, err := t.checked(c, "quiet"+pace, t.arguments(2*t.duration, t.rate(0.1), at(0), fmt.Sprint("--split=", t.duration)))
+	if err = errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	t.runs[c.name] = append(t.runs[c.name], noisy)
+	t.note(name+": the others' p99 before, ms", quiet.Before.P99)
+	t.note(name+": their p99 after, as a multiple", quiet.After.P99/quiet.Before.P99)
+	p99 := func(seconds []bench.Waits) float64 {
+		return spreadOf(seconds, func(w bench.Waits) float64 { return w.P99 }).median()
+	}
+	split := int(t.duration.Seconds())
+	t.note(name+": the same for the median second", p99(quiet.BySecond[split:2*split])/p99(quiet.BySecond[:split]))
+	t.note(name+": their calls shed", float64(quiet.ByKind["shed"].Count))
+	t.note(name+": its own goodput, % of the peak", 100*noisy.Rate/t.peak)
+	return nil
+}
+
+func (t *trial) hotKey(c *cluster) error {
+	const hotWrites, share = 1000, 0.5
+	closed, err := t.checked(c, "hot-get", t.arguments(t.duration/2, "--workers=128", "--hot-gets=0.2"))
+	if err != nil {
+		return err
+	}
+	t.note("One key has 20% of reads: goodput, % of the peak", 100*closed.Rate/t.peak)
+	hotPuts := fmt.Sprint("--hot-puts=", min(hotWrites/(0.22*share*t.peak), 1))
+	r, err := t.checked(c, "hot-put", t.arguments(t.duration, t.rate(share), "--hot-gets=0.2", hotPuts))
+	if err != nil {
+		return err
+	}
+	const name = "It is also written, at half the peak: "
+	t.note(name+"its writes a second", float64(r.ByKind["hot put"].Count)/r.Seconds)
+	for _, kind := range []string{"hot get", "get", "hot put", "put"} {
+		t.note(name+"p99 of "+kind+", ms", r.ByKind[kind].P99)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/s3/extension"
+)
+
+func TestAThrottleSendsLittleMoreThanIsAcceptedAndThenEnds(t *testing.T) {
+	var th throttle
+	rng, now := rand.New(rand.NewPCG(1, 2)), int64(0)
+	// second offers 10,000 calls to a server that accepts so many.
+	second := func(capacity float64) (sent, accepted int) {
+		for credit, end := 0.0, now+int64(time.Second); now < end; now += int64(100 * time.Microsecond) {
+			if credit = min(credit+capacity/10_000, 20); !th.refuses(now, rng.Float64()) {
+				if th.observe(now, credit < 1); credit >= 1 {
+					credit--
+					accepted++
+				}
+				sent++
+			}
+		}
+		return sent, accepted
+	}
+	second(2000)
+	if sent, accepted := second(2000); accepted < 1950 || sent > 2500 {
+		t.Fatalf("under overload, %d were sent and %d accepted", sent, accepted)
+	}
+	second(10_000)
+	if sent, _ := second(10_000); sent != 10_000 {
+		t.Fatalf("afterwards, only %d were sent", sent)
+	}
+}
+
+func TestSlowDownIsNotAnsweredWithMoreLoad(t *testing.T) {
+	c := start(t)
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		w.Header().Set(extension.OverloadHeader, "1")
+		answer(http.StatusServiceUnavailable)(id, w, r, front)
+	})
+	c.neverHedge()
+	c.eventually("the client holds calls back", func() bool {
+		if status, err := c.plainPut(1, strings.NewReader("x"), nil); status != http.StatusServiceUnavailable {
+			t.Fatal(status, err)
+		}
+		return c.client.Stats().Throttled > 0
+	})
+	if err := c.put("k", strings.NewReader("new")); err == nil || errors.Is(err, ErrIndeterminate) || c.client.Stats().Failovers > 0 {
+		t.Fatalf("%v, after %+v", err, c.client.Stats())
+	}
+	c.inject(nil)
+	c.eventually("calls go through again", func() bool { got, _ := c.get("k"); return got == "old" })
+}

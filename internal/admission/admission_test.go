@@ -1,0 +1,173 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const second = time.Second
+
+func everyone(share float64) *team { return &team{first: 100, buckets: 200, rate: share * capacity} }
+
+func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T) {
+	for _, buckets := range []flowID{1, 8, 3000} {
+		load := &team{first: 1, buckets: buckets, rate: 0.7 * capacity}
+		m := newModel(load)
+		m.run(3 * second)
+		load.rate = 2 * capacity
+		if m.run(second); load.refused == 0 {
+			t.Errorf("%d buckets: nothing was refused in the first second", buckets)
+		}
+		m.run(5 * second)
+		if len(load.waits) < 5*capacity*99/100 || m.longestQueue > 2*longQueue || load.p99() > 110*time.Millisecond {
+			t.Errorf("%d buckets: served %d with a p99 of %v, behind up to %d", buckets, len(load.waits), load.p99(), m.longestQueue)
+		}
+		load.rate = 0.7 * capacity
+		m.run(second)
+		if m.run(second); load.refused > 0 || load.p99() > 3*transit {
+			t.Errorf("%d buckets: afterwards, %d were refused and the p99 was %v", buckets, load.refused, load.p99())
+		}
+	}
+}
+
+func TestASlightOverloadIsShedToo(t *testing.T) {
+	load := everyone(1.1)
+	m := newModel(load)
+	m.run(6 * second)
+	if m.run(second); load.refused == 0 || m.longestQueue > 2*longQueue {
+		t.Fatalf("%d were refused, and up to %d waited", load.refused, m.longestQueue)
+	}
+}
+
+func TestNothingIsRefusedAtSeventyPercent(t *testing.T) {
+	for name, c := range map[string]struct {
+		speed  float64
+		paused bool
+		lasts  time.Duration
+	}{
+		"a stall": {speed: 0, lasts: second}, "a pause": {paused: true, lasts: second},
+		"half speed": {speed: 0.5, lasts: 2 * second}, "a long handover": {speed: 0.72, lasts: 20 * second},
+	} {
+		for _, hot := range []float64{0.05, 0.65} { // one bucket's part of the load
+			t.Run(fmt.Sprint(name, " ", hot), func(t *testing.T) {
+				one, rest := &team{first: 1, buckets: 1, rate: hot * capacity}, everyone(0.7-hot)
+				m := newModel(one, rest)
+				refused := 0
+				run := func(d time.Duration) { m.run(d); refused += one.refused + rest.refused }
+				run(3 * second)
+				m.speed, m.paused = c.speed, c.paused
+				run(c.lasts)
+				m.speed, m.paused = 1, false
+				if run(10 * second); refused > 0 {
+					t.Fatalf("%d were refused", refused)
+				}
+			})
+		}
+	}
+}
+
+func TestABucketThatFitsIsServedInFullThoughItSlowsTheOthers(t *testing.T) {
+	one, rest := &team{first: 1, buckets: 1}, everyone(0.05)
+	m := newModel(one, rest)
+	m.run(3 * second)
+	one.rate, m.speed = 0.6*capacity, 0.7
+	if m.run(20 * second); one.refused > 0 || len(one.waits) < 20*0.58*capacity {
+		t.Fatalf("%d were served and %d refused", len(one.waits), one.refused)
+	}
+}
+
+func TestAClosedLoopIsNeverRefused(t *testing.T) {
+	load, flood := &team{first: 1, buckets: 8, clients: longQueue}, everyone(3)
+	m := newModel(load, flood)
+	m.run(3 * second)
+	flood.rate, m.speed = 0, 0.02 // not even while the server believes that it is overloaded, and is very slow
+	m.run(5 * second)
+	if m.run(20 * second); load.refused > 0 || len(load.waits) == 0 {
+		t.Fatalf("%d were served and %d refused", len(load.waits), load.refused)
+	}
+}
+
+func TestRequestsThatHangDoNotHoldUpTheRest(t *testing.T) {
+	load := everyone(0.5)
+	load.hangs = 0.2
+	m := newModel(load)
+	if m.run(10 * second); load.refused > 0 || load.p99() > 3*transit {
+		t.Fatalf("%d were refused, and the p99 was %v", load.refused, load.p99())
+	}
+}
+
+func TestAServerThatServesNothingHoldsABoundedQueue(t *testing.T) {
+	load := everyone(0.7)
+	m := newModel(load)
+	m.run(second)
+	m.speed = 0
+	if m.run(10 * second); load.refused == 0 || m.longestQueue > maxWaiting+longQueue {
+		t.Fatalf("%d were refused, and up to %d waited", load.refused, m.longestQueue)
+	}
+}
+
+func TestANoisyBucketDoesNotDoubleTheOthersWaits(t *testing.T) {
+	for name, noise := range map[string]team{"closed": {clients: 200}, "open": {rate: 2 * capacity}, "just too much": {rate: capacity}} {
+		t.Run(name, func(t *testing.T) {
+			noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.1)
+			m := newModel(noisy, quiet)
+			m.run(3 * second)
+			alone := quiet.p99()
+			noisy.clients, noisy.rate = noise.clients, noise.rate
+			m.run(6 * second)
+			m.run(10 * second)
+			if quiet.refused > 0 || quiet.p99() > 2*alone || len(noisy.waits) < 10*capacity/2 {
+				t.Errorf("the others' p99 went from %v to %v, and %d were refused; the noisy one got %d", alone, quiet.p99(), quiet.refused, len(noisy.waits))
+			}
+			noisy.clients, noisy.rate = 0, 0.6*capacity
+			m.run(3 * second)
+			if m.run(3 * second); noisy.refused > 0 {
+				t.Errorf("%d were refused after it had calmed down", noisy.refused)
+			}
+			noisy.clients, noisy.rate, quiet.rate = 200, 0, 0
+			m.run(4 * second)
+			if m.run(second); len(noisy.waits) < capacity*99/100 {
+				t.Errorf("with nobody else there, it got only %d", len(noisy.waits))
+			}
+		})
+	}
+}
+
+func TestUnderOverloadABucketWithinItsShareIsNotRefused(t *testing.T) {
+	greedy, modest := &team{first: 1, buckets: 4, rate: 2 * capacity}, &team{first: 9, buckets: 1, rate: 0.05 * capacity}
+	m := newModel(greedy, modest)
+	m.run(2 * second)
+	if m.run(5 * second); modest.refused > 0 || greedy.refused == 0 {
+		t.Fatalf("refused: %d of the modest bucket's, and %d of the others'", modest.refused, greedy.refused)
+	}
+}
+
+func TestTheGateMovesWithNobodyComingOrGoing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := New(1), time.Now()
+		for range leastRunning {
+			g.Enter(t.Context(), new(Ticket), "slow")
+		}
+		hurried, cancel := context.WithTimeout(t.Context(), minTenure/2)
+		defer cancel()
+		if g.Enter(hurried, new(Ticket), "b") {
+			t.Fatal("a request ran past the limit")
+		}
+		if !g.Enter(t.Context(), new(Ticket), "b") || time.Since(began) > 2*minTenure {
+			t.Fatalf("not admitted after %v", time.Since(began))
+		}
+	})
+}
+
+func BenchmarkCalm(b *testing.B) {
+	g := New(4)
+	var t Ticket
+	for b.Loop() {
+		t = Ticket{}
+		g.Enter(b.Context(), &t, "designs")
+		g.Leave(&t)
+	}
+}

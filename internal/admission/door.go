@@ -1,0 +1,169 @@
+package admission
+
+import "time"
+
+const (
+	// This many running requests fill the batches of the network and the disk. More only crowd the caches, and set off hedges.
+	runningPerCore            = 16
+	leastRunning, mostRunning = 32, 512
+	// While fewer than longQueue wait, nothing is refused. So a closed loop of up to that many clients never is.
+	longQueue = 512
+	// maxWaiting and maxWait bound the queue even when the server is stalled rather than overloaded.
+	maxWaiting = 8192
+	maxWait    = 20 * time.Second
+
+	// A request stops counting as running after its tenure, which is tenureFactor times the mean request.
+	// So slow clients, and routes whose owners are down, cannot shut out the rest.
+	tenureFactor         = 16
+	minTenure, maxTenure = 20 * time.Millisecond, 2 * time.Second
+
+	tick = 50 * time.Millisecond
+)
+
+// lane runs its requests in the order of their arrival.
+type lane struct{ waiting, running queue }
+
+// door is the logic of a Gate. It is told the time, and never blocks.
+type door struct {
+	decided    func(*Ticket) // is told when a ticket that had to wait starts or expires
+	maxRunning int
+	now        time.Duration
+	ticked     time.Duration
+
+	ordinary, restrained lane
+	waitingOf            [flows]uint16
+	flowsWaiting         int
+	meanRun              time.Duration
+
+	pressure pressure
+	noise    noise
+}
+
+func (d *door) init(cores int, decided func(*Ticket)) {
+	d.decided, d.maxRunning = decided, min(max(runningPerCore*cores, leastRunning), mostRunning)
+	d.noise.unrestrained = d.maxRunning
+}
+
+func (d *door) waiting() int { return d.ordinary.waiting.len + d.restrained.waiting.len }
+
+func (d *door) limit(l *lane) int {
+	if l == &d.restrained && d.noise.restrained != 0 {
+		return d.noise.allowance
+	}
+	return d.maxRunning
+}
+
+// wake does what the passing of time calls for.
+func (d *door) wake(now time.Duration) {
+	d.advance(now)
+	d.dispatch()
+}
+
+// arrive leaves the ticket running, waiting, or outside if it is refused.
+func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
+	d.wake(now)
+	d.pressure.arrivals++
+	if t.flow, t.arrived, t.lane = flow, d.now, &d.ordinary; flow == d.noise.restrained {
+		t.lane = &d.restrained
+	}
+	switch {
+	case t.lane.running.len < d.limit(t.lane):
+		d.start(t)
+	case d.refuses(flow):
+		d.pressure.refusals++
+	default:
+		t.state = waiting
+		t.lane.waiting.push(t)
+		if d.waitingOf[flow]++; d.waitingOf[flow] == 1 {
+			d.flowsWaiting++
+		}
+	}
+}
+
+// refuses spares a flow that has less than an equal share of a long queue.
+func (d *door) refuses(flow flowID) bool {
+	full := d.waiting() >= maxWaiting || d.waiting() >= longQueue && d.pressure.overloaded()
+	return full && int(d.waitingOf[flow]) >= longQueue/d.flowsWaiting
+}
+
+func (d *door) start(t *Ticket) {
+	t.state, t.started = running, d.now
+	t.lane.running.push(t)
+}
+
+// unlist takes a ticket out of whichever queue it is in.
+func (d *door) unlist(t *Ticket) {
+	switch t.state {
+	case running:
+		t.lane.running.remove(t)
+	case waiting:
+		t.lane.waiting.remove(t)
+		if d.waitingOf[t.flow]--; d.waitingOf[t.flow] == 0 {
+			d.flowsWaiting--
+		}
+	}
+	t.state = outside
+}
+
+// leave is for a ticket that was not refused on arrival, whether it has run or has given up waiting.
+func (d *door) leave(t *Ticket, now time.Duration) {
+	d.advance(now)
+	if t.state != waiting && !t.expired {
+		d.pressure.completions++
+		ran := d.now - t.started
+		if ran < maxTenure { // anything slower was waiting for something other than this server
+			d.meanRun += (ran - d.meanRun) / 64
+		}
+		d.noise.observe(t.flow, min(ran, d.tenure()), d.now-t.arrived)
+	}
+	d.unlist(t)
+	d.dispatch()
+}
+
+func (d *door) tenure() time.Duration { return min(max(tenureFactor*d.meanRun, minTenure), maxTenure) }
+
+// dispatch starts as many as may run. Afterwards, a lane with room has nobody waiting.
+func (d *door) dispatch() {
+	for _, l := range [...]*lane{&d.ordinary, &d.restrained} {
+		for t := l.running.first; t != nil && d.now-t.started > d.tenure(); t = l.running.first {
+			d.unlist(t)
+		}
+		for t := l.waiting.first; t != nil; t = l.waiting.first {
+			if t.expired = d.outwaited(t); !t.expired && l.running.len >= d.limit(l) {
+				break
+			}
+			if d.unlist(t); !t.expired {
+				d.start(t)
+			}
+			d.decided(t)
+		}
+	}
+}
+
+// outwaited also drops what piled up before an overload was recognized, or all later requests would wait behind that.
+func (d *door) outwaited(t *Ticket) bool {
+	return d.now-t.arrived > maxWait || t.lane.waiting.len > 2*longQueue && d.pressure.overloaded() && d.refuses(t.flow)
+}
+
+// advance sets the time, which callers read before they take the gate's lock.
+func (d *door) advance(now time.Duration) {
+	d.now = max(d.now, now)
+	span := d.now - d.ticked
+	if span < tick {
+		return
+	}
+	d.ticked = d.now
+	before := d.noise.restrained
+	d.pressure.tick(span, d.waiting(), before != 0)
+	d.noise.tick(span, d.restrained.waiting.len, d.pressure.withinCapacity())
+	if noisy := d.noise.restrained; noisy != before {
+		var next *Ticket
+		for t := d.ordinary.waiting.first; t != nil; t = next {
+			if next = t.next; t.flow == noisy {
+				d.ordinary.waiting.remove(t)
+				t.lane = &d.restrained
+				d.restrained.waiting.push(t)
+			}
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	capacity = 10_000 // requests a second
+	transit  = time.Millisecond
+	step     = 100 * time.Microsecond
+)
+
+// model is a door in front of a server that takes its requests in turn, on a clock of its own.
+type model struct {
+	door
+	clock   time.Duration
+	rng     *rand.Rand
+	speed   float64 // the share of capacity that the server has
+	credit  float64
+	paused  bool   // requests pile up outside
+	outside []*job // those that have
+	working []*job
+	jobs    map[*Ticket]*job
+	teams   []*team
+
+	longestQueue int
+}
+
+// team is an open loop, a closed loop, or both.
+type team struct {
+	first, buckets flowID
+	rate           float64
+	clients, busy  int
+	hangs          float64 // the share of its requests that never end
+	due            time.Duration
+
+	refused int
+	waits   []time.Duration
+}
+
+type job struct {
+	Ticket
+	team *team
+	due  time.Duration
+}
+
+func newModel(teams ...*team) *model {
+	m := &model{rng: rand.New(rand.NewPCG(1, 2)), speed: 1, jobs: map[*Ticket]*job{}, teams: teams}
+	m.init(4, func(t *Ticket) {
+		m.decide(m.jobs[t])
+		delete(m.jobs, t)
+	})
+	return m
+}
+
+func (m *model) decide(j *job) {
+	switch {
+	case j.state != running:
+		j.team.refused++
+		j.team.busy--
+	case m.rng.Float64() >= j.team.hangs:
+		m.working = append(m.working, j)
+	}
+}
+
+// run forgets the teams' figures, and then lets time pass.
+func (m *model) run(d time.Duration) {
+	for _, t := range m.teams {
+		t.refused, t.waits, t.due = 0, nil, m.clock
+	}
+	m.longestQueue = 0
+	for end := m.clock + d; m.clock < end; m.clock += step {
+		for _, t := range m.teams {
+			for ; t.rate > 0 && t.due <= m.clock; t.due += time.Duration(m.rng.ExpFloat64() / t.rate * float64(time.Second)) {
+				m.send(t)
+			}
+			for t.busy < t.clients {
+				m.send(t)
+			}
+		}
+		if !m.paused {
+			m.serve()
+		}
+	}
+}
+
+func (m *model) send(t *team) {
+	t.busy++
+	m.outside = append(m.outside, &job{team: t, due: m.clock})
+}
+
+func (m *model) serve() {
+	// Reading a request is five times as quick as serving it.
+	for n := 0; n < 5*int(capacity*step/time.Second) && len(m.outside) > 0; n++ {
+		j := m.outside[0]
+		m.outside = m.outside[1:]
+		if m.arrive(&j.Ticket, j.team.first+flowID(m.rng.IntN(int(j.team.buckets))), m.clock); j.state == waiting {
+			m.jobs[&j.Ticket] = j
+		} else {
+			m.decide(j)
+		}
+	}
+	m.credit = min(m.credit, 1) + m.speed*capacity*step.Seconds()
+	for ; m.credit >= 1 && len(m.working) > 0 && m.clock-m.working[0].started >= transit; m.credit-- {
+		j := m.working[0]
+		m.working = m.working[1:]
+		j.team.busy--
+		j.team.waits = append(j.team.waits, m.clock-j.due)
+		m.leave(&j.Ticket, m.clock)
+	}
+	if m.waiting() > 0 && m.clock%minTenure == 0 {
+		m.wake(m.clock)
+	}
+	m.longestQueue = max(m.longestQueue, m.waiting())
+}
+
+func (t *team) p99() time.Duration {
+	slices.Sort(t.waits)
+	return t.waits[len(t.waits)*99/100]
+}

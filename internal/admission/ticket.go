@@ -1,0 +1,60 @@
+package admission
+
+import "time"
+
+// flowID stands for the buckets whose names have one hash, which keeps the state constant in size. Zero is none.
+type flowID uint16
+
+const flows = 4096
+
+type state uint8
+
+const (
+	outside state = iota // refused, gone, or running past its tenure
+	waiting
+	running
+)
+
+// Ticket is one request's place. The caller provides it, so that admission allocates nothing unless the request waits.
+type Ticket struct {
+	state            state
+	flow             flowID
+	lane             *lane
+	arrived, started time.Duration
+	prev, next       *Ticket
+
+	// These do not change once decided is closed.
+	decided chan struct{}
+	expired bool // it waited too long
+}
+
+// queue is a list of tickets, oldest first. container/list would allocate for each.
+type queue struct {
+	first, last *Ticket
+	len         int
+}
+
+func (q *queue) push(t *Ticket) {
+	if t.prev, t.next = q.last, nil; q.last == nil {
+		q.first = t
+	} else {
+		q.last.next = t
+	}
+	q.last = t
+	q.len++
+}
+
+func (q *queue) remove(t *Ticket) {
+	if t.prev == nil {
+		q.first = t.next
+	} else {
+		t.prev.next = t.next
+	}
+	if t.next == nil {
+		q.last = t.prev
+	} else {
+		t.next.prev = t.prev
+	}
+	t.prev, t.next = nil, nil
+	q.len--
+}

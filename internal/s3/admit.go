@@ -1,0 +1,60 @@
+package s3
+
+import (
+	"context"
+	"encoding/xml"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+
+	"baton.example/baton/internal/admission"
+	"baton.example/baton/internal/s3/extension"
+)
+
+// maxDrained is the longest body that is read and dropped for the sake of a refusal. Closing the connection instead
+// would cost more, and a client that is still sending might see only a reset.
+const maxDrained = 4 << 20
+
+// gate is an admission.Gate.
+type gate interface {
+	Enter(ctx context.Context, t *admission.Ticket, bucket string) bool
+	Leave(*admission.Ticket)
+}
+
+// refusals is what makes shedding a request cheap.
+type refusals struct {
+	slowDown []byte // under overload most answers are this, so it is made once
+	buffers  sync.Pool
+}
+
+type drainBuffer [128 << 10]byte
+
+func newRefusals() *refusals {
+	return &refusals{
+		slowDown: []byte(xml.Header + "<Error><Code>SlowDown</Code><Message>This server is overloaded. Nothing has changed; reduce the request rate.</Message></Error>"),
+		buffers:  sync.Pool{New: func() any { return new(drainBuffer) }},
+	}
+}
+
+// serveInTurn comes after authorization, so that nobody can make another team's bucket look noisy.
+func (q *request) serveInTurn(op *operation) error {
+	if !q.limits.gate.Enter(q.r.Context(), &q.ticket, q.bucket) {
+		q.drain()
+		q.set(extension.OverloadHeader, "1")
+		return q.respondWith(http.StatusServiceUnavailable, "application/xml", q.refusals.slowDown)
+	}
+	defer q.limits.gate.Leave(&q.ticket)
+	return op.serve(q)
+}
+
+func (q *request) drain() {
+	if q.r.ContentLength <= 0 || q.r.ContentLength > maxDrained || strings.EqualFold(q.header("Expect"), "100-continue") {
+		return
+	}
+	buffer := q.refusals.buffers.Get().(*drainBuffer)
+	defer q.refusals.buffers.Put(buffer)
+	for err := error(nil); err == nil; {
+		_, err = io.ReadFull(q.r.Body, buffer[:])
+	}
+}

@@ -1,0 +1,41 @@
+package s3
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"baton.example/baton/internal/admission"
+	"baton.example/baton/internal/s3/extension"
+)
+
+// switchedGate refuses every request while it is shut.
+type switchedGate struct{ shut atomic.Bool }
+
+func (g *switchedGate) Enter(context.Context, *admission.Ticket, string) bool { return !g.shut.Load() }
+func (g *switchedGate) Leave(*admission.Ticket)                               {}
+
+func TestAShedUploadStoresNothingAndKeepsItsConnection(t *testing.T) {
+	var g switchedGate
+	f := start(t, func(f *fixture) { f.limits.gate = &g })
+	f.put("k", "old")
+	g.shut.Store(true)
+	large := strings.Repeat("x", maxDrained)
+	s := f.open(f.signed(http.MethodPut, "/files/k", large), 0)
+	if got := s.reply(); got.code != "SlowDown" || got.header.Get(extension.OverloadHeader) == "" {
+		t.Fatalf("got %+v", got)
+	}
+	_, err := io.WriteString(s, "GET "+extension.ReadyPath+" HTTP/1.1\r\nHost: s1\r\n\r\n")
+	f.must(err)
+	if got := s.reply(); got.status != http.StatusOK {
+		t.Errorf("a probe on the same connection got %+v", got)
+	}
+	if got := f.open(f.signed(http.MethodPut, "/files/k", large, "Expect: 100-continue"), len(large)).reply(); got.code != "SlowDown" {
+		t.Errorf("a client that waited to send its body got %+v", got)
+	}
+	g.shut.Store(false)
+	f.holds("k", "old")
+}
