@@ -25,7 +25,7 @@ func main() {
 	f.IntVar(&r.port, "port", 21000, "the first of the 200 ports that a cluster may use")
 	f.IntVar(&r.repeats, "repeats", 3, "how many times each store runs")
 	f.IntVar(&r.cores, "generator-cores", max(2, runtime.NumCPU()/2), "the GOMAXPROCS of baton bench; idle cores would only spin")
-	root.AddCommand(throughputCommand(&r), pauseCommand(&r), overloadCommand(&r), plotCommand())
+	root.AddCommand(throughputCommand(&r), pauseCommand(&r), overloadCommand(&r), callsCommand(&r), plotCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -60,10 +60,9 @@ func benchCommand() *cobra.Command {
 			return o.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
+	cmd.AddCommand(benchCallsCommand())
 	f := cmd.Flags()
-	f.StringVar(&o.cluster, "cluster", os.Getenv("BATON_CLUSTER"), "a cluster.json, or a like `file` for another store (default $BATON_CLUSTER)")
-	f.StringSliceVar(&o.endpoints, "endpoints", nil, "S3 `URLs` to use; without --cluster, the keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
-	f.DurationVar(&o.timeout, "timeout", bench.DefaultTimeout, "the limit on one attempt")
+	o.targetFlags(f)
 	f.Float64Var(&o.pace.Rate, "rate", 0, "open loop: requests a second")
 	f.IntVar(&o.pace.Workers, "workers", 128, "closed loop: the number of clients")
 	f.BoolVar(&o.pace.Overload, "overload", false, "give each call one attempt, and count SlowDown apart instead of as a failure")
@@ -74,14 +73,24 @@ func benchCommand() *cobra.Command {
 	f.DurationVar(&o.split, "split", 0, "also report the waits before and after this time into the load")
 	f.Var(&o.writeLimit, "write-limit", "end the load early once the run has sent this much, the preload included")
 	f.BoolVar(&o.keep, "keep", false, "leave the files in the store")
-	f.BoolVar(&o.json, "json", false, "print the result as JSON")
 	workloadFlags(f, &o.workload, &o.client)
 	cmd.MarkFlagsMutuallyExclusive("rate", "workers")
 	return cmd
 }
 
-func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
+func (o *benchOptions) targetFlags(f *pflag.FlagSet) {
+	f.StringVar(&o.cluster, "cluster", os.Getenv("BATON_CLUSTER"), "a cluster.json, or a like `file` for another store (default $BATON_CLUSTER)")
+	f.StringSliceVar(&o.endpoints, "endpoints", nil, "S3 `URLs` to use; without --cluster, the keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
+	f.DurationVar(&o.timeout, "timeout", bench.DefaultTimeout, "the limit on one attempt")
+	f.BoolVar(&o.json, "json", false, "print the result as JSON")
+}
+
+func clientFlag(f *pflag.FlagSet, client *bench.Client) {
 	f.StringVar((*string)(client), "client", string(bench.Plain), "plain (any S3 client), routing (Baton's own) or both")
+}
+
+func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
+	clientFlag(f, client)
 	f.IntVar(&w.Buckets, "buckets", w.Buckets, "the number of buckets")
 	f.StringVar(&w.Name, "bucket-prefix", w.Name, "what the buckets' names start with")
 	f.IntVar(&w.Keys, "keys", w.Keys, "the number of keys in each bucket")

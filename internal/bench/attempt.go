@@ -19,6 +19,7 @@ import (
 const (
 	plainAttempts = 4 // at most 1<<attemptBits
 	firstBackoff  = 25 * time.Millisecond
+	maxDocument   = 16 << 20
 	slowDown      = "SlowDown" // the code with which a store sheds a request unserved
 )
 
@@ -83,7 +84,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 			return nil
 		}
 		c.tally.attempts.note("", err)
-		if routed || c.once || n+1 == plainAttempts || rejected(err) {
+		if routed || c.once || n+1 == plainAttempts || rejected(err) || errors.Is(err, errWrong) {
 			return err
 		}
 		pause := time.Duration(c.rng.Int64N(int64(firstBackoff << (2 * n))))
@@ -197,9 +198,15 @@ func (a *attempt) do(r *http.Request, body func() io.ReadCloser) (answer, error)
 	return answer{response.StatusCode, response.Header.Get("ETag"), response.Header.Get(versionHeader), response.ContentLength, response.Body}, nil
 }
 
-// readAll reads an answer's document, and closes it.
+func (a answer) read() ([]byte, error) {
+	text := bytes.NewBuffer(make([]byte, 0, min(max(a.size, 0), maxDocument)+bytes.MinRead))
+	_, err := text.ReadFrom(io.LimitReader(a.body, maxDocument))
+	return text.Bytes(), err
+}
+
+// readAll also closes the answer.
 func (a answer) readAll() ([]byte, error) {
-	text, err := io.ReadAll(io.LimitReader(a.body, 16<<20))
+	text, err := a.read()
 	return text, errors.Join(err, a.body.Close())
 }
 

@@ -97,26 +97,34 @@ func (b *bodies) identify(r io.Reader, size int64) (history.Value, error) {
 	if size < headerSize {
 		return history.Garbled, nil
 	}
-	buffer := b.buffers.Get().(*readBuffer)
-	defer b.buffers.Put(buffer)
-	if _, err := io.ReadFull(r, buffer[:headerSize]); err != nil {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return 0, err
 	}
-	value := history.Value(binary.BigEndian.Uint64(buffer[:]))
+	value := history.Value(binary.BigEndian.Uint64(header[:]))
 	want := b.open(value)
 	if want.next(headerSize); want.size != size || value == history.Absent {
 		return history.Garbled, nil
 	}
-	for want.offset < size {
-		run := want.next(len(buffer))
-		if _, err := io.ReadFull(r, buffer[:len(run)]); err != nil {
-			return 0, err
-		}
-		if !bytes.Equal(run, buffer[:len(run)]) {
-			return history.Garbled, nil
-		}
+	if same, err := b.matches(r, want); err != nil {
+		return 0, err
+	} else if !same {
+		return history.Garbled, nil
 	}
 	return value, nil
+}
+
+// matches reports whether r goes on with what is left of want.
+func (b *bodies) matches(r io.Reader, want *body) (bool, error) {
+	buffer := b.buffers.Get().(*readBuffer)
+	defer b.buffers.Put(buffer)
+	for want.offset < want.size {
+		run := want.next(len(buffer))
+		if _, err := io.ReadFull(r, buffer[:len(run)]); err != nil || !bytes.Equal(run, buffer[:len(run)]) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (b *bodies) md5(v history.Value) string {

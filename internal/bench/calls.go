@@ -132,13 +132,7 @@ func (c *caller) list(bucket, prefix, after string, limit int) (listing history.
 		if err != nil {
 			return err
 		}
-		var page struct {
-			IsTruncated bool
-			Contents    []struct {
-				Key, ETag string
-				Size      int64
-			}
-		}
+		var page page
 		text, err := response.readAll()
 		if err = errors.Join(err, xml.Unmarshal(text, &page)); err != nil {
 			return err
