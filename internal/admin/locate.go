@@ -33,14 +33,14 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 		Bucket: bucket, Key: name, Version: winner.Version.String(), Deleted: !winner.Live, Size: winner.Size,
 		Record: []string{}, Bytes: []string{}, Unreachable: []string{},
 	}
-	for i, reply := range c.askAll(status.Servers, wire.Request{Locate: &wire.Locate{Key: key, Blobs: winner.Blobs}}) {
+	for i, reply := range c.askAll(status.Servers, wire.Request{Locate: &wire.Locate{Key: key, Blobs: winner.Blobs, Manifest: winner.Manifest}}) {
 		server := status.Servers[i].Name
 		if reply == nil {
 			l.Unreachable = append(l.Unreachable, server)
 			continue
 		}
 		held := reply.Locate
-		hasRecord, inline := held.Version == winner.Version, len(winner.Blobs) == 0
+		hasRecord, inline := held.Version == winner.Version, len(winner.Blobs) == 0 && winner.Manifest == nil
 		if hasRecord {
 			l.Record = append(l.Record, server)
 		}

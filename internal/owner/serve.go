@@ -96,8 +96,8 @@ func (o *Owner) Locate(l *wire.Locate) *wire.Reply {
 		return Failure(err)
 	}
 	held := &wire.LocateReply{Version: e.Record.Version, HasBlobs: true}
-	for _, b := range l.Blobs {
-		missing, err := o.Store.Missing(l.Key, b)
+	for k, b := range (&record.Record{Blobs: l.Blobs, Manifest: l.Manifest}).Pieces(l.Key) {
+		missing, err := o.Store.Missing(k, b)
 		if err != nil {
 			return Failure(err)
 		}

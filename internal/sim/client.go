@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,7 +39,10 @@ type call struct {
 	history.Op
 	key *key
 
-	size int64
+	// content says which bytes a put has. A copy or a Complete has those of another value.
+	content history.Value
+	size    int64
+	source  io.Reader // of a copy
 	// writers are the coordinators that were given the write, and origins the versions that they have sent it under.
 	writers   []*node
 	origins   []record.Version
@@ -96,6 +100,12 @@ func (s *sim) request() {
 		s.list(n, k.Bucket, world.Pick(s.World, "", "", "a/"), "", world.Pick(s.World, 1, 2, 100))
 	case s.Chance(s.pRead) || !s.mayWrite(k):
 		s.get(n, k, ignore)
+	case s.Chance(s.pMultipart):
+		s.writes--
+		s.beginUpload(k, func(u *upload) { s.endUpload(u, s.think) })
+	case s.Chance(s.pMultipart / 2):
+		s.writes--
+		s.copy(n, world.Pick(s.World, s.keys...), k)
 	default:
 		s.writes--
 		c := s.newWrite(k, s.Chance(s.pDelete), s.Chance(s.pConditional))
@@ -133,9 +143,23 @@ func (s *sim) answer(c *call, outcome history.Outcome, version record.Version) {
 	}
 }
 
-// valueOf returns the put that a record claims to hold.
+// putOf returns the put that a record claims to hold, or nil.
+func (s *sim) putOf(r *record.Record) *call {
+	if r.Manifest != nil {
+		return s.puts[r.Meta.Headers[0].Value] // the Completes of an upload share an ETag
+	}
+	return s.puts[r.Meta.ETag]
+}
+
+func (s *sim) contentOf(v history.Value) history.Value {
+	if put := s.puts[etag(v)]; put != nil {
+		return put.content
+	}
+	return v
+}
+
 func (s *sim) valueOf(r *record.Record) history.Value {
-	switch put := s.puts[r.Meta.ETag]; {
+	switch put := s.putOf(r); {
 	case !r.Live:
 		return history.Absent
 	case put == nil || put.size != r.Size:
@@ -172,6 +196,7 @@ func (s *sim) get(n *node, k *key, done then) {
 			s.answer(c, history.OK, file.Origin)
 			s.acknowledged(k, bucket, file.Version)
 			s.Logf("%s: get %v found %v", n.name, k.Key, recordText{&file.Record})
+			s.reachIf(partsRead, file.Manifest != nil && len(file.Manifest.Parts) > 1 && file.Body != nil)
 			err = s.download(c, file, offset, length)
 		case errors.Is(err, coord.ErrNoSuchKey), errors.Is(err, coord.ErrNoSuchBucket):
 			s.Logf("%s: get %v: %v", n.name, k.Key, err)
@@ -187,7 +212,7 @@ func (s *sim) get(n *node, k *key, done then) {
 
 // download checks a body. One that breaks off is no wrong answer, since its file may have been replaced meanwhile.
 func (s *sim) download(c *call, file *coord.File, offset, length int64) (err error) {
-	got := &verifier{value: c.Value, offset: offset}
+	got := &verifier{value: s.contentOf(c.Value), offset: offset}
 	if file.Body != nil {
 		_, err = file.Body.WriteTo(got)
 	}
@@ -230,7 +255,7 @@ func (s *sim) listed(bucket, prefix, from string, page coord.Page, began time.Du
 		s.answer(c, history.OK, version)
 	}
 	if len(files) > 0 {
-		s.failf(History, "%s/%s was listed twice, out of order or out of range", bucket, files[0].Name)
+		s.failf(History, "%s/%q was listed twice, out of order or out of range", bucket, files[0].Name)
 	}
 }
 

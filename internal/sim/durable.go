@@ -99,10 +99,10 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 	if n := copies(func(st *store.Store) bool { return s.recordOf(st, k).Origin == v || higher(st) }); n < config.Quorum {
 		s.failf(Synced, "%v was acknowledged as %v with its record synced on %d servers", writeText{c}, versionText(v), n)
 	}
-	if copies(higher) >= config.Quorum || mine == nil || c.Kind != history.Put {
+	if copies(higher) >= config.Quorum || mine == nil || c.Kind != history.Put || mine.Manifest != nil { // parts are writes of their own
 		return
 	}
-	if n := copies(func(st *store.Store) bool { return intact(st, k, mine, c.Value) }); n < config.Quorum {
+	if n := copies(func(st *store.Store) bool { return intact(st, k, mine, c.content) }); n < config.Quorum {
 		s.failf(Synced, "%v was acknowledged as %v with its bytes synced on %d servers", writeText{c}, versionText(v), n)
 	}
 }
@@ -111,16 +111,16 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 // An inline body is part of its record, so a higher record stands in for both.
 func intact(st *store.Store, k record.Key, r *record.Record, value history.Value) bool {
 	got := &verifier{value: value}
-	if len(r.Blobs) == 0 {
+	if len(r.Blobs) == 0 && r.Manifest == nil {
 		e, err := st.Get(k, true)
 		if err != nil || e.Record.Version.Above(r.Origin) && e.Record.Origin != r.Origin {
 			return err == nil
 		}
 		_, _ = got.Write(e.Record.Inline)
 	}
-	for _, b := range r.Blobs {
+	for at, b := range r.Pieces(k) {
 		for i := range b.Chunks() {
-			chunk, _, err := st.ReadChunk(k, b.ID, i)
+			chunk, _, err := st.ReadChunk(at, b.ID, i)
 			if err != nil {
 				return false
 			}

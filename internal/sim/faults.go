@@ -40,6 +40,9 @@ const (
 func (s *sim) storm() {
 	s.Logf("the storm begins")
 	s.storming, s.ledger.Unsure, s.ledger.Slow, s.shunned = true, s.pUnsure, s.slowLedger, s.victim()
+	for _, u := range s.prepared {
+		s.endUpload(u, s.length)
+	}
 	s.request()
 	s.repeat(s.think, s.request)
 	s.repeat(s.churn, s.operate)

@@ -179,7 +179,8 @@ func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destro
 		case !h.Live || least.Above(h.Version):
 		case f.acknowledged.Above(h.Version):
 			fail(Value, fmt.Sprintf("a read could bring back %v from %s", versionText(h.Version), h.name))
-		case len(h.Blobs) > 0 && !slices.ContainsFunc(h.hasBytes, func(n *node) bool { return n != destroyed }):
+		case len(h.Blobs) > 0 && !slices.ContainsFunc(h.hasBytes, func(n *node) bool { return n != destroyed }),
+			h.Manifest != nil && s.lostPart(k, &h.Record, r, destroyed):
 			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", versionText(h.Version), h.name))
 		}
 	}

@@ -5,7 +5,7 @@ package sim_test
 import "slices"
 
 const (
-	safety   = "history,synced,value,bytes,floor"
+	safety   = "history,synced,value,bytes,floor,uploads"
 	liveness = "stuck,untidy"
 
 	// Budgets, in seeds. A hunt ends at its first catch, so a large budget costs nothing unless the mutant gets away.
@@ -16,7 +16,7 @@ const (
 )
 
 func mutants() []mutant {
-	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants())
+	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }
@@ -125,5 +125,19 @@ func restartMutants() []mutant {
 		{"rotten-lone-body-stays", liveness, survives, one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
 		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},
+	}
+}
+
+// multipartMutants break what uploads add to the rules.
+func multipartMutants() []mutant {
+	return []mutant{
+		{"abort-ignores-the-claim", safety, usual, one("coord/multipart.go", `return state.Meta.ETag != ""`, "return false")},
+		{"complete-outlives-its-upload", safety, usual, one("coord/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
+		{"claim-released-under-a-rival", safety, usual, one("coord/complete.go", "case held.alone:", "default:")},
+		{"tidy-ignores-the-manifest", safety, usual, one("coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
+		{"tidy-before-the-upload-ends", safety, usual, one("coord/tidy.go", "if state.Live {", "if false {")},
+		{"resent-part-may-lose", safety, usual, one("coord/multipart.go", "w.counter = max(w.counter, p.Origin.Counter)", "")},
+		{"internal-names-listed", safety, usual, one("owner/serve.go", " || record.Internal(e.Key.Name) != record.Internal(l.Prefix)", "")},
+		{"uploads-never-tidied", liveness, usual, one("reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
 	}
 }

@@ -33,7 +33,8 @@ type profile struct {
 	prefilled                                       bool // every key has a file before the storm
 	writes                                          int  // how many more may begin
 	think                                           time.Duration
-	pList, pRead, pDelete, pConditional, pReserved  float64
+	pList, pRead, pDelete, pMultipart               float64
+	pConditional, pReserved                         float64
 	pBlob, pLarge, pSlowUpload, pAbandon, pBoundary float64
 
 	// The operator.
@@ -116,6 +117,8 @@ func drawProfile(w *world.World) profile {
 			p.pNoRepair, p.pLone = 0, chance(0, 0.2)
 		}
 	}
+	// The uploads that begin before the storm expire during it, or after it.
+	p.pMultipart, p.settings.UploadExpiry = chance(0, 0, 0, 0, 0.2, 0.5), w.Between(3*time.Second, 15*time.Second)
 	for f := range numFaults {
 		if w.Chance(pFault) {
 			p.faults = append(p.faults, f)

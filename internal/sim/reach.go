@@ -29,6 +29,14 @@ const (
 	pagedListing       Mark = "listing of several pages"
 	loneRecord         Mark = "record sent to one owner"
 
+	uploadCompleted Mark = "multipart upload completed"
+	completedTwice  Mark = "Complete answered with another attempt's file"
+	uploadAborted   Mark = "multipart upload aborted"
+	abortLost       Mark = "Abort lost to a Complete"
+	uploadLeft      Mark = "multipart upload left to expire"
+	partsRead       Mark = "file of several parts read"
+	fileCopied      Mark = "file of parts copied"
+
 	redirected      Mark = "redirect"
 	belowMark       Mark = "refused below the mark"
 	belowImplied    Mark = "refused below the mark by a former owner"
@@ -84,6 +92,7 @@ func Expected() []Mark {
 	return []Mark{
 		blobWritten, largeWritten, conditionalWritten, conditionFailed, reservedTwice, reservationExpired, abandonedWrite,
 		indeterminateWrite, refusedAsFull, pagedListing, loneRecord,
+		uploadCompleted, completedTwice, uploadAborted, abortLost, uploadLeft, partsRead, fileCopied,
 		redirected, belowMark, belowImplied, belowPromise, writeBack, holdRestaged, partialScan, pagedScan, collected,
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
@@ -143,7 +152,7 @@ func (s *sim) observe(p *world.Packet) {
 		s.observeReply(from, p)
 	case req.Commit != nil:
 		s.checkAbandoned(req.Commit)
-		put := s.puts[req.Commit.Record.Meta.ETag]
+		put := s.putOf(&req.Commit.Record)
 		s.reachIf(writeBack, put != nil && !slices.Contains(put.writers, from))
 	case req.Scan != nil && from.serving():
 		s.scanning(from, req.Scan)

@@ -47,6 +47,8 @@ type sim struct {
 	config   *config.Config
 	keys     []*key
 	calls    []*call
+	uploads  []*upload
+	prepared []*upload // before the storm
 	drained  *node
 	requests int
 	puts     map[string]*call // by ETag
@@ -85,7 +87,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	if errors.Is(err, errKnownLimit) {
 		err = nil
 	}
-	return Result{Err: errors.Join(err, s.checkHistory()), Reached: s.reached, Steps: s.Steps(), Elapsed: s.Elapsed()}
+	return Result{Err: errors.Join(err, s.checkUploads(), s.checkHistory()), Reached: s.reached, Steps: s.Steps(), Elapsed: s.Elapsed()}
 }
 
 // begin starts the cluster and creates its buckets, with no faults.
@@ -100,6 +102,12 @@ func (s *sim) begin() {
 	if s.watchInvariants(); s.prefilled {
 		p := &prober{sim: s, limit: refusalLimit}
 		p.everyKey(p.put)
+	}
+	if s.pMultipart > 0 && !s.isDrill { // in a storm, few uploads get as far as their last part
+		for range 4 {
+			s.beginUpload(world.Pick(s.World, s.keys...), func(u *upload) { s.prepared = append(s.prepared, u) })
+		}
+		s.await("sending parts", refusalLimit, func() bool { return len(s.prepared) == len(s.uploads) })
 	}
 }
 
@@ -119,6 +127,7 @@ const (
 	Synced    Check = "synced"    // an acknowledged write would survive a power loss on two servers
 	Value     Check = "value"     // no quorum could return a value older than an acknowledged one
 	Bytes     Check = "bytes"     // no quorum could pick a record whose bytes are gone
+	Uploads   Check = "uploads"   // a multipart upload keeps its parts, and is completed or aborted but not both
 	Floor     Check = "floor"     // what is forgotten can no longer be needed, and cannot come back
 	Fence     Check = "fence"     // nothing from an earlier window lands on a server that has answered under a later one
 	Abandoned Check = "abandoned" // no new version is sent for a client that has gone

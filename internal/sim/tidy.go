@@ -26,6 +26,9 @@ func (s *sim) recover() {
 	})
 	p := &prober{sim: s, limit: refusalLimit}
 	p.everyKey(p.read)
+	if len(s.uploads) > 0 {
+		p.sweepUploads()
+	}
 	for deadline := s.Elapsed() + tidyLimit; s.Err() == nil; s.Run(tidyEvery) {
 		err := s.tidy()
 		if err == nil {
@@ -76,6 +79,8 @@ func (s *sim) onlyFiles(n *node) (extra error) {
 				extra = fmt.Errorf("%v, which it does not own", e.Key)
 			case !e.Record.Live:
 				extra = fmt.Errorf("%v of %v", recordText{&e.Record}, e.Key)
+			case record.Internal(e.Key.Name) && !s.isNamed(n.store, e.Key):
+				extra = fmt.Errorf("%q, an upload or a part that no file names", e.Key.Name)
 			case !e.Promise.IsZero():
 				extra = fmt.Errorf("the promise %v of %v", versionText(e.Promise), e.Key)
 			}
@@ -83,6 +88,11 @@ func (s *sim) onlyFiles(n *node) (extra error) {
 		})
 	}
 	return errors.Join(err, extra)
+}
+
+func (s *sim) isNamed(st *store.Store, k record.Key) bool {
+	u, p := record.ParseInternal(k.Name)
+	return s.recordOf(st, record.Key{Bucket: k.Bucket, Name: u.File}).Manifest.Names(u.ID, p)
 }
 
 func (s *sim) threeCopies(k record.Key) error {
@@ -97,7 +107,7 @@ func (s *sim) threeCopies(k record.Key) error {
 		switch held := s.recordOf(n.store, k); {
 		case held.Version != first.Version:
 			return fmt.Errorf("one owner has %v and %s has %v", recordText{&first}, n.name, recordText{&held})
-		case held.Live && !intact(n.store, k, &held, s.valueOf(&held)):
+		case held.Live && !intact(n.store, k, &held, s.contentOf(s.valueOf(&held))):
 			// This read is also how the store finds rot, if its scrubber has not yet.
 			return fmt.Errorf("%s cannot read the bytes of %v", n.name, recordText{&held})
 		}

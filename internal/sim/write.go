@@ -30,31 +30,47 @@ func (s *sim) newWrite(k *key, remove, conditional bool) *call {
 	default:
 		c.size = s.Int64N(world.Pick[int64](s.World, 1, 100, 100, record.InlineLimit+1, record.InlineLimit+1))
 	}
-	s.puts[etag(c.Value)] = c
+	s.puts[etag(c.Value)], c.content = c, c.Value
 	return c
 }
 
 // write gives a call to one coordinator.
 func (s *sim) write(n *node, c *call, done then) {
 	s.attempt(n, c, nil, func(version record.Version, err error) {
-		switch {
-		case err == nil:
-			s.answer(c, history.OK, version)
-		case errors.Is(err, coord.ErrIndeterminate):
-			s.reach(indeterminateWrite)
-		case errors.Is(err, coord.ErrPrecondition):
-			s.reach(conditionFailed)
-			s.answer(c, history.ConditionFailed, version)
-		default:
-			s.answer(c, history.Refused, version)
-		}
+		s.answerWrite(c, version, err)
 		done(c.Outcome == history.OK || c.Outcome == history.ConditionFailed || errors.Is(err, coord.ErrNoSuchBucket))
 	})
 }
 
+func (s *sim) answerWrite(c *call, version record.Version, err error) {
+	switch {
+	case err == nil:
+		s.answer(c, history.OK, version)
+	case errors.Is(err, coord.ErrIndeterminate):
+		s.reach(indeterminateWrite)
+	case errors.Is(err, coord.ErrPrecondition):
+		s.reach(conditionFailed)
+		s.answer(c, history.ConditionFailed, version)
+	default:
+		s.answer(c, history.Refused, version)
+	}
+}
+
+func (s *sim) condition(c *call) func(*record.Record) error {
+	if c.Condition == history.Always {
+		return nil
+	}
+	return func(present *record.Record) error {
+		if s.valueOf(present) != c.Match {
+			return coord.ErrPrecondition
+		}
+		return nil
+	}
+}
+
 func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(record.Version, error)) {
 	process := n.process
-	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, Abandoned: func() bool {
+	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c), Abandoned: func() bool {
 		s.doze(process)
 		return c.abandoned
 	}}
@@ -63,16 +79,10 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 		if s.storming && s.Chance(s.pSlowUpload) {
 			b.stallAt, b.stall = s.Int64N(c.size+1), s.Between(0, s.long)
 		}
-		w.Body, w.Size = b, c.size
-		w.Describe = func() (record.Meta, error) { return record.Meta{ETag: etag(c.Value)}, nil }
-	}
-	if c.Condition != history.Always {
-		w.If = func(present *record.Record) error {
-			if s.valueOf(present) != c.Match {
-				return coord.ErrPrecondition
-			}
-			return nil
+		if w.Body, w.Size = b, c.size; c.source != nil {
+			w.Body = c.source
 		}
+		w.Describe = func() (record.Meta, error) { return record.Meta{ETag: etag(c.Value)}, nil }
 	}
 	c.writers = append(c.writers, n)
 	s.on(n, func(co *coord.Coordinator) {

@@ -1332,9 +1332,9 @@ func (z *List) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Locate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Key"
-	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -1350,6 +1350,17 @@ func (z *Locate) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Blobs[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	// string "Manifest"
+	o = append(o, 0xa8, 0x4d, 0x61, 0x6e, 0x69, 0x66, 0x65, 0x73, 0x74)
+	if z.Manifest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Manifest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
 			return
 		}
 	}
@@ -1413,6 +1424,23 @@ func (z *Locate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Manifest":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Manifest = nil
+			} else {
+				if z.Manifest == nil {
+					z.Manifest = new(record.Manifest)
+				}
+				bts, err = z.Manifest.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Manifest")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1430,6 +1458,12 @@ func (z *Locate) Msgsize() (s int) {
 	s = 1 + 4 + z.Key.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
+	}
+	s += 9
+	if z.Manifest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Manifest.Msgsize()
 	}
 	return
 }

@@ -129,9 +129,10 @@ type Ping struct {
 // Locate asks what one server holds of a key, whatever the windows say. With Resolve, the server reads the key
 // as a coordinator instead, and Entries has the winner.
 type Locate struct {
-	Key     record.Key
-	Resolve bool
-	Blobs   []record.Blob // the blobs to look for
+	Key      record.Key
+	Resolve  bool
+	Blobs    []record.Blob    // the blobs to look for
+	Manifest *record.Manifest // and the parts
 }
 
 // LocateReply is what one server holds.
