@@ -3,10 +3,8 @@
 package test
 
 import (
-	"context"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -68,24 +66,6 @@ func TestSoak(t *testing.T) {
 	if i := slices.IndexFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == added && s.Routes > 0 }); i < 0 {
 		t.Errorf("the added server %s owns nothing", added)
 	}
-}
-
-// keepMoving orders a move of a random bucket twice a second.
-func (c *cluster) keepMoving(buckets []string) (stop func()) {
-	const seed = 1
-	ctx, cancel := context.WithCancel(c.t.Context())
-	var group sync.WaitGroup
-	group.Go(func() {
-		rng, moves := rand.New(rand.NewPCG(seed, 0)), 0
-		for ; bench.Sleep(ctx, 500*time.Millisecond); moves++ {
-			m := admin.Move{Bucket: buckets[rng.IntN(len(buckets))], Replace: 1 + rng.IntN(3), In: 2 * time.Second}
-			if _, err := c.operator.Move(m); err != nil {
-				c.t.Errorf("moving %s: %v", m.Bucket, err)
-			}
-		}
-		c.logf("%d moves were ordered, with seed %d", moves, seed)
-	})
-	return func() { cancel(); group.Wait() }
 }
 
 func (c *cluster) follow(plan *admin.Moved, err error) {

@@ -90,7 +90,7 @@ func (q *request) bodySize(limit int64) (int64, error) {
 		if size, err = strconv.ParseInt(decoded, 10, 64); err != nil {
 			size = -1
 		}
-	} else if _, chunked := withoutAWSChunked(q.header("Content-Encoding")); chunked || decoded != "" {
+	} else if decoded != "" {
 		// Taking the body as it is would store the chunks' framing as the file.
 		return 0, badRequest("InvalidRequest", "An aws-chunked body needs a STREAMING form of x-amz-content-sha256.")
 	}

@@ -69,12 +69,16 @@ func (q *request) parseCompletion() (*completion, error) {
 	if c.Unknown != nil || len(c.Parts) == 0 || len(c.Parts) > maxParts {
 		return nil, badRequest("MalformedXML", "CompleteMultipartUpload must hold from 1 to 10,000 Part elements, and nothing else.")
 	}
+	if !slices.IsSortedFunc(c.Parts, func(a, b namedPart) int { return cmp.Compare(a.PartNumber, b.PartNumber) }) {
+		return nil, badRequest("InvalidPartOrder", "The parts must be in ascending order of number.")
+	}
+	// A client that sent a part again may name it again. As with the part itself, the last one counts.
+	slices.Reverse(c.Parts)
+	c.Parts = slices.CompactFunc(c.Parts, func(a, b namedPart) bool { return a.PartNumber == b.PartNumber })
+	slices.Reverse(c.Parts)
 	sums := md5.New()
 	for i := range c.Parts {
 		p := &c.Parts[i]
-		if i > 0 && p.PartNumber <= c.Parts[i-1].PartNumber {
-			return nil, badRequest("InvalidPartOrder", "The parts must be in ascending order of number.")
-		}
 		// An ETag that is no MD5 matches no part, which assemble reports if the upload exists.
 		p.ETag = strings.Trim(strings.TrimSpace(p.ETag), `"`)
 		sum, _ := hex.DecodeString(p.ETag)

@@ -38,7 +38,7 @@ func (q *request) headersToStore() ([]record.Header, error) {
 	for _, name := range contentHeaders() {
 		value := q.header(name)
 		if name == "Content-Encoding" {
-			value, _ = withoutAWSChunked(value)
+			value = withoutAWSChunked(value)
 		}
 		if value != "" {
 			headers = append(headers, record.Header{Name: name, Value: value})
@@ -55,13 +55,13 @@ func (q *request) headersToStore() ([]record.Header, error) {
 }
 
 // withoutAWSChunked removes from a Content-Encoding the coding that describes the request and not the file.
-func withoutAWSChunked(encoding string) (rest string, found bool) {
+func withoutAWSChunked(encoding string) string {
 	if encoding == "" {
-		return "", false
+		return ""
 	}
 	all := strings.Split(encoding, ",")
 	kept := slices.DeleteFunc(all, func(c string) bool { return strings.EqualFold(strings.TrimSpace(c), "aws-chunked") })
-	return strings.TrimSpace(strings.Join(kept, ",")), len(kept) < len(all)
+	return strings.TrimSpace(strings.Join(kept, ","))
 }
 
 // overrides returns the headers that the response-* parameters ask for.

@@ -172,7 +172,7 @@ func parsePresigned(h http.Header, query Query) (claim, error) {
 	if query.Get(algorithmParam) != algorithm {
 		return c, c.malformed(algorithmParam + " must be " + algorithm + ".")
 	}
-	seconds, err := strconv.ParseUint(query.Get(expiresParam), 10, 32)
+	seconds, err := strconv.ParseInt(query.Get(expiresParam), 10, 32)
 	if c.expiry = time.Duration(seconds) * time.Second; err != nil || c.expiry > maxExpiry {
 		return c, c.malformed(expiresParam + " must be a number of seconds, at most a week.")
 	}
@@ -186,7 +186,7 @@ func (c *claim) checkTime(now time.Time) (time.Time, error) {
 		return signedAt, &Error{"AccessDenied", "The request needs a valid x-amz-date or Date."}
 	case c.presigned && age < -maxSkew:
 		return signedAt, &Error{"AccessDenied", "Request is not valid yet."}
-	case c.presigned && age > c.expiry:
+	case c.presigned && (age > c.expiry || c.expiry < 0):
 		return signedAt, &Error{"AccessDenied", "Request has expired."}
 	case !c.presigned && age.Abs() > maxSkew:
 		return signedAt, &Error{"RequestTimeTooSkewed", "The request's time is more than 15 minutes from the server's."}

@@ -155,7 +155,7 @@ func (s *sim) complete(n *node, u *upload) {
 		},
 		Abandoned: func() bool {
 			s.doze(process)
-			return false
+			return s.storming && s.Chance(0.15) // so that claims are given back, some while a rival is at work
 		},
 	}
 	s.on(n, func(co *coord.Coordinator) {
