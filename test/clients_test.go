@@ -208,9 +208,9 @@ func testClients(t *testing.T, secure bool) {
 	for _, bucket := range buckets {
 		last = c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
 	}
+	defer c.keepMoving(buckets)()
 	time.Sleep(time.Until(last.Start))
 	c.kill(victim)
 	release()
-	defer c.keepMoving(buckets)()
 	working.Wait()
 }

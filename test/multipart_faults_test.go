@@ -60,7 +60,7 @@ func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	c.awaitFloorRise(bucket)
 	c.awaitFloorRise(bucket)
 	must(t, errors.Join(u.expect(bucket, "copy", whole), u.delete(bucket, "copy")))
-	c.awaitStored(0)
+	c.awaitUsage(bucket, 0, 0)
 }
 
 // acrossBoundaries calls round again and again, while the bucket goes through two moves of all its owners. At the first

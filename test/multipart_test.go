@@ -83,28 +83,6 @@ func (u user) copy(bucket, from, to string) error {
 	return err
 }
 
-// awaitStored waits until the servers' records hold so many bytes between them, each copy counted.
-func (c *cluster) awaitStored(want int64) {
-	c.t.Helper()
-	c.eventually(func() error {
-		var stored int64
-		for _, s := range c.status().Servers {
-			stored += s.Bytes
-		}
-		if stored != want {
-			return fmt.Errorf("the servers hold %d bytes, want %d", stored, want)
-		}
-		return nil
-	})
-}
-
-func wantCode(t *testing.T, what string, err error, code string) {
-	t.Helper()
-	if errorCode(err) != code {
-		t.Errorf("%s: got %v, want %s", what, err, code)
-	}
-}
-
 func TestMultipartCalls(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})
@@ -134,7 +112,7 @@ func testPartChecksums(t *testing.T, u user, bucket string) {
 		} {
 			up, err := u.createUpload(bucket, "film", algorithm, kind)
 			if kind == "FULL_OBJECT" && algorithm[0] == 'S' || kind == "COMPOSITE" && algorithm == "CRC64NVME" {
-				wantCode(t, fmt.Sprint(algorithm, kind), err, "InvalidRequest")
+				wantCode(t, fmt.Sprint(algorithm, kind), "InvalidRequest", err)
 				continue
 			}
 			must(t, err)
@@ -178,7 +156,7 @@ func testRefusedCompletes(t *testing.T, u user, bucket string) {
 	draft := up.parts[1]
 	up.parts = up.parts[:1]
 	must(t, errors.Join(u.sendPart(up, []byte("end")), u.sendPart(up, nil)))
-	wantCode(t, "a small part before the last", u.complete(up), "EntityTooSmall")
+	wantCode(t, "a small part before the last", "EntityTooSmall", u.complete(up))
 	up.parts = up.parts[:2]
 	for _, c := range []struct {
 		code   string
@@ -196,15 +174,15 @@ func testRefusedCompletes(t *testing.T, u user, bucket string) {
 		{"NoSuchUpload", func(in *input) { in.Key = aws.String("another") }},
 		{"NoSuchUpload", func(in *input) { in.UploadId = aws.String("nonsense") }},
 	} {
-		wantCode(t, "Complete", u.complete(up, c.adjust), c.code)
+		wantCode(t, "Complete", c.code, u.complete(up, c.adjust))
 		must(t, u.expect(bucket, "film", old))
 	}
 	must(t, u.complete(up, func(in *input) { in.IfMatch = aws.String(fmt.Sprintf("%x", md5.Sum(old))) }))
 	must(t, u.complete(up, func(in *input) { in.IfNoneMatch = aws.String("*") })) // a retry finds its own file
-	wantCode(t, "Abort", u.abort(up), "NoSuchUpload")
-	wantCode(t, "a late part", u.sendPart(up, old), "NoSuchUpload")
+	wantCode(t, "Abort", "NoSuchUpload", u.abort(up))
+	wantCode(t, "a late part", "NoSuchUpload", u.sendPart(up, old))
 	must(t, errors.Join(u.expect(bucket, "film", append(first, "end"...)), u.delete(bucket, "film")))
-	wantCode(t, "Complete after a delete", u.complete(up), "NoSuchUpload")
+	wantCode(t, "Complete after a delete", "NoSuchUpload", u.complete(up))
 }
 
 func testUploadListings(t *testing.T, u user, bucket string) {
@@ -252,7 +230,7 @@ func testUploadListings(t *testing.T, u user, bucket string) {
 		t.Errorf("%q is listed as a file", *files.Versions[0].Key)
 	}
 	must(t, errors.Join(u.deleteBucket(bucket), u.createBucket(bucket)))
-	wantCode(t, "a part for a deleted bucket's upload", u.sendPart(last, nil), "NoSuchUpload")
+	wantCode(t, "a part for a deleted bucket's upload", "NoSuchUpload", u.sendPart(last, nil))
 }
 
 func testPartCopies(t *testing.T, u user, bucket string) {
@@ -271,9 +249,9 @@ func testPartCopies(t *testing.T, u user, bucket string) {
 		}
 		return err
 	}
-	wantCode(t, "past the end", copyPart(fmt.Sprint("bytes=0-", len(source)), "*"), "InvalidRange")
-	wantCode(t, "another ETag", copyPart("bytes=0-1", "other"), "PreconditionFailed")
-	wantCode(t, "onto itself", u.copy(bucket, "source", "source"), "InvalidRequest")
+	wantCode(t, "past the end", "InvalidRange", copyPart(fmt.Sprint("bytes=0-", len(source)), "*"))
+	wantCode(t, "another ETag", "PreconditionFailed", copyPart("bytes=0-1", "other"))
+	wantCode(t, "onto itself", "InvalidRequest", u.copy(bucket, "source", "source"))
 	must(t, errors.Join(copyPart(fmt.Sprint("bytes=100-", len(source)-1), "*"), copyPart("bytes=0-99", "*"), u.complete(up), u.copy(bucket, "film", "copy")))
 	must(t, u.expect(bucket, "copy", slices.Concat(source[100:], source[:100])))
 }
@@ -297,7 +275,7 @@ func TestAbandonedUploadsExpire(t *testing.T) {
 		}
 		return err
 	})
-	wantCode(t, "Complete", u.complete(abandoned), "NoSuchUpload")
-	c.awaitStored(3 * 1000)
+	wantCode(t, "Complete", "NoSuchUpload", u.complete(abandoned))
+	c.awaitUsage(bucket, 1, 1000)
 	must(t, u.expect(bucket, "kept", content(2, 1000)))
 }

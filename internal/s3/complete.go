@@ -206,5 +206,5 @@ func (q *request) completeUpload() error {
 		Key              exactText
 		ETag             string
 		fileChecksum
-	}{Location: location.String(), Bucket: q.bucket, Key: exactText(q.key), ETag: quoted(c.etag), fileChecksum: fileChecksumOf(file.Meta)})
+	}{Location: location.String(), Bucket: q.bucket, Key: q.echoedKey(), ETag: quoted(c.etag), fileChecksum: fileChecksumOf(file.Meta)})
 }

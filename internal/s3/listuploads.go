@@ -61,7 +61,7 @@ func (q *request) listParts() error {
 		Bucket  string
 		listedUpload
 		partsPage
-	}{Bucket: q.bucket, listedUpload: newListedUpload(exactText(q.key), u.ID, headers), partsPage: page})
+	}{Bucket: q.bucket, listedUpload: newListedUpload(q.echoedKey(), u.ID, headers), partsPage: page})
 }
 
 type listedUpload struct {

@@ -121,7 +121,7 @@ func (q *request) createUpload() error {
 		Bucket   string
 		Key      exactText
 		UploadID string `xml:"UploadId"`
-	}{Bucket: q.bucket, Key: exactText(q.key), UploadID: uploadIDText(id)})
+	}{Bucket: q.bucket, Key: q.echoedKey(), UploadID: uploadIDText(id)})
 }
 
 // storePart stores the body that open returns as the request's part. No byte is read for an upload that has ended.

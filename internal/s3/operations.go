@@ -170,6 +170,8 @@ func statesDefault(name, value string) bool {
 		return true
 	case "X-Amz-Tagging-Directive": // no file has tags, and a request cannot give any
 		return value == "COPY" || value == "REPLACE"
+	case "X-Amz-Object-Annotation-Directive": // nor annotations
+		return value == "COPY" || value == "EXCLUDE"
 	case checksumTypeHeader:
 		return value == fullObject
 	}

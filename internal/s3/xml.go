@@ -43,7 +43,7 @@ type exactText string
 func (t exactText) MarshalXML(e *xml.Encoder, start xml.StartElement) error {
 	var b strings.Builder
 	for _, r := range string(t) {
-		if r < ' ' || r == '<' || r == '>' || r == '&' || r == 0xFFFE || r == 0xFFFF {
+		if r < ' ' || r == '<' || r == '>' || r == '&' || notInXML(r) {
 			fmt.Fprintf(&b, "&#x%X;", r)
 		} else {
 			b.WriteRune(r)
@@ -52,6 +52,18 @@ func (t exactText) MarshalXML(e *xml.Encoder, start xml.StartElement) error {
 	return e.EncodeElement(struct {
 		Text string `xml:",innerxml"`
 	}{b.String()}, start)
+}
+
+func notInXML(r rune) bool {
+	return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xFFFE || r == 0xFFFF
+}
+
+// echoedKey is the request's key, for an answer that only repeats it. It is empty if it would make the XML unreadable.
+func (q *request) echoedKey() exactText {
+	if strings.ContainsFunc(q.key, notInXML) {
+		return ""
+	}
+	return exactText(q.key)
 }
 
 // owner owns every bucket and file.
