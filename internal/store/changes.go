@@ -62,6 +62,10 @@ func (s *Store) Changes(after, upTo record.Seq, yield func(record.Seq, record.Di
 	if after >= upTo {
 		return nil
 	}
+	if r := s.shown.Load(); after >= r.after && after >= s.Trimmed() {
+		r.each(after, upTo, yield)
+		return nil
+	}
 	from, to := changes.number(uint64(after)+1), prefixEnd(changes.number(uint64(upTo)))
 	v, err := scan(s, from, to, func(v *view, key []byte, c *changeRow) bool {
 		return after >= v.trimmed && yield(record.Seq(numberOf(key)), c.Digest)
@@ -76,6 +80,12 @@ func (t *txn) logChange(seq record.Seq, d record.Digest) {
 	t.put(changes.number(uint64(seq)), &changeRow{d})
 	t.s.state.Changes++
 	t.s.changed.Store(uint64(seq))
+	t.s.recent.add(change{seq, d}, t.s.tuning.recentChanges())
+}
+
+func (s *Store) showRecent() {
+	shown := s.recent
+	s.shown.Store(&shown)
 }
 
 func (t *txn) markTime(clock time.Duration) {

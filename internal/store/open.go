@@ -62,6 +62,7 @@ func (s *Store) recover(tuning Tuning) error {
 		return err
 	}
 	s.tuning = tuning.withDefaults(capacity)
+	s.index = newRowCache(s.index, s.tuning.cachedRows())
 	names, err := s.disk.List()
 	if err != nil {
 		return err
@@ -84,6 +85,8 @@ func (s *Store) recover(tuning Tuning) error {
 	default:
 		err = s.load(names)
 	}
+	s.recent.after = s.state.Head
+	s.showRecent()
 	for id := laneID(0); id < laneCount && err == nil; id++ {
 		err = s.replay(id)
 	}

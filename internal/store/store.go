@@ -75,6 +75,10 @@ func (t Tuning) withDefaults(capacity int64) Tuning {
 	return t
 }
 
+// cachedRows and recentChanges are 131,072 and 65,536 in production.
+func (t Tuning) cachedRows() int64  { return max(t.SegmentSize/64, 1) }
+func (t Tuning) recentChanges() int { return int(max(t.SegmentSize/128, 1)) }
+
 // Store is safe for concurrent use.
 type Store struct {
 	rt     env.Runtime
@@ -101,6 +105,7 @@ type Store struct {
 	state    stateRow
 	segments btree.Map[segmentID, segmentRow]
 	debt     debt
+	recent   recentChanges
 	scratch  scratch
 
 	// viewMu makes the view and the index change as one. A reader holds it until it has picked the index's version.
@@ -109,6 +114,8 @@ type Store struct {
 	head   atomic.Uint64
 	// changed is the seq of the last change to an entry in this epoch or its replay. It may be ahead of head.
 	changed atomic.Uint64
+	// shown is recent as of head, or later.
+	shown atomic.Pointer[recentChanges]
 
 	failure atomic.Pointer[error]
 	closed  atomic.Bool

@@ -66,6 +66,9 @@ func (s *Store) transact(f func(t *txn)) error {
 	if t.ownView && t.view.voids.Len() > 0 {
 		s.wakeErase.Notify() // any earlier, it could find no void and go back to sleep
 	}
+	if s.state.Changes != before.Changes {
+		s.showRecent()
+	}
 	s.head.Store(uint64(s.state.Head))
 	return nil
 }
