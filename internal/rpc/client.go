@@ -29,14 +29,14 @@ type Client struct {
 	open    context.Context
 	close   context.CancelFunc
 	peers   sync.Map // address to *peer
-	buffers bufferPool
+	buffers *bufferPool
 }
 
 type peer struct{ small, bulk lane }
 
 // NewClient returns a client that dials on demand.
 func NewClient(config *tls.Config) *Client {
-	c := &Client{config: config, began: time.Now()}
+	c := &Client{config: config, began: time.Now(), buffers: newBufferPool()}
 	c.open, c.close = context.WithCancel(context.Background())
 	go everyTick(c.open.Done(), c.checkSessions)
 	return c

@@ -38,7 +38,7 @@ type link struct {
 }
 
 func newLink(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, pool *bufferPool) *link {
-	s := &socket{Conn: conn, pool: pool}
+	s := &socket{Conn: pool.sealed.Wrap(conn), pool: pool}
 	return &link{socket: s, stream: side(s, config)}
 }
 

@@ -101,7 +101,7 @@ func (o *outbox) drain(l *link) error {
 
 func (o *outbox) write(l *link, batch []outgoing) error {
 	e := l.socket.pool.plain.get(func() *encoder { return &encoder{} })
-	l.socket.cork()
+	l.socket.Cork()
 	for i, f := range batch {
 		batch[i] = outgoing{}
 		if f.ended == nil || !f.ended.Load() {
@@ -117,7 +117,7 @@ func (o *outbox) write(l *link, batch []outgoing) error {
 	if cap(e.pending) <= transferBytes {
 		l.socket.pool.plain.put(e)
 	}
-	return l.socket.uncork()
+	return l.socket.Uncork()
 }
 
 // encoder gathers small frames into few TLS records. A payload goes to TLS straight from its owner's buffer.

@@ -34,12 +34,12 @@ type Server struct {
 	callers      sync.Map // *caller to struct{}
 	workers      workers
 	handledBytes atomic.Int64
-	buffers      bufferPool
+	buffers      *bufferPool
 }
 
 // Serve starts answering connections from listener, which it takes over.
 func Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
-	s := &Server{listener: listener, config: config, handler: handler}
+	s := &Server{listener: listener, config: config, handler: handler, buffers: newBufferPool()}
 	s.workers.do = s.answer
 	s.open, s.close = context.WithCancel(context.Background())
 	go s.accept()
@@ -62,7 +62,7 @@ func (s *Server) accept() {
 		conn, err := s.listener.Accept()
 		switch {
 		case err == nil:
-			go s.serve(newLink(conn, tls.Server, s.config, &s.buffers))
+			go s.serve(newLink(conn, tls.Server, s.config, s.buffers))
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:

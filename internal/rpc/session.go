@@ -70,7 +70,7 @@ func (s *session) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := newLink(conn, tls.Client, s.client.config, &s.client.buffers)
+	l := newLink(conn, tls.Client, s.client.config, s.client.buffers)
 	context.AfterFunc(ctx, l.close)
 	if err := l.greet(); err != nil {
 		return err

@@ -1,10 +1,10 @@
 package rpc
 
 import (
-	"bufio"
-	"net"
 	"sync"
 	"sync/atomic"
+
+	"baton.example/baton/internal/cork"
 )
 
 // transferBytes is the most that one system call reads or writes. TLS alone would make one for every 16 KiB.
@@ -13,7 +13,7 @@ const transferBytes = 256 << 10
 // socket lies under TLS. It moves many records in one system call, and notes whether bytes are moving.
 // It borrows its buffers only while they are, since a server can have thousands of idle connections.
 type socket struct {
-	net.Conn
+	*cork.Conn
 	pool              *bufferPool
 	didRead, didWrite atomic.Bool // cleared at each tick
 
@@ -21,9 +21,6 @@ type socket struct {
 	flowing bool // the last read filled its buffer, so more is waiting
 	ahead   *[transferBytes]byte
 	unread  []byte // the rest of ahead
-
-	mu     sync.Mutex // TLS also writes alerts, from the reading goroutine
-	corked *bufio.Writer
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -53,42 +50,20 @@ func (s *socket) receive(b []byte) (int, error) {
 	return n, err
 }
 
-func (s *socket) Write(b []byte) (n int, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.corked != nil {
-		n, err = s.corked.Write(b)
-	} else {
-		n, err = s.Conn.Write(b)
-	}
+func (s *socket) Write(b []byte) (int, error) {
+	n, err := s.Conn.Write(b)
 	s.didWrite.Store(true)
 	return n, err
-}
-
-// cork gathers writes until uncork.
-func (s *socket) cork() {
-	buffer := s.pool.sealed.get(func() *bufio.Writer { return bufio.NewWriterSize(nil, transferBytes) })
-	buffer.Reset(s.Conn)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = buffer
-}
-
-func (s *socket) uncork() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	err := s.corked.Flush()
-	s.pool.sealed.put(s.corked)
-	s.corked = nil
-	return err
 }
 
 // bufferPool is shared by the connections of one Client or Server.
 type bufferPool struct {
 	reading pool[[transferBytes]byte]
-	sealed  pool[bufio.Writer]
+	sealed  *cork.Buffers
 	plain   pool[encoder]
 }
+
+func newBufferPool() *bufferPool { return &bufferPool{sealed: cork.NewBuffers(transferBytes)} }
 
 type pool[T any] struct{ free sync.Pool }
 

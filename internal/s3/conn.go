@@ -3,15 +3,23 @@ package s3
 import (
 	"crypto/tls"
 	"errors"
+	"io"
+	"net"
+	"net/http"
 	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/cork"
 )
 
 // writeStep is how much of a response a client must take within each idle timeout.
 const writeStep = 512 << 10
+
+// corkBytes takes four TLS records. Without TLS, whatever follows a full buffer is not copied.
+const corkBytes = 66 << 10
 
 // Deadlines follow the real clock, whatever Options.Now says. Setting one fails only on a closed connection,
 // which the next read or write reports.
@@ -40,14 +48,32 @@ func (q *request) Write(p []byte) (int, error) {
 	return written, nil
 }
 
+// Corkable wraps a TCP listener, under any TLS, so that a file's header and body leave in few system calls.
+func Corkable(l net.Listener) net.Listener { return cork.NewBuffers(corkBytes).Listener(l) }
+
+// socket returns the connection under any TLS.
+func (q *request) socket() net.Conn {
+	if secure, ok := q.conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return q.conn
+}
+
+// sendBody writes a whole response body.
+func (q *request) sendBody(body io.WriterTo) (int64, error) {
+	socket, ok := q.socket().(*cork.Conn)
+	if !ok {
+		return body.WriteTo(q)
+	}
+	socket.Cork()
+	n, err := body.WriteTo(q)
+	return n, errors.Join(err, http.NewResponseController(q.w).Flush(), socket.Uncork())
+}
+
 // abandoned reports whether the client has closed the connection. It asks the kernel: in a process that has just
 // woken from a pause, the goroutine that would cancel the request's context may not have run yet.
 func (q *request) abandoned() bool {
-	conn := q.conn
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	raw, err := conn.(syscall.Conn).SyscallConn()
+	raw, err := q.socket().(syscall.Conn).SyscallConn()
 	if err != nil {
 		return true
 	}

@@ -148,7 +148,7 @@ func (d *download) send(file *coord.File, overrides []record.Header) error {
 	if file.Body == nil {
 		return nil
 	}
-	if n, err := file.Body.WriteTo(d.request); err != nil || n != length {
+	if n, err := d.sendBody(file.Body); err != nil || n != length {
 		if !d.abandoned() {
 			d.Log.Warn("download cut short", "bucket", d.bucket, "sent", n, "of", length, "error", err)
 		}

@@ -1,0 +1,80 @@
+// Package cork gathers a connection's writes into few system calls. net/http would make two for any response over
+// 4 KiB, and TLS one for every 16 KiB.
+package cork
+
+import (
+	"bufio"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// Buffers lends connections a buffer for as long as they are corked, since a server can have thousands of idle ones.
+type Buffers struct{ free sync.Pool }
+
+// NewBuffers returns buffers of one size.
+func NewBuffers(size int) *Buffers {
+	return &Buffers{sync.Pool{New: func() any { return bufio.NewWriterSize(nil, size) }}}
+}
+
+// Conn is a connection that can be corked. It belongs under TLS.
+type Conn struct {
+	net.Conn
+	buffers *Buffers
+
+	mu     sync.Mutex // TLS also writes alerts, from the reading goroutine
+	corked *bufio.Writer
+}
+
+// Wrap returns c, not corked.
+func (b *Buffers) Wrap(c net.Conn) *Conn { return &Conn{Conn: c, buffers: b} }
+
+func (c *Conn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.corked != nil {
+		return c.corked.Write(b)
+	}
+	return c.Conn.Write(b)
+}
+
+// Cork gathers writes until Uncork, or until the buffer is full.
+func (c *Conn) Cork() {
+	buffer := c.buffers.free.Get().(*bufio.Writer)
+	buffer.Reset(c.Conn)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = buffer
+}
+
+// Uncork follows each Cork.
+func (c *Conn) Uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.corked.Flush()
+	c.buffers.free.Put(c.corked)
+	c.corked = nil
+	return err
+}
+
+// SyscallConn is that of the TCP connection within.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.Conn.(*net.TCPConn).SyscallConn() }
+
+// CloseWrite is that of the TCP connection within. With it, net/http keeps a reset from overtaking its last response.
+func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+// Listener wraps each connection that l accepts.
+func (b *Buffers) Listener(l net.Listener) net.Listener { return listener{l, b} }
+
+type listener struct {
+	net.Listener
+	buffers *Buffers
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.buffers.Wrap(c), nil
+}
