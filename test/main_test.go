@@ -30,6 +30,10 @@ func buildAndRun(m *testing.M) error {
 	if err := build(binary); err != nil {
 		return err
 	}
+	// The cache of files must not hide lost bytes from a test that reads everything back.
+	if err := os.Setenv("BATON_CACHE", "1MiB"); err != nil {
+		return err
+	}
 	m.Run()
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,12 @@ import (
 	"baton.example/baton/internal/store"
 )
 
-const heapFloor = 128 << 20
+const (
+	// The collector lets garbage grow to gcPercent of the live heap, most of which is caches that cost nothing to mark.
+	// An untouched block of heapFloor counts as live too, so that a cycle comes after no less than 200 MiB.
+	gcPercent = 50
+	heapFloor = 320 << 20
+)
 
 type serverFlags struct {
 	daemonFlags
@@ -30,6 +36,7 @@ type serverFlags struct {
 	name, zone, dir               string
 	listen, peerListen, advertise string
 	controls, domains             []string
+	cache                         byteSize
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
@@ -59,6 +66,8 @@ func serverCommand() *cobra.Command {
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
 	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket, besides localhost and the advertised host")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
+	f.cache = 1 << 30
+	flags.Var(&f.cache, "cache", "the most memory for the files that are read most")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	f.register(cmd)
 	f.leave.register(cmd)
@@ -130,8 +139,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	// The live heap is a few tens of MiB, so the collector would run many times a second. Counting this untouched
-	// block as live spaces the cycles out, at the price of as much garbage again.
+	debug.SetGCPercent(gcPercent)
 	defer runtime.KeepAlive(make([]byte, heapFloor))
 
 	rt := env.Real(f.clockOffset)
@@ -146,7 +154,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	network := rpc.NewClient(key.TLS())
 	defer network.Close()
 	node := server.New(server.Options{
-		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic,
+		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.cache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
@@ -184,7 +192,7 @@ func (f *serverFlags) serveS3(
 		Observe: requests.Observe, Stopping: &f.leave.stopping,
 	})
 	failed := make(chan error, 1)
-	go func() { failed <- front.Serve(f.tls.secure(listener)) }()
+	go func() { failed <- front.Serve(f.tls.secure(s3.Corkable(listener))) }()
 	watch.Ready.Store(true)
 	select {
 	case err := <-failed:

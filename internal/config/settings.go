@@ -30,7 +30,7 @@ type Settings struct {
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() Settings {
 	return Settings{
-		LookBack: 5 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute,
+		LookBack: 2 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute,
 		ReplaceRoutes: 256, SplitBytes: 64 << 30, SplitOps: 5000, UploadExpiry: 7 * 24 * time.Hour,
 	}
 }

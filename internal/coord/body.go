@@ -13,6 +13,7 @@ import (
 type body struct {
 	*op
 	blobs []record.Blob
+	stamp record.WindowNum
 	// The bytes not yet fetched start at offset in blobs[0], and there are left of them.
 	offset, left int64
 	inHand       []byte
@@ -26,21 +27,35 @@ func (o *op) open(r *record.Record, offset, length int64) (io.WriterTo, error) {
 	if len(r.Blobs) == 0 {
 		return bytes.NewReader(r.Inline[offset : offset+length]), nil
 	}
-	b := &body{op: o, blobs: r.Blobs, offset: offset, left: length}
+	b := &body{op: o, blobs: r.Blobs, stamp: r.Stamp, offset: offset, left: length}
 	return b, b.receive(b.fetch())
 }
 
-func (b *body) fetch() *peers.Download {
+// arrival is a chunk that is in hand, or else on its way.
+type arrival struct {
+	data     []byte
+	download *peers.Download
+}
+
+func (b *body) index() uint32 { return uint32(b.offset / record.ChunkSize) }
+
+func (b *body) fetch() arrival {
 	for b.offset >= b.blobs[0].Size {
 		b.offset, b.blobs = b.offset-b.blobs[0].Size, b.blobs[1:]
 	}
-	return b.Peers.Download(b.key, b.blobs[0], uint32(b.offset/record.ChunkSize), b.holders())
+	if data := b.cache.get(b.blobs[0], b.index()); data != nil {
+		return arrival{data: data}
+	}
+	return arrival{download: b.Peers.Download(b.key, b.blobs[0], b.index(), b.holders(), b.chain.Keepers(b.stamp))}
 }
 
-func (b *body) receive(d *peers.Download) error {
-	chunk, _, err := d.Wait()
-	if err != nil {
-		return err
+func (b *body) receive(a arrival) (err error) {
+	chunk := a.data
+	if a.download != nil {
+		if chunk, _, err = a.download.Wait(); err != nil {
+			return err
+		}
+		b.cache.put(b.blobs[0], b.index(), chunk)
 	}
 	chunk = chunk[b.offset%record.ChunkSize:]
 	b.inHand = chunk[:min(int64(len(chunk)), b.left)]
@@ -53,12 +68,13 @@ func (b *body) receive(d *peers.Download) error {
 func (b *body) WriteTo(w io.Writer) (written int64, err error) {
 	b.bucket = "" // a new bucket of the same name does not have these bytes
 	for {
-		var next *peers.Download
-		if b.left > 0 {
+		var next arrival
+		more := b.left > 0
+		if more {
 			next = b.fetch()
 		}
 		n, err := w.Write(b.inHand)
-		if written += int64(n); err != nil || next == nil {
+		if written += int64(n); err != nil || !more {
 			return written, err
 		}
 		if b.receive(next) != nil {

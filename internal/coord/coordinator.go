@@ -30,6 +30,8 @@ type Options struct {
 	Control *wire.ControlPlane
 	// CatchUp waits for a config version that the controller has named.
 	CatchUp func(config.Version, time.Duration) (*config.Config, bool)
+	// CacheBytes bounds the cache of files' bytes. Zero is none.
+	CacheBytes uint64
 }
 
 // Coordinator runs requests. Its methods block, and are safe for concurrent use.
@@ -41,11 +43,13 @@ type Coordinator struct {
 	recency *recency
 	meters  *meters
 	tidying *atomic.Int32
+	cache   *chunkCache
 }
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
 	c := &Coordinator{Options: o, writes: new(atomic.Uint32), tidying: new(atomic.Int32), recency: new(recency), meters: new(meters)}
+	c.cache = newChunkCache(o.CacheBytes)
 	c.writes.Store(uint32(o.Runtime.Uint64()))
 	return c
 }
@@ -115,7 +119,7 @@ func (o *op) route() error {
 		if err := o.findChain(); err != nil {
 			return err
 		}
-		o.window = o.chain.Current(config.TimeOf(o.Runtime.Now()), o.opened)
+		o.window = o.chain.Current(o.Peers.Now(), o.opened)
 		for o.window.Closed && o.window != o.chain.Last() {
 			o.window = o.chain.Window(o.window.Num + 1)
 		}

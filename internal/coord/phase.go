@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// hedge is how long the best servers get before the rest are asked too.
-	hedge = 5 * time.Millisecond
 	// firstTimeout doubles with each call to a server in one phase, so a slow server is heard in the end.
 	firstTimeout = time.Second
 	// reconsider is how often a phase that is held up asks its failed servers again, or gives way to a newer config.
@@ -107,6 +105,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	o := p.op
 	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
 	defer func() { o.Peers.Pacer.Observe(o.Runtime.Elapsed() - began) }()
+	hedge := o.Peers.QueryHedge()
 	wake := began + hedge
 	for hedged := false; ; {
 		a, ok := p.box.Take(wake - o.Runtime.Elapsed())
@@ -161,7 +160,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 // outdated reports whether a new pass would ask other servers.
 func (o *op) outdated() bool {
 	now := o.Feed.Current().Route(o.chain.ID)
-	return now == nil || now.Settled != o.chain.Settled || now.Current(config.TimeOf(o.Runtime.Now()), o.window.Num).Num != o.window.Num
+	return now == nil || now.Settled != o.chain.Settled || now.Current(o.Peers.Now(), o.window.Num).Num != o.window.Num
 }
 
 // refused returns the error with which a refusal ends the pass, or nil if other servers may still make up a quorum.
@@ -169,10 +168,10 @@ func (o *op) refused(r *wire.Reply) error {
 	if r.Status != wire.Redirect && r.Status != wire.BelowMark && r.Status != wire.NoRoute {
 		return nil
 	}
-	if known := o.chain.Window(r.Fence) != nil; !known {
-		if _, ok := o.Feed.Await(r.From.Config, configWait); !ok {
-			return nil
-		}
+	if w := o.chain.Window(r.Fence); w != nil {
+		o.Peers.Opened(w)
+	} else if _, ok := o.Feed.Await(r.From.Config, configWait); !ok {
+		return nil
 	}
 	if r.Status == wire.BelowMark {
 		if o.pinned {

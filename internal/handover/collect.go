@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"slices"
 
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
 )
+
+// collectKeys bounds a batch, which a request's commit may have to wait behind in the journal.
+const collectKeys = 128
 
 // errYield ends a page of background work because a pull is waiting for its source. What it has merged stays merged.
 var errYield = errors.New("a pull comes first")
@@ -39,7 +43,7 @@ func (h *Handover) catchUp(p *page, digests []record.Digest) error {
 
 // lacking returns the digests that show something higher than this server has.
 func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
-	for _, d := range digests {
+	for _, d := range pace.Gently(h.Peers.Pacer, digests) {
 		i, ok := p.place(d.Key)
 		if !ok {
 			continue
@@ -88,7 +92,9 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 	req := &wire.Collect{}
 	var places []int
 	slots := map[int]int{} // from a place in the page to one in req.Routes
-	for _, k := range keys {
+	asked := min(len(keys), collectKeys)
+	var sources []int // for each of req.Keys, its place in keys
+	for n, k := range keys[:asked] {
 		i, ok := p.place(k)
 		if !ok {
 			continue
@@ -97,10 +103,10 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 			slots[i] = len(places)
 			places, req.Routes = append(places, i), append(req.Routes, p.links[i].duty.under)
 		}
-		req.Keys = append(req.Keys, k)
+		req.Keys, sources = append(req.Keys, k), append(sources, n)
 	}
 	if len(req.Keys) == 0 {
-		return nil, nil
+		return keys[asked:], nil
 	}
 	reply, err := h.Peers.Call(p.source.id, wire.Request{Collect: req}, scanTimeout)
 	switch {
@@ -122,7 +128,7 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 			entries[i] = append(entries[i], e)
 		}
 	}
-	return req.Keys[len(reply.Entries):], h.mergeAll(p, places, entries)
+	return keys[sources[len(reply.Entries)-1]+1:], h.mergeAll(p, places, entries)
 }
 
 // mergeAll syncs the entries of the routes at some places in the page. One route's trouble leaves the others alone.

@@ -59,7 +59,8 @@ func (h *Handover) assign(id config.RouteID) {
 	if old != nil {
 		opened = max(opened, old.opened)
 	}
-	w := r.Current(config.TimeOf(h.Runtime.Now()), opened)
+	w := r.Current(h.Peers.Now(), opened)
+	h.Peers.Opened(w)
 	d := &duty{
 		terms:  terms{under: wire.NewUnder(r, w)},
 		opened: w.Num, owners: w.Owners, sources: h.partners(r, w),

@@ -80,7 +80,7 @@ func (h *Handover) wants(of tenure, from record.Key, aged record.Seq) (keys []re
 }
 
 func (h *Handover) openWindow(r *config.Route) *config.Window {
-	return r.Current(config.TimeOf(h.Runtime.Now()), h.Owner.Standing(r.ID).Fence)
+	return r.Current(h.Peers.Now(), h.Owner.Standing(r.ID).Fence)
 }
 
 // shouldHave reports whether a key's bytes belong here. A borrower needs only what is written during the loan.
@@ -119,7 +119,7 @@ func (h *Handover) fetchKey(k record.Key) error {
 		}
 		for _, index := range missing {
 			began := h.Runtime.Elapsed()
-			if err := h.copyChunk(k, b, index, holders); err != nil {
+			if err := h.copyChunk(k, b, index, holders, r.Keepers(e.Record.Stamp)); err != nil {
 				return err
 			}
 			if !h.Tasks.Sleep(h.Peers.Pacer.Rest(h.Runtime.Elapsed() - began)) {
@@ -131,8 +131,8 @@ func (h *Handover) fetchKey(k record.Key) error {
 }
 
 // copyChunk fetches a chunk, which keeps its tag.
-func (h *Handover) copyChunk(k record.Key, b record.Blob, index uint32, holders []config.ServerID) error {
-	data, tag, err := h.Peers.Download(k, b, index, holders).Wait()
+func (h *Handover) copyChunk(k record.Key, b record.Blob, index uint32, holders []config.ServerID, likely config.Owners) error {
+	data, tag, err := h.Peers.Download(k, b, index, holders, likely).Wait()
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/store"
 )
 
@@ -20,7 +21,7 @@ func (h *Handover) finish() {
 			h.finisher.Wait(env.Forever)
 			continue
 		}
-		for _, d := range duties {
+		for _, d := range pace.Gently(h.Peers.Pacer, duties) {
 			if !h.hasBytes(d) {
 				continue
 			}

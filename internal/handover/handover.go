@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
 	"baton.example/baton/internal/owner"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
@@ -93,7 +94,7 @@ func (h *Handover) plan() {
 	for !h.Tasks.Stopped() {
 		wait := h.noteStarts()
 		changed := h.Changed.take()
-		for _, id := range changed {
+		for _, id := range pace.Gently(h.Peers.Pacer, changed) {
 			h.mu.Lock()
 			h.assign(id)
 			h.mu.Unlock()
@@ -108,7 +109,7 @@ func (h *Handover) plan() {
 func (h *Handover) noteStarts() time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now := config.TimeOf(h.Runtime.Now())
+	now := h.Peers.Now()
 	for {
 		next, ok := h.starts.Min()
 		if !ok {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/owner"
 	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/wire"
@@ -19,7 +20,7 @@ func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
 	for _, b := range req.Blobs {
 		missing, err := h.Store.Missing(req.Key, b)
 		for ; err == nil && len(missing) > 0 && budget > 0; missing, budget = missing[1:], budget-1 {
-			err = h.copyChunk(req.Key, b, missing[0], holders)
+			err = h.copyChunk(req.Key, b, missing[0], holders, config.Owners{})
 		}
 		if err != nil && !errors.Is(err, peers.ErrNoHolder) {
 			return owner.Failure(err)

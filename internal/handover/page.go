@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
@@ -61,7 +62,7 @@ func (h *Handover) prepare(p *page) error {
 	candidates := p.links
 	p.links = nil
 	var tickets []*store.Ticket
-	for _, l := range candidates {
+	for _, l := range pace.Gently(h.Peers.Pacer, candidates) {
 		u := l.duty.under
 		ticket := h.Owner.Prepare(u, p.request.Pull)
 		if ticket == nil {
@@ -116,7 +117,7 @@ func (p *page) place(k record.Key) (int, bool) {
 
 // conclude moves the cursors, and decides when each link is next due. One that has more to read rests first.
 func (h *Handover) conclude(p *page, rest time.Duration) {
-	for i, l := range p.links {
+	for i, l := range pace.Gently(h.Peers.Pacer, p.links) {
 		v, d := p.verdicts[i], l.duty
 		h.mu.Lock()
 		switch {

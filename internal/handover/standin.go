@@ -18,7 +18,7 @@ const (
 // are, inline bodies and all. To the protocol it is then an owner whose pull is slow: the two others settle the window,
 // and every quorum includes one of them. The caller holds the lock.
 func (h *Handover) sitsOut(r *config.Route, open *config.Window) bool {
-	now, ahead := config.TimeOf(h.Runtime.Now()), windowsFrom(r, open)
+	now, ahead := h.Peers.Now(), windowsFrom(r, open)
 	back := slices.IndexFunc(ahead, func(w config.Window) bool { return !w.Loan })
 	switch {
 	case back < 1 || ahead[back].Start > now+config.Time(briefLoan) || !open.Owners.Has(h.self) || !onlyStandsIn(r, ahead, h.self):

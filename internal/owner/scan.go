@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
@@ -13,7 +14,7 @@ import (
 // These bound the work for a page, for each key that it may hold.
 const (
 	examinedPerKey = 32
-	bytesPerKey    = 1 << 10
+	bytesPerKey    = 256
 )
 
 // scan is one page of a scan, as its source builds it.
@@ -34,7 +35,7 @@ func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
 	}
 	o.Feed.Await(newest, configWait)
 	admitted := make([]admission, len(under))
-	for i, u := range under {
+	for i, u := range pace.Gently(o.Store.Pacer, under) {
 		o.mu.Lock()
 		admitted[i] = o.admit(u, how)
 		o.mu.Unlock()
@@ -52,7 +53,7 @@ func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
 
 // end withdraws the routes whose admission has lapsed during the read.
 func (s *scan) end() *wire.Reply {
-	for i, u := range s.under {
+	for i, u := range pace.Gently(s.owner.Store.Pacer, s.under) {
 		if v := &s.reply.Routes[i]; v.Status == wire.OK {
 			s.owner.recheck(u, v)
 		}

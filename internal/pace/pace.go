@@ -2,6 +2,7 @@
 package pace
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ type Strain uint8
 const (
 	// maxStrain still leaves background work a share, so that repair is never starved.
 	maxStrain Strain = 15
+	// firstStrain is where a copy starts on a server that has requests. Their waits take half a second to tell more.
+	firstStrain Strain = 11
 
 	interval = 100 * time.Millisecond
 	// memory is how long a strain holds without news. A cluster with no requests has none.
@@ -21,8 +24,10 @@ const (
 	longestRest = 2 * time.Second
 	// An interval with fewer requests than this is extended, since one slow request says little.
 	leastSamples = 8
-	// slack keeps the noise in very short waits from counting as strain.
-	slack = 500 * time.Microsecond
+	// noise is how far one wait strays by chance. The mean of many strays less.
+	noise = 4 * time.Millisecond
+	// easeEvery is slow enough for the waits to show the effect of one step before the next is taken.
+	easeEvery = 2 * interval
 )
 
 // Pacer is safe for concurrent use.
@@ -37,7 +42,10 @@ type Pacer struct {
 	// most: the background is then too small to be the cause. So a long copy cannot pass its own effect off as normal.
 	calm       time.Duration
 	own, heard level
-	restUntil  time.Duration
+	eased      time.Duration // when own last changed
+	// The two allowances, of Rest and of Breath, are spent until these times.
+	restUntil, breathUntil time.Duration
+	copyingUntil           time.Duration // a copy that calls Rest after this is a new one
 }
 
 type level struct {
@@ -65,6 +73,7 @@ func (p *Pacer) Observe(wait time.Duration) {
 		return
 	}
 	mean, strain := p.sum/time.Duration(p.samples), p.own.at(now)
+	slack := time.Duration(float64(noise) / math.Sqrt(float64(p.samples)))
 	p.began, p.sum, p.samples = now, 0, 0
 	switch {
 	case p.calm == 0:
@@ -72,13 +81,16 @@ func (p *Pacer) Observe(wait time.Duration) {
 	case mean < p.calm, strain == maxStrain:
 		p.calm += (mean - p.calm) / 32
 	}
-	if mean > p.calm*3/2+slack {
-		strain = min(2*strain+1, maxStrain)
-	} else if strain > 0 {
-		strain--
+	if mean > p.calm*7/5+slack {
+		strain, p.eased = min(strain+3, maxStrain), now
+	} else if strain > 0 && now-p.eased >= easeEvery {
+		strain, p.eased = strain-1, now
 	}
 	p.own = level{strain, now + memory}
 }
+
+// busy reports whether the server has requests. The caller holds the lock.
+func (p *Pacer) busy(now time.Duration) bool { return now < p.own.until }
 
 // Strain returns what this server's own requests are seeing, for other servers to Hear.
 func (p *Pacer) Strain() Strain {
@@ -98,16 +110,20 @@ func (p *Pacer) Hear(s Strain) {
 }
 
 // Rest returns how long a background task should pause after working for a time. All tasks draw on one allowance,
-// so their number does not matter: it shrinks from about fifteen tasks' worth of work to a sixteenth of one.
+// so their number does not matter: it halves with every two steps of strain, from eight tasks' worth to a fifteenth of one.
 func (p *Pacer) Rest(worked time.Duration) time.Duration {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.busy(now) && now >= p.copyingUntil {
+		p.own.strain = max(p.own.strain, firstStrain)
+	}
+	p.copyingUntil = now + longestRest + memory
 	strain := float64(max(p.own.at(now), p.heard.at(now)))
 	if strain == 0 {
 		return 0
 	}
-	cost := time.Duration(float64(worked) * strain * strain / float64(maxStrain))
+	cost := time.Duration(float64(worked) * float64(maxStrain) * math.Exp2((strain-float64(maxStrain))/2))
 	p.restUntil = min(max(p.restUntil, now)+cost, now+longestRest)
 	return p.restUntil - now
 }

@@ -61,3 +61,54 @@ func TestStrainEndsWhenRequestsDo(t *testing.T) {
 		t.Fatal("a quiet cluster is still paced")
 	}
 }
+
+func (c *clock) NewSignal() env.Signal { return sleeper{c} }
+
+type sleeper struct{ clock *clock }
+
+func (sleeper) Notify() {}
+
+func (s sleeper) Wait(d time.Duration) bool {
+	s.clock.now += d
+	return false
+}
+
+func TestALoopBreathesOnlyWhileThereAreRequests(t *testing.T) {
+	c := &clock{}
+	p := New(c)
+	loop := func(work time.Duration) time.Duration {
+		const step = 5 * time.Microsecond
+		began := c.now
+		for range Gently(p, make([]struct{}, work/step)) {
+			c.now += step
+		}
+		return c.now - began
+	}
+	const work = 10 * time.Millisecond
+	if took := loop(work); took != work {
+		t.Fatalf("on a quiet server, %v of work took %v", work, took)
+	}
+	run(c, p, time.Second, time.Millisecond, 0)
+	if took := loop(work); took < (cpuShare-1)*work || took > cpuShare*work {
+		t.Fatalf("on a busy server, %v of work took %v", work, took)
+	}
+	if took := loop(10 * work); took != 10*work+loopRest {
+		t.Fatalf("a long loop took %v", took)
+	}
+}
+
+func TestACopyStartsSlowlyOnABusyServer(t *testing.T) {
+	c := &clock{}
+	p := New(c)
+	run(c, p, time.Second, time.Millisecond, 0)
+	if rest := p.Rest(time.Millisecond); rest < 2*time.Millisecond {
+		t.Fatalf("the first rest is %v", rest)
+	}
+	for range 10 {
+		run(c, p, 500*time.Millisecond, time.Millisecond, 0)
+		p.Rest(time.Millisecond)
+	}
+	if rest := p.Rest(time.Millisecond); rest != 0 {
+		t.Fatalf("a copy that does no harm still rests for %v", rest)
+	}
+}

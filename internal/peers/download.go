@@ -12,11 +12,7 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-const (
-	// leastFetchHedge gives way to a multiple of the usual time, or slow links would carry every chunk three times.
-	leastFetchHedge = 20 * time.Millisecond
-	fetchTimeout    = 2 * time.Second
-)
+const fetchTimeout = 2 * time.Second
 
 // ErrNoHolder means that no server handed the chunk over. That does not prove that none has it.
 var ErrNoHolder = errors.New("no server supplied the bytes")
@@ -32,13 +28,14 @@ type Download struct {
 }
 
 // Download starts to fetch one chunk of a blob from the holders, of which there is at least one.
-func (p *Peers) Download(k record.Key, b record.Blob, index uint32, holders []config.ServerID) *Download {
+// Those of them that are likely to have it are asked before others that are about as quick.
+func (p *Peers) Download(k record.Key, b record.Blob, index uint32, holders []config.ServerID, likely config.Owners) *Download {
 	d := &Download{
 		peers: p, box: env.NewMailbox[Answer](p.Runtime), unasked: slices.Clone(holders),
 		request: wire.Request{Fetch: &wire.Fetch{Chunk: wire.Chunk{Key: k, Blob: b.ID, Index: index}}},
 		size:    min(record.ChunkSize, b.Size-int64(index)*record.ChunkSize),
 	}
-	p.Rank(d.unasked)
+	p.rank(d.unasked, likely)
 	d.askNext()
 	return d
 }
@@ -48,10 +45,8 @@ func (d *Download) askNext() {
 		d.waiting++
 		p, to, began := d.peers, d.unasked[0], d.peers.Runtime.Elapsed()
 		p.Send(to, d.request, fetchTimeout, func(reply *wire.Reply, err error) {
-			if took := p.Runtime.Elapsed() - began; err == nil && reply.Status == wire.OK {
-				// One straggler moves the average little, so it does not switch hedging off for the others.
-				usual := time.Duration(p.fetchTime.Load())
-				p.fetchTime.Add(int64(min(took, 3*usual+leastFetchHedge)-usual) / 16)
+			if err == nil && reply.Status == wire.OK {
+				p.fetches.observe(p.Runtime.Elapsed() - began)
 			}
 			d.box.Put(Answer{to, reply, err})
 		})
@@ -63,7 +58,7 @@ func (d *Download) askNext() {
 func (d *Download) Wait() ([]byte, record.WindowNum, error) {
 	problem := wire.ErrTimeout
 	for d.waiting > 0 {
-		patience := max(leastFetchHedge, 3*time.Duration(d.peers.fetchTime.Load()))
+		patience := d.peers.fetches.after()
 		if len(d.unasked) == 0 {
 			patience = fetchTimeout
 		}

@@ -23,6 +23,9 @@ const (
 	// shunFor is how long a failed call puts a server last, unless it answers another.
 	shunFor       = time.Second
 	maxLocalCalls = 8192
+
+	leastQueryHedge = 5 * time.Millisecond
+	leastFetchHedge = 10 * time.Millisecond
 )
 
 // Options are the parts of a booted server that Peers needs.
@@ -43,7 +46,8 @@ type Options struct {
 type Peers struct {
 	Options
 
-	fetchTime atomic.Int64 // a moving average of what the holder that supplied a chunk took
+	queries, fetches hedge
+	opened           atomic.Int64 // a config.Time
 
 	mu    sync.Mutex
 	known map[config.ServerID]*peer
@@ -58,7 +62,11 @@ type peer struct {
 }
 
 // New returns Peers that know nobody yet.
-func New(o Options) *Peers { return &Peers{Options: o, known: map[config.ServerID]*peer{}} }
+func New(o Options) *Peers {
+	p := &Peers{Options: o, known: map[config.ServerID]*peer{}}
+	p.queries.least, p.fetches.least = leastQueryHedge, leastFetchHedge
+	return p
+}
 
 func (p *Peers) peer(id config.ServerID) *peer {
 	k := p.known[id]
@@ -188,14 +196,19 @@ func (p *Peers) answered(id config.ServerID, began time.Duration, timed bool, er
 	k.heard, k.shunned = now, 0
 	if timed {
 		k.latency += (now - began - k.latency) / 8
+		if id != p.Self {
+			p.queries.observe(now - began)
+		}
 	} else {
 		k.latency -= k.latency / 16 // so that a server that was slow once is tried again
 	}
 }
 
 // Rank sorts servers by how soon they are likely to answer. This server is first unless it is clearly slower.
-func (p *Peers) Rank(ids []config.ServerID) {
-	const localLead = 2 * time.Millisecond
+func (p *Peers) Rank(ids []config.ServerID) { p.rank(ids, config.Owners{}) }
+
+func (p *Peers) rank(ids []config.ServerID, preferred config.Owners) {
+	const lead = 2 * time.Millisecond
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -209,7 +222,9 @@ func (p *Peers) Rank(ids []config.ServerID) {
 			c += time.Minute
 		}
 		if id == p.Self {
-			c -= localLead
+			c -= 2 * lead
+		} else if preferred.Has(id) {
+			c -= lead
 		}
 		return c
 	}

@@ -14,7 +14,6 @@ import (
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/handover"
 	"baton.example/baton/internal/owner"
-	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/reclaim"
 	"baton.example/baton/internal/record"
@@ -46,6 +45,8 @@ type Options struct {
 
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
 	ScanPage int
+	// CacheBytes is the coordinator's.
+	CacheBytes uint64
 }
 
 // Server is safe for concurrent use.
@@ -92,7 +93,7 @@ func (s *Server) Boot() error {
 	r := &running{changed: handover.NewChanges(s.tasks)}
 	r.peers = peers.New(peers.Options{
 		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
-		Head: s.Store.Head, Local: s.Handle, Pacer: pace.New(s.Runtime), Behind: s.follower.behind,
+		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
@@ -102,7 +103,7 @@ func (s *Server) Boot() error {
 		return err
 	}
 	r.coord = coord.New(coord.Options{
-		Runtime: s.Runtime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp,
+		Runtime: s.Runtime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp, CacheBytes: s.CacheBytes,
 	})
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,

@@ -11,6 +11,7 @@ import (
 
 	"baton.example/baton/internal/disk"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store/seglog"
 )
@@ -35,7 +36,7 @@ func condemn(d disk.FS, cause error, log *slog.Logger) {
 // It fails with ErrCorrupt if anything that had been synced, other than file bytes, is damaged or missing.
 func Open(o Options) (*Store, error) {
 	s := &Store{
-		rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal,
+		Pacer: pace.New(o.Runtime), rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal,
 		synced: env.NewMailbox[syncedGroup](o.Runtime), files: newFileCache(o.Disk), background: env.NewGroup(o.Runtime),
 		sizes: bucketSizes{rows: map[record.BucketID]sizeRow{}},
 	}

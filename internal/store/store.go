@@ -20,6 +20,7 @@ import (
 
 	"baton.example/baton/internal/disk"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/store/seglog"
 )
 
@@ -81,6 +82,9 @@ func (t Tuning) recentChanges() int { return int(max(t.SegmentSize/128, 1)) }
 
 // Store is safe for concurrent use.
 type Store struct {
+	// Pacer paces the store's background work, and that of the server above it, which tells it how requests fare.
+	Pacer *pace.Pacer
+
 	rt     env.Runtime
 	disk   disk.FS
 	index  disk.Index

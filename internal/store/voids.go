@@ -46,7 +46,7 @@ func (s *Store) runEraser() {
 func (s *Store) erase(list []void) {
 	bucket := list[0].Span.Bucket
 	for from := entries.number(uint64(bucket)); from != nil; {
-		v := s.view.Load()
+		v, began := s.view.Load(), s.rt.Elapsed()
 		var hidden []record.Key
 		var err error
 		from, err = scanPage(s.index, from, entries.bucketEnd(bucket), func(key []byte, r *entryRow) {
@@ -65,7 +65,7 @@ func (s *Store) erase(list []void) {
 				t.removeVoids(list)
 			}
 		})
-		if err != nil || !s.background.Sleep(erasePause) {
+		if err != nil || !s.background.Sleep(erasePause+s.Pacer.Breath(s.rt.Elapsed()-began)) {
 			return
 		}
 	}
