@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/inject"
 )
 
 // maxBuffers is the most that one pwritev call takes.
@@ -137,7 +140,15 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) Sync() error { return call("sync", f.File, unix.Fdatasync) }
+func (f osFile) ReadAt(b []byte, off int64) (int, error) {
+	inject.Device(100 * time.Microsecond)
+	return f.File.ReadAt(b, off)
+}
+
+func (f osFile) Sync() error {
+	defer inject.Sync()()
+	return call("sync", f.File, unix.Fdatasync)
+}
 
 // call makes a system call on f, again if a signal interrupts it.
 func call(op string, f *os.File, syscall func(fd int) error) error {

@@ -139,7 +139,7 @@ func (r *Running) grow() (string, error) {
 func (r *Running) start(p *Process) error {
 	// Processes that each plan for the whole machine spend a fifth of their time looking for work.
 	cores := runtime.GOMAXPROCS(0)
-	c, err := startChild(*p, min(cores, max(2, 3*cores/(2*len(r.Servers)))), func(err error) {
+	c, err := startChild(*p, min(cores, max(4, 3*cores/(2*len(r.Servers)))), func(err error) {
 		r.mu.Lock()
 		died := r.died
 		r.mu.Unlock()
@@ -233,12 +233,13 @@ func (r *Running) end(name string, with syscall.Signal) error {
 }
 
 // Pause freezes a process until Resume.
-func (r *Running) Pause(name string) error { return r.signal(name, syscall.SIGSTOP) }
+func (r *Running) Pause(name string) error { return r.Signal(name, syscall.SIGSTOP) }
 
 // Resume wakes a paused process.
-func (r *Running) Resume(name string) error { return r.signal(name, syscall.SIGCONT) }
+func (r *Running) Resume(name string) error { return r.Signal(name, syscall.SIGCONT) }
 
-func (r *Running) signal(name string, s syscall.Signal) error {
+// Signal sends a signal that does not end the process.
+func (r *Running) Signal(name string, s syscall.Signal) error {
 	c, err := r.child(name)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"baton.example/baton/internal/inject"
 	"baton.example/baton/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type link struct {
 }
 
 func newLink(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, pool *bufferPool) *link {
-	s := &socket{Conn: pool.sealed.Wrap(conn), pool: pool}
+	s := &socket{Conn: pool.sealed.Wrap(inject.Conn(conn)), pool: pool}
 	return &link{socket: s, stream: side(s, config)}
 }
 

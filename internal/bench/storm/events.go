@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/inject"
 )
 
 // blow makes the storm's events happen, and returns once the measured span is over and every window is complete.
@@ -43,7 +45,7 @@ func (s *storm) until(ctx context.Context, afterBoundary time.Duration) error {
 // order plans the boundary, and counts from the routes themselves how many it changes as asked.
 func (s *storm) order() error {
 	start := s.figures.Boundary.Add(s.Skew / 2)
-	if _, err := s.operator.Move(admin.Move{Routes: s.Workload.Buckets, Replace: s.Replace, At: start}); err != nil {
+	if _, err := s.operator.Move(admin.Move{Routes: s.Workload.Buckets, Replace: s.Replace, At: start, For: s.Loan}); err != nil {
 		return err
 	}
 	routes, err := s.operator.Routes("")
@@ -81,13 +83,22 @@ func (s *storm) orderAgain(ctx context.Context) error {
 	return err
 }
 
+func (s *storm) toggle(fault syscall.Signal) func(server string) error {
+	return func(server string) error { return s.cluster.Signal(server, fault) }
+}
+
 func (s *storm) fail(ctx context.Context) error {
 	if err := s.until(ctx, 0); err != nil || s.Fault == NoFault {
 		return err
 	}
 	begin, end, down, up := s.cluster.Kill, s.cluster.Restart, "is killed", "is serving again"
-	if s.Fault == Pause {
+	switch s.Fault {
+	case Pause:
 		begin, end, down, up = s.cluster.Pause, s.cluster.Resume, "is paused", "runs again"
+	case Cut:
+		begin, end, down, up = s.toggle(inject.Cut), s.toggle(inject.Cut), "is cut off", "is connected again"
+	case Slow:
+		begin, end, down, up = s.toggle(inject.SlowDisk), s.toggle(inject.SlowDisk), "has a slow disk", "has a sound disk again"
 	}
 	if err := begin(victim); err != nil {
 		return err
@@ -126,7 +137,7 @@ func (s *storm) watch(ctx context.Context, load *bench.Load, over <-chan error) 
 			return err
 		}
 		since, routes := time.Since(f.Boundary), status.Routes
-		if s.Replace > 0 && f.Settled == 0 && asked > 0 && status.Plans[0].Pending == 0 && routes.Fixed+routes.Open == 0 {
+		if s.Replace > 0 && f.Settled == 0 && asked > 0 && (s.Loan > 0 || status.Plans[0].Pending == 0) && routes.Fixed+routes.Open == 0 {
 			f.Settled = since.Seconds()
 			s.say("Every route has settled: requests no longer consult the old owners.")
 		}

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/bench"
 	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/inject"
 	"baton.example/baton/internal/local"
 )
 
@@ -21,8 +22,11 @@ type Fault string
 // The faults.
 const (
 	NoFault Fault = "none"
-	Kill    Fault = "kill"  // SIGKILL, and a restart after the outage
-	Pause   Fault = "pause" // SIGSTOP for the outage; plain clients use only the other servers
+	Kill    Fault = "kill" // SIGKILL, and a restart after the outage
+	// With these, plain clients use only the other servers. The last two need a build with the tag "inject".
+	Pause Fault = "pause" // SIGSTOP for the outage
+	Cut   Fault = "cut"   // it is cut off from the cluster, but not from clients
+	Slow  Fault = "slow"  // its disk is 100 times slower
 )
 
 // Options describe a storm.
@@ -32,7 +36,8 @@ type Options struct {
 	Client   bench.Client
 	// Rate is the load in requests a second. If it is 0, the load is Share of the capacity that a first run measures.
 	Rate, Share float64
-	Replace     int // how many owners of each route change; 0 is a calm run with no move
+	Replace     int           // how many owners of each route change; 0 is a calm run with no move
+	Loan        time.Duration // if set, the routes are handed back this long after the boundary
 	Fault       Fault
 	Outage      time.Duration
 	// SecondMove orders another move of a fifth of the routes just after the boundary.
@@ -71,8 +76,12 @@ func Default() Options {
 // Validate names the first option that is out of range.
 func (o Options) Validate() error {
 	switch {
-	case !slices.Contains([]Fault{NoFault, Kill, Pause}, o.Fault):
-		return fmt.Errorf("the fault must be %s, %s or %s", Kill, Pause, NoFault)
+	case !slices.Contains([]Fault{NoFault, Kill, Pause, Cut, Slow}, o.Fault):
+		return fmt.Errorf("the fault must be %s, %s, %s, %s or %s", Kill, Pause, Cut, Slow, NoFault)
+	case (o.Fault == Cut || o.Fault == Slow) && !inject.Enabled:
+		return fmt.Errorf("the fault %s needs a program built with `go build -tags inject`", o.Fault)
+	case o.Loan < 0 || o.Loan > time.Minute:
+		return errors.New("the loan must be from 0 to a minute")
 	case o.Replace < 0 || o.Replace > 3:
 		return errors.New("the number of owners to replace must be from 0 to 3")
 	case o.Outage <= 0 || o.Outage > time.Minute:
@@ -99,7 +108,7 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	defer hangUp()
 	target := Target(cluster, o.Client)
-	if o.Fault == Pause && o.Client == bench.Plain {
+	if o.Fault != NoFault && o.Fault != Kill && o.Client == bench.Plain {
 		target.Endpoints = slices.DeleteFunc(target.Endpoints, func(e string) bool { return e == cluster.Process(victim).Endpoint })
 	}
 	b, err := bench.New(target, o.Workload)

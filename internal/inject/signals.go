@@ -1,0 +1,9 @@
+package inject
+
+import "syscall"
+
+// Each signal begins its fault, and the next ends it.
+const (
+	SlowDisk = syscall.SIGUSR1 // every sync, and every read of a file's bytes, takes 100 times as long
+	Cut      = syscall.SIGUSR2 // nothing passes to or from the other processes; S3 clients still get through
+)
