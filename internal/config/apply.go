@@ -20,7 +20,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	e := editor{Config: &Config{
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
 		Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
-		servers: *c.servers.Copy(), names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
+		servers: c.servers, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Audits: c.Audits,
 	}}
 	e.succeed(c)
@@ -52,6 +52,11 @@ func each[T any](items []T, f func(T) error) error {
 type editor struct {
 	*Config
 	changed []RouteID
+}
+
+// setServer replaces a server, or adds the one with the next id.
+func (e *editor) setServer(s *Server) {
+	e.servers = slices.Concat(e.servers[:s.ID-1], []*Server{s}, e.servers[min(int(s.ID), len(e.servers)):])
 }
 
 func (e *editor) editRoute(id RouteID, edit func(*Route) error) error {
@@ -94,13 +99,12 @@ func (e *editor) boot(b Boot) error {
 	if old := e.ServerNamed(b.Name); old != nil {
 		s.ID, s.Lost, s.Leaves = old.ID, old.Lost, old.Leaves
 	} else {
-		last, _, _ := e.servers.Max()
-		s.ID = last + 1
+		s.ID = ServerID(len(e.servers) + 1)
 	}
 	if !b.Intact {
 		s.Lost = e.Version
 	}
-	e.servers.Set(s.ID, &s)
+	e.setServer(&s)
 	return cmp.Or(require(b.Name != "", "a server needs a name"), e.checkServer(&s))
 }
 

@@ -6,6 +6,7 @@ package config
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -82,7 +83,7 @@ type Config struct {
 	LastBucket record.BucketID
 	LastRoute  RouteID
 
-	servers btree.Map[ServerID, *Server]
+	servers []*Server // in order of id
 	names   btree.Map[string, *Bucket]
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]
@@ -92,10 +93,15 @@ type Config struct {
 }
 
 // Server returns nil for an unknown id.
-func (c *Config) Server(id ServerID) *Server { s, _ := c.servers.Get(id); return s }
+func (c *Config) Server(id ServerID) *Server {
+	if id == 0 || int(id) > len(c.servers) {
+		return nil
+	}
+	return c.servers[id-1]
+}
 
 // ServerCount includes servers that have left.
-func (c *Config) ServerCount() int { return c.servers.Len() }
+func (c *Config) ServerCount() int { return len(c.servers) }
 
 // ServerNamed returns nil for an unknown name.
 func (c *Config) ServerNamed(name string) *Server {
@@ -129,9 +135,7 @@ func (c *Config) RouteOf(k record.Key) *Route {
 }
 
 // Servers yields the servers in order of id.
-func (c *Config) Servers() iter.Seq[*Server] {
-	return func(yield func(*Server) bool) { c.servers.Scan(func(_ ServerID, s *Server) bool { return yield(s) }) }
-}
+func (c *Config) Servers() iter.Seq[*Server] { return slices.Values(c.servers) }
 
 // Buckets yields the buckets in order of name.
 func (c *Config) Buckets() iter.Seq[*Bucket] { return c.BucketsFrom("") }

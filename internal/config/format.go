@@ -125,9 +125,7 @@ func Decode(b []byte) (*Config, error) {
 	for i, h := range s.Earlier {
 		c.earlier.Set(s.Version-Version(len(s.Earlier)-i), h)
 	}
-	for _, v := range s.Servers {
-		c.servers.Set(v.ID, v)
-	}
+	c.servers = s.Servers
 	for _, v := range s.Buckets {
 		c.addBucket(v)
 	}

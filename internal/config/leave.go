@@ -12,7 +12,7 @@ func (e *editor) editServer(id ServerID, edit func(*Server)) error {
 	}
 	s := *old
 	edit(&s)
-	e.servers.Set(id, &s)
+	e.setServer(&s)
 	return nil
 }
 

@@ -37,7 +37,7 @@ func (d *draft) move(m *admin.Move) (*admin.Moved, error) {
 		}
 		for _, r := range routes {
 			owners := ownersAt(r, plan.Start)
-			d.handOver(plan, r, d.placement().forMove(owners, replace, from, to))
+			d.handOver(plan, r, d.mover().forMove(owners, replace, from, to))
 		}
 		return nil
 	})

@@ -8,7 +8,12 @@ import (
 	"baton.example/baton/internal/config"
 )
 
-const copysetChoices = 3
+const (
+	copysetChoices = 3
+	// strangerPenalty is how much more load a move accepts for each pair of servers that it spares from becoming peers.
+	// Without it, replacing single owners soon gives a server hundreds of peers.
+	strangerPenalty = 0.005
+)
 
 // placer chooses owners. It counts its own choices as load, so a batch is spread as evenly as single requests are.
 type placer struct {
@@ -16,6 +21,8 @@ type placer struct {
 	health healths
 	load   []int
 	random *rand.Rand
+	// met says which pairs of servers share a route. It is nil until a move needs it.
+	met [][]bool
 }
 
 func newPlacer(sets *copysets, health healths, seed config.Version) *placer {
@@ -34,6 +41,17 @@ func (d *draft) placement() *placer {
 		}
 	}
 	return d.placer
+}
+
+// mover is the placement for moves, which know who shares a route with whom.
+func (d *draft) mover() *placer {
+	p := d.placement()
+	if p.met == nil {
+		for r := range d.config.Routes() {
+			p.introduce(ownersAt(r, endOfTime))
+		}
+	}
+	return p
 }
 
 // cost ranks owners, some of which may be 0 for a place yet to be filled. Lower is better, field by field.
@@ -72,6 +90,7 @@ func (s *search) costOf(owners config.Owners) cost {
 			c.down++
 		}
 	}
+	c.load *= 1 + strangerPenalty*float64(s.strangers(owners))
 	c.tooManyDown = max(0, c.down-s.tolerated)
 	return c
 }
@@ -169,6 +188,7 @@ func (p *placer) forMove(old config.Owners, n int, from, to config.ServerID) con
 	}
 	p.shift(old, -1)
 	p.shift(s.best, +1)
+	p.introduce(s.best)
 	return p.align(old, s.best)
 }
 
@@ -183,6 +203,28 @@ func (p *placer) align(old, next config.Owners) config.Owners {
 		}
 	}
 	return next
+}
+
+// introduce notes that the owners share a route.
+func (p *placer) introduce(owners config.Owners) {
+	for len(p.met) < len(p.load) {
+		p.met = append(p.met, make([]bool, len(p.load)))
+	}
+	for _, a := range owners {
+		for _, b := range owners {
+			p.met[a][b] = true
+		}
+	}
+}
+
+// strangers counts the pairs of owners that share no route yet.
+func (p *placer) strangers(owners config.Owners) (n int) {
+	for i := 0; p.met != nil && i < len(owners); i++ {
+		if a, b := owners[i], owners[(i+1)%len(owners)]; a != 0 && b != 0 && !p.met[a][b] {
+			n++
+		}
+	}
+	return n
 }
 
 func (p *placer) shift(owners config.Owners, by int) {

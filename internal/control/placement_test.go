@@ -96,3 +96,24 @@ func TestMoveToAServerKeepsZonesDistinct(t *testing.T) {
 		t.Errorf("got %v", o)
 	}
 }
+
+func TestMovesOfSingleOwnersKeepPeersFew(t *testing.T) {
+	p := testPlacer(t, 300, 3)
+	routes := make([]config.Owners, 60_000)
+	for i := range routes {
+		routes[i], _ = p.forBucket()
+	}
+	for _, owners := range routes {
+		p.introduce(owners)
+	}
+	for round := range 3 {
+		for i, old := range routes {
+			routes[i] = p.forMove(old, 1, 0, 0)
+		}
+		peers, least, most := meanPeers(p, routes), slices.Min(p.load[1:]), slices.Max(p.load[1:])
+		t.Logf("after %d moves of each route: %.1f peers, %d to %d routes a server", round+1, peers, least, most)
+		if peers < 10 || peers > 30 || most > least*11/10 {
+			t.Error("the peers are too few or too many, or the load is uneven")
+		}
+	}
+}
