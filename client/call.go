@@ -150,7 +150,11 @@ func (k *call) onSilence(delay time.Duration) time.Duration {
 			k.client.failovers.Add(1)
 			latest.dropIfIncomplete()
 		}
-	case !k.slowByNature(latest, delay) && k.client.hedging.afford() && k.launch():
+	case k.slowByNature(latest, delay):
+	// The few calls that are caught on a failed server must get away, even if a busy moment has used up the hedges.
+	case latest.server.healthy() && !k.client.hedging.afford():
+		return min(delay, quietSpan)
+	case k.launch():
 		k.client.hedges.Add(1)
 		return delay << (len(k.attempts) - 1)
 	}

@@ -189,7 +189,7 @@ func (f *serverFlags) serveS3(
 		},
 		ReservationKey: key.Key("reservations"), Now: node.Runtime.Now, Log: log,
 		Multipart: node.Coordinator(), Domains: s3.Domains(node.Endpoint, f.domains),
-		Observe: requests.Observe, Stopping: &f.leave.stopping,
+		Observe: requests.Observe, Stopping: &f.leave.stopping, CutOff: node.Coordinator().Peers.CutOff,
 	})
 	failed := make(chan error, 1)
 	go func() { failed <- front.Serve(f.tls.secure(s3.Corkable(listener))) }()

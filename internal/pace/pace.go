@@ -15,8 +15,10 @@ type Strain uint8
 const (
 	// maxStrain still leaves background work a share, so that repair is never starved.
 	maxStrain Strain = 15
+	// leastShare is that share: one part in so many of one task.
+	leastShare = 8
 	// firstStrain is where a copy starts on a server that has requests. Their waits take half a second to tell more.
-	firstStrain Strain = 11
+	firstStrain Strain = 13
 
 	interval = 100 * time.Millisecond
 	// memory is how long a strain holds without news. A cluster with no requests has none.
@@ -110,7 +112,7 @@ func (p *Pacer) Hear(s Strain) {
 }
 
 // Rest returns how long a background task should pause after working for a time. All tasks draw on one allowance,
-// so their number does not matter: it halves with every two steps of strain, from eight tasks' worth to a fifteenth of one.
+// so their number does not matter: it halves with every two steps of strain, from sixteen tasks' worth to an eighth of one.
 func (p *Pacer) Rest(worked time.Duration) time.Duration {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
@@ -123,7 +125,7 @@ func (p *Pacer) Rest(worked time.Duration) time.Duration {
 	if strain == 0 {
 		return 0
 	}
-	cost := time.Duration(float64(worked) * float64(maxStrain) * math.Exp2((strain-float64(maxStrain))/2))
+	cost := time.Duration(float64(worked) * leastShare * math.Exp2((strain-float64(maxStrain))/2))
 	p.restUntil = min(max(p.restUntil, now)+cost, now+longestRest)
 	return p.restUntil - now
 }

@@ -53,7 +53,7 @@ func TestStrainEndsWhenRequestsDo(t *testing.T) {
 	run(c, p, time.Second, time.Millisecond, 0)
 	run(c, p, time.Second, 50*time.Millisecond, 0)
 	newcomer.Hear(p.Strain())
-	if rest := newcomer.Rest(time.Millisecond); rest != 15*time.Millisecond {
+	if rest := newcomer.Rest(time.Millisecond); rest != leastShare*time.Millisecond {
 		t.Fatalf("a server with no requests of its own rests %v", rest)
 	}
 	c.now += 2 * memory

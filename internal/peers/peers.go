@@ -49,14 +49,16 @@ type Peers struct {
 	queries, fetches hedge
 	opened           atomic.Int64 // a config.Time
 
-	mu    sync.Mutex
-	known map[config.ServerID]*peer
+	mu      sync.Mutex
+	known   map[config.ServerID]*peer
+	silence silence
 }
 
 type peer struct {
 	furthest wire.Sender
 	latency  time.Duration // a moving average over queries
 	waiting  int
+	askedIn  uint64        // the last silence in which it was asked, plus one
 	heard    time.Duration // when it last answered, or was first asked since
 	shunned  time.Duration // until when
 }
@@ -177,6 +179,9 @@ func (p *Peers) asked(id config.ServerID) (began time.Duration, waiting int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := p.peer(id)
+	if id != p.Self {
+		p.silence.asked(k, now, len(p.known))
+	}
 	if k.waiting++; k.waiting == 1 {
 		k.heard = now
 	}
@@ -193,7 +198,9 @@ func (p *Peers) answered(id config.ServerID, began time.Duration, timed bool, er
 		k.shunned = now + shunFor
 		return
 	}
-	k.heard, k.shunned = now, 0
+	if k.heard, k.shunned = now, 0; id != p.Self {
+		p.silence.end()
+	}
 	if timed {
 		k.latency += (now - began - k.latency) / 8
 		if id != p.Self {

@@ -53,6 +53,8 @@ type Options struct {
 	Observe func(Answer)
 	// Stopping, once set, fails the readiness check and ends each connection after its next response.
 	Stopping *atomic.Bool
+	// CutOff, if set, fails the readiness check while it reports true.
+	CutOff func() bool
 }
 
 // The limits on what one request may hold. docs/s3.md states them.
