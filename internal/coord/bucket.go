@@ -126,7 +126,7 @@ func (c *Coordinator) deleteIfEmpty(id record.BucketID) error {
 
 func (o *op) checkEmpty() error {
 	for from := ""; ; {
-		page, err := o.list("", from, 100)
+		page, err := o.list(Selection{From: from, Limit: 100})
 		switch {
 		case err != nil:
 			return err

@@ -120,7 +120,7 @@ func (c *Coordinator) WritePart(bucket string, u record.Upload, number uint16, p
 // each yields the live records that have a prefix, in order from a name on, each as a read would have returned it.
 func (o *op) each(prefix, from string, pageSize int, yield func(Listed) bool) error {
 	for {
-		page, err := o.list(prefix, from, pageSize)
+		page, err := o.list(Selection{Prefix: prefix, From: from, Limit: pageSize})
 		if err != nil {
 			return err
 		}

@@ -2,15 +2,11 @@ package owner
 
 import (
 	"errors"
-	"strings"
 
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
 )
-
-// maxListed bounds one page of a listing.
-const maxListed = 2000
 
 // Query answers with a key's synced entry, after making the promise that it carries.
 func (o *Owner) Query(q *wire.Query) *wire.Reply {
@@ -24,26 +20,6 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 		e, err := o.Store.Get(q.Key, q.Inline)
 		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
 		return err
-	})
-}
-
-// List answers with a run of the route's synced entries.
-func (o *Owner) List(l *wire.List) *wire.Reply {
-	a, err := o.enter(l.Under, nil)
-	return o.read(l.Under, a, err, func(reply *wire.Reply) error {
-		limit := min(max(l.Limit, 1), maxListed)
-		return o.Store.Entries(record.Key{Bucket: a.span.Bucket, Name: max(l.From, l.Prefix)}, func(e *record.Entry) bool {
-			if !strings.HasPrefix(e.Key.Name, l.Prefix) || record.Internal(e.Key.Name) != record.Internal(l.Prefix) {
-				return false
-			}
-			if m := e.Record.Manifest; m != nil {
-				e.Record.Manifest = &record.Manifest{Upload: m.Upload}
-			}
-			if reply.More = len(reply.Entries) == limit; !reply.More && a.span.Has(e.Key) {
-				reply.Entries = append(reply.Entries, *e)
-			}
-			return !reply.More
-		})
 	})
 }
 

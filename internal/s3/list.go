@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sigv4"
 )
 
@@ -44,12 +46,36 @@ func parseCount(name, text string, absent, most int) (int, error) {
 	return min(int(n), most), nil
 }
 
-type listedFile struct {
-	Key                exactText
-	LastModified, ETag string
-	Size               int64
-	StorageClass       string
-	Owner              *owner
+// fileForm writes the files of a listing. encoding/xml would take longer over them than it takes to find them.
+type fileForm struct {
+	element string
+	owner   *owner // if it is shown
+	more    string // further XML for each file
+}
+
+func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
+	b = key.appendTo(appendAll(b, "<", f.element, "><Key>"))
+	b = appendXMLTime(appendAll(b, "</Key><LastModified>"), modified(r))
+	b = exactText(r.Meta.ETag).appendTo(appendAll(b, "</LastModified><ETag>&#34;"))
+	b = strconv.AppendInt(appendAll(b, "&#34;</ETag><Size>"), r.Size, 10)
+	b = appendAll(b, "</Size><StorageClass>", storageClass, "</StorageClass>")
+	if f.owner != nil {
+		b = appendAll(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")
+	}
+	return appendAll(b, f.more, "</", f.element, ">")
+}
+
+func appendAll(b []byte, parts ...string) []byte {
+	for _, p := range parts {
+		b = append(b, p...)
+	}
+	return b
+}
+
+// appendXMLTime writes a time of whole seconds in xmlTimeFormat, by way of the one layout that package time has a fast path for.
+func appendXMLTime(b []byte, t time.Time) []byte {
+	b = t.AppendFormat(b, time.RFC3339)
+	return append(b[:len(b)-1], ".000Z"...)
 }
 
 type listedPrefix struct{ Prefix exactText }
@@ -62,7 +88,7 @@ type objectList struct {
 	MaxKeys        int
 	EncodingType   string `xml:",omitempty"`
 	IsTruncated    bool
-	Contents       []listedFile
+	Files          []byte `xml:",innerxml"`
 	CommonPrefixes []listedPrefix
 }
 
@@ -98,7 +124,7 @@ func (q *request) newWalk(after, from, limitParam string) (*walk, *objectList, e
 }
 
 // listObjects lists the keys that are above after, or, if from is given, that are not below from.
-func (q *request) listObjects(after, from string, filesOwner *owner) (*objectList, *walk, error) {
+func (q *request) listObjects(after, from string, form fileForm) (*objectList, *walk, error) {
 	w, l, err := q.newWalk(after, from, "max-keys")
 	if err != nil {
 		return nil, nil, err
@@ -106,21 +132,20 @@ func (q *request) listObjects(after, from string, filesOwner *owner) (*objectLis
 	if w.limit == 0 {
 		err = q.Backend.HeadBucket(q.bucket)
 	} else {
-		err = w.run(func(from string, limit int) (coord.Page, error) {
+		err = w.run(func(s coord.Selection) (coord.Page, error) {
 			if q.r.Context().Err() != nil {
 				return coord.Page{}, coord.ErrAbandoned
 			}
-			return q.Backend.List(q.bucket, w.prefix, from, limit)
+			return q.Backend.List(q.bucket, s)
 		})
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	l.IsTruncated = w.truncated
+	l.Files = make([]byte, 0, 256*len(w.files))
 	for _, f := range w.files {
-		l.Contents = append(l.Contents, listedFile{
-			l.encode(f.Name), modified(&f.Record).Format(xmlTimeFormat), quoted(f.Record.Meta.ETag), f.Record.Size, storageClass, filesOwner,
-		})
+		l.Files = form.appendFile(l.Files, l.encode(f.Name), &f.Record)
 	}
 	for _, p := range w.prefixes {
 		l.CommonPrefixes = append(l.CommonPrefixes, listedPrefix{l.encode(p)})
@@ -130,7 +155,7 @@ func (q *request) listObjects(after, from string, filesOwner *owner) (*objectLis
 
 func (q *request) listObjectsV1() error {
 	marker := q.query.Get("marker")
-	l, w, err := q.listObjects(marker, "", soleOwner())
+	l, w, err := q.listObjects(marker, "", fileForm{element: "Contents", owner: soleOwner()})
 	if err != nil {
 		return err
 	}
@@ -155,11 +180,11 @@ func (q *request) listObjectsV2() error {
 	if err != nil {
 		return err
 	}
-	var filesOwner *owner
+	form := fileForm{element: "Contents"}
 	if strings.EqualFold(q.query.Get("fetch-owner"), "true") {
-		filesOwner = soleOwner()
+		form.owner = soleOwner()
 	}
-	l, w, err := q.listObjects(after, from, filesOwner)
+	l, w, err := q.listObjects(after, from, form)
 	if err != nil {
 		return err
 	}

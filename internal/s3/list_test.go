@@ -1,13 +1,11 @@
 package s3
 
 import (
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
-	"sort"
 	"strings"
 	"testing"
 
@@ -15,7 +13,6 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/sigv4"
 )
 
@@ -137,28 +134,6 @@ func TestAnyKeyRoundTripsAndLists(t *testing.T) {
 	for _, want := range []string{"&#x1F;\x7f", "&#x9;&#xD;&#xA;", `&#x3C;a href="x"&#x3E;&#x26;amp;'`} {
 		if !strings.Contains(plain, "<Key>"+want+"</Key>") {
 			t.Errorf("a listing without encoding-type lacks %q", want)
-		}
-	}
-}
-
-// The work of listing folders must follow the number of folders, and not that of the files in them.
-func TestListingSeeksPastCommonPrefixes(t *testing.T) {
-	for _, c := range []struct{ folders, files, mostCalls, mostRead int }{{1000, 1, 5, 1000}, {1000, 10, 15, 10000}, {1000, 100, 500, 100000}, {100, 10000, 101, 1100}} {
-		name := func(i int) string { return fmt.Sprintf("%04d/%05d", i/c.files, i%c.files) }
-		total, calls, read := c.folders*c.files, 0, 0
-		w := &walk{delimiter: "/", limit: maxPageKeys}
-		err := w.run(func(from string, limit int) (page coord.Page, _ error) {
-			i := sort.Search(total, func(i int) bool { return name(i) >= from })
-			for ; i < total && len(page.Files) < limit; i++ {
-				page.Files = append(page.Files, coord.Listed{Name: name(i)})
-			}
-			page.Next, page.Last = name(i), i == total
-			calls, read = calls+1, read+len(page.Files)
-			return page, nil
-		})
-		t.Logf("%d folders of %d files: %d calls, %d records", c.folders, c.files, calls, read)
-		if err != nil || len(w.prefixes) != c.folders || w.truncated || calls > c.mostCalls || read > c.mostRead {
-			t.Errorf("%+v: %d prefixes, %v", c, len(w.prefixes), err)
 		}
 	}
 }

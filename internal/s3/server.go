@@ -23,7 +23,7 @@ type Backend interface {
 	Write(coord.Write) (record.Version, error)
 	Reserve(bucket, key string) (coord.Reservation, error)
 	Read(coord.Read) (*coord.File, error)
-	List(bucket, prefix, from string, limit int) (coord.Page, error)
+	List(bucket string, s coord.Selection) (coord.Page, error)
 	CreateBucket(name string) error
 	DeleteBucket(name string) error
 	HeadBucket(name string) error

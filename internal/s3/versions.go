@@ -8,34 +8,24 @@ import (
 // nullVersion is the id of a file's only version in a bucket without versioning.
 const nullVersion = "null"
 
-type listedVersion struct {
-	listedFile
-	VersionID string `xml:"VersionId"`
-	IsLatest  bool
-}
-
 func (q *request) listVersions() error {
 	marker, versionMarker := q.query.Get("key-marker"), q.query.Get("version-id-marker")
 	if versionMarker != "" && (versionMarker != nullVersion || marker == "") {
 		return invalidArgument("version-id-marker must be null, and needs a key-marker.")
 	}
-	l, w, err := q.listObjects(marker, "", soleOwner())
+	l, w, err := q.listObjects(marker, "", fileForm{"Version", soleOwner(), "<VersionId>" + nullVersion + "</VersionId><IsLatest>true</IsLatest>"})
 	if err != nil {
 		return err
 	}
 	result := struct {
 		XMLName             xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListVersionsResult"`
 		KeyMarker           exactText
-		VersionIDMarker     string          `xml:"VersionIdMarker"`
-		NextKeyMarker       exactText       `xml:",omitempty"`
-		NextVersionIDMarker string          `xml:"NextVersionIdMarker,omitempty"`
-		Versions            []listedVersion `xml:"Version"`
+		VersionIDMarker     string    `xml:"VersionIdMarker"`
+		NextKeyMarker       exactText `xml:",omitempty"`
+		NextVersionIDMarker string    `xml:"NextVersionIdMarker,omitempty"`
 		objectList
 	}{KeyMarker: l.encode(marker), VersionIDMarker: versionMarker, objectList: *l}
-	for _, f := range l.Contents {
-		result.Versions = append(result.Versions, listedVersion{f, nullVersion, true})
-	}
-	if result.Contents = nil; w.truncated {
+	if w.truncated {
 		result.NextKeyMarker, result.NextVersionIDMarker = l.encode(w.last), nullVersion
 	}
 	return q.respondXML(http.StatusOK, result)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -41,17 +42,20 @@ func xmlTime(t time.Time) string { return t.UTC().Truncate(time.Second).Format(x
 type exactText string
 
 func (t exactText) MarshalXML(e *xml.Encoder, start xml.StartElement) error {
-	var b strings.Builder
+	return e.EncodeElement(struct {
+		Text []byte `xml:",innerxml"`
+	}{t.appendTo(nil)}, start)
+}
+
+func (t exactText) appendTo(b []byte) []byte {
 	for _, r := range string(t) {
 		if r < ' ' || r == '<' || r == '>' || r == '&' || notInXML(r) {
-			fmt.Fprintf(&b, "&#x%X;", r)
+			b = fmt.Appendf(b, "&#x%X;", r)
 		} else {
-			b.WriteRune(r)
+			b = utf8.AppendRune(b, r)
 		}
 	}
-	return e.EncodeElement(struct {
-		Text string `xml:",innerxml"`
-	}{b.String()}, start)
+	return b
 }
 
 func notInXML(r rune) bool {

@@ -97,7 +97,9 @@ func (s *sim) request() {
 	switch s.requests++; {
 	case n == nil || s.requests > maxRequests:
 	case s.Chance(s.pList):
-		s.list(n, k.Bucket, world.Pick(s.World, "", "", "a/"), "", world.Pick(s.World, 1, 2, 100))
+		s.list(n, k.Bucket, coord.Selection{
+			Prefix: world.Pick(s.World, "", "", "a/"), Delimiter: world.Pick(s.World, "", "", "/"), Limit: world.Pick(s.World, 1, 2, 100),
+		})
 	case s.Chance(s.pRead) || !s.mayWrite(k):
 		s.get(n, k, ignore)
 	case s.Chance(s.pMultipart):
@@ -223,17 +225,17 @@ func (s *sim) download(c *call, file *coord.File, offset, length int64) (err err
 }
 
 // list reads a bucket page by page.
-func (s *sim) list(n *node, bucket, prefix, from string, limit int) {
+func (s *sim) list(n *node, bucket string, which coord.Selection) {
 	s.on(n, func(co *coord.Coordinator) {
 		for range s.keys { // a page moves on by at least one key
 			began := s.clock()
-			page, err := co.List(bucket, prefix, from, limit)
-			s.Logf("%s: list %s from %q: %d files, next %q, error %v", n.name, bucket, from, len(page.Files), page.Next, err)
+			page, err := co.List(bucket, which)
+			s.Logf("%s: list %s from %q: %d files, next %q, error %v", n.name, bucket, which.From, len(page.Files), page.Next, err)
 			if err != nil {
 				return
 			}
-			s.listed(bucket, prefix, from, page, began)
-			if from = page.Next; page.Last {
+			s.listed(bucket, which, page, began)
+			if which.From = page.Next; page.Last {
 				return
 			}
 			s.reach(pagedListing)
@@ -242,15 +244,18 @@ func (s *sim) list(n *node, bucket, prefix, from string, limit int) {
 }
 
 // listed records a page as a read of each name in its range, so that a page with no file in it is checked too.
-func (s *sim) listed(bucket, prefix, from string, page coord.Page, began time.Duration) {
+func (s *sim) listed(bucket string, which coord.Selection, page coord.Page, began time.Duration) {
 	files := page.Files
 	for _, k := range slices.SortedFunc(slices.Values(s.keys), func(a, b *key) int { return strings.Compare(a.Name, b.Name) }) {
-		if k.Bucket != bucket || !strings.HasPrefix(k.Name, prefix) || k.Name < from || !page.Last && k.Name >= page.Next {
+		if k.Bucket != bucket || !strings.HasPrefix(k.Name, which.Prefix) || k.Name < which.From || !page.Last && k.Name >= page.Next {
 			continue
 		}
 		c, version := s.newCall(k, history.Head), record.Version{}
 		if c.Start = began; len(files) > 0 && files[0].Name == k.Name {
 			c.Value, version, files = s.valueOf(&files[0].Record), files[0].Record.Origin, files[1:]
+			if folder := record.Folder(k.Name, which.Prefix, which.Delimiter); folder != "" {
+				which.From = record.PastFolder(folder)
+			}
 		}
 		s.answer(c, history.OK, version)
 	}
@@ -288,7 +293,7 @@ func (s *sim) recycleBucket() {
 		began := s.clock()
 		err := co.DeleteBucket(scratchBucket)
 		if s.Logf("%s: delete bucket %s: %v", n.name, scratchBucket, err); err == nil {
-			s.listed(scratchBucket, "", "", coord.Page{Last: true}, began)
+			s.listed(scratchBucket, coord.Selection{}, coord.Page{Last: true}, began)
 		}
 	})
 }

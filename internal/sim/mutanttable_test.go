@@ -76,6 +76,7 @@ func requestMutants() []mutant {
 		{"fail-without-commit", safety, usual, one("coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
 		{"abandoned-write-goes-on", "abandoned", usual, one("coord/write.go", "w.Abandoned != nil &&", "false &&")},
 		{"list-past-a-truncated-answer", safety, usual, one("coord/list.go", "if r.More {", "if false {")},
+		{"list-past-a-skipped-folder", safety, usual, one("coord/list.go", "} else if c.lastHeard {", "} else if false {")},
 		{"delete-bucket-unfenced", safety, usual, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif ")},
 	}
 }
@@ -137,7 +138,7 @@ func multipartMutants() []mutant {
 		{"tidy-ignores-the-manifest", safety, usual, one("coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("coord/tidy.go", "if state.Live {", "if false {")},
 		{"resent-part-may-lose", safety, usual, one("coord/multipart.go", "w.counter = max(w.counter, p.Origin.Counter)", "")},
-		{"internal-names-listed", safety, usual, one("owner/serve.go", " || record.Internal(e.Key.Name) != record.Internal(l.Prefix)", "")},
+		{"internal-names-listed", safety, usual, one("owner/list.go", " || record.Internal(name) != record.Internal(l.Prefix)", "")},
 		{"uploads-never-tidied", liveness, usual, one("reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
 	}
 }

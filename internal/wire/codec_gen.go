@@ -1245,23 +1245,41 @@ func (z Latest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Under"
-	o = append(o, 0x84, 0xa5, 0x55, 0x6e, 0x64, 0x65, 0x72)
-	o, err = z.Under.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Under")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Delimiter == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Prefix"
-	o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
-	o = msgp.AppendString(o, z.Prefix)
-	// string "From"
-	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
-	o = msgp.AppendString(o, z.From)
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.Limit)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Under"
+		o = append(o, 0xa5, 0x55, 0x6e, 0x64, 0x65, 0x72)
+		o, err = z.Under.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Under")
+			return
+		}
+		// string "Prefix"
+		o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+		o = msgp.AppendString(o, z.Prefix)
+		// string "From"
+		o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+		o = msgp.AppendString(o, z.From)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Delimiter"
+			o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x69, 0x6d, 0x69, 0x74, 0x65, 0x72)
+			o = msgp.AppendString(o, z.Delimiter)
+		}
+		// string "Limit"
+		o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendInt(o, z.Limit)
+	}
 	return
 }
 
@@ -1305,6 +1323,12 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From")
 				return
 			}
+		case "Delimiter":
+			z.Delimiter, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delimiter")
+				return
+			}
 		case "Limit":
 			z.Limit, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -1325,7 +1349,7 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *List) Msgsize() (s int) {
-	s = 1 + 6 + z.Under.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 6 + msgp.IntSize
+	s = 1 + 6 + z.Under.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 10 + msgp.StringPrefixSize + len(z.Delimiter) + 6 + msgp.IntSize
 	return
 }
 

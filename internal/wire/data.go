@@ -42,7 +42,16 @@ type Commit struct {
 type List struct {
 	Under        Under
 	Prefix, From string
+	Delimiter    string `msg:",omitempty"`
 	Limit        int
+}
+
+// Passes returns the folder whose further entries an answer leaves out after this one, or "". One live file shows a folder.
+func (l *List) Passes(e *record.Entry) string {
+	if !e.Record.Live {
+		return ""
+	}
+	return record.Folder(e.Key.Name, l.Prefix, l.Delimiter)
 }
 
 // Chunk names one chunk of a blob.

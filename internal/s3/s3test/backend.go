@@ -140,18 +140,21 @@ func (b *Backend) Read(r coord.Read) (*coord.File, error) {
 }
 
 // List counts tombstones against the limit, so pages come short or empty, as a coordinator's do.
-func (b *Backend) List(bucket, prefix, from string, limit int) (page coord.Page, err error) {
+func (b *Backend) List(bucket string, s coord.Selection) (page coord.Page, err error) {
 	err = b.in(bucket, func(_ record.BucketID, records map[string]record.Record) error {
 		for _, name := range slices.Sorted(maps.Keys(records)) {
-			if name < from || !strings.HasPrefix(name, prefix) {
+			if name < s.From || !strings.HasPrefix(name, s.Prefix) {
 				continue
 			}
-			if limit--; limit < 0 {
+			if s.Limit--; s.Limit < 0 {
 				page.Next = name
 				return nil
 			}
 			if records[name].Live {
 				page.Files = append(page.Files, coord.Listed{Name: name, Record: records[name]})
+				if folder := record.Folder(name, s.Prefix, s.Delimiter); folder != "" {
+					s.From = record.PastFolder(folder)
+				}
 			}
 		}
 		page.Last = true

@@ -1,0 +1,36 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/wire"
+)
+
+func TestAListShowsAFolderUpToItsFirstLiveFile(t *testing.T) {
+	r := newRig(t)
+	u := r.under("")
+	for folder, files := range map[string]int{"p/large": 3 * maxSteps, "p/small": 3, "q": 1} {
+		for i := range files {
+			r.commit(u, fmt.Sprintf("%s/%02d", folder, i), 1)
+		}
+	}
+	r.commit(u, "p/large0", 1) // the least name past its folder
+	deleted := commitOf(u, "p/large/00", 2)
+	deleted.Record.Live = false
+	r.do(func() { r.Commit(deleted) })
+
+	all := []string{"p/large/00", "p/large/01", "p/large0", "p/small/00"}
+	for limit := 1; limit <= len(all); limit++ {
+		var reply *wire.Reply
+		r.do(func() { reply = r.List(&wire.List{Under: u, Prefix: "p/", Delimiter: "/", Limit: limit}) })
+		var names []string
+		for _, e := range r.want(reply, wire.OK).Entries {
+			names = append(names, e.Key.Name)
+		}
+		if !slices.Equal(names, all[:limit]) || reply.More != (limit < len(all)) {
+			t.Errorf("limit %d: %v, more: %v", limit, names, reply.More)
+		}
+	}
+}
