@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -39,6 +40,12 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		Logger:                     pebbleLogger{log, fatal},
 		EventListener: &pebble.EventListener{
+			// Flush never returns this error: Pebble tries again at once, for ever, while writes pile up and stall.
+			FlushEnd: func(info pebble.FlushInfo) {
+				if errno, ok := errors.AsType[syscall.Errno](info.Err); ok && !mayPass(errno) {
+					fatal(fmt.Errorf("flushing the index: %w", info.Err))
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fatal(fmt.Errorf("%w: index file %s: %w", ErrCorrupt, info.Path, info.Details))
 			},
@@ -50,6 +57,11 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 		return nil, fmt.Errorf("opening the index: %w", classify(err))
 	}
 	return &pebbleIndex{db: db}, nil
+}
+
+// mayPass reports whether a failure is only a shortage.
+func mayPass(errno syscall.Errno) bool {
+	return errno.Temporary() || errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.ENOMEM
 }
 
 func classify(err error) error {
