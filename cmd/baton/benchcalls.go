@@ -15,10 +15,11 @@ func benchCallsCommand() *cobra.Command {
 	var o benchOptions
 	survey := bench.Survey{Large: 1e9}
 	cmd := &cobra.Command{
-		Use:   "calls",
-		Short: "Time listings, deletes, HEADs, ranges, a large file and new buckets, and check every answer",
-		Long:  "It leaves its files and buckets behind, so use a cluster that you can throw away.",
-		Args:  cobra.NoArgs,
+		Use:     "calls",
+		Short:   "Time listings, deletes, HEADs, ranges, a large file and new buckets, and check every answer",
+		Long:    "It leaves its files and buckets behind, so use a cluster that you can throw away.",
+		Example: "  baton bench calls",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			target, err := o.target()
 			if err != nil {

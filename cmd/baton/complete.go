@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -41,22 +42,16 @@ func completeNames(cmd *cobra.Command) {
 // fromCluster offers nothing if the cluster does not answer at once.
 func fromCluster(ask func(client *admin.Client, prefix string) ([]string, error)) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
-		answered := make(chan []string, 1)
-		go func() {
-			defer close(answered)
+		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
+		defer cancel()
+		names, _ := unlessStopped(ctx, func() ([]string, error) {
 			cluster, network, err := openCluster(cmd)
 			if err != nil {
-				return
+				return nil, err
 			}
 			defer network.Close()
-			names, _ := ask(admin.NewClient(env.Real(0), network, cluster.ControlAddresses()), prefix)
-			answered <- names
-		}()
-		var names []string
-		select {
-		case names = <-answered:
-		case <-time.After(completionTimeout):
-		}
+			return ask(admin.NewClient(env.Real(0), network, cluster.ControlAddresses()), prefix)
+		})
 		return names, cobra.ShellCompDirectiveNoFileComp
 	}
 }

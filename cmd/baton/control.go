@@ -71,7 +71,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 		return err
 	}
 	defer watch.Close()
-	context.AfterFunc(ctx, func() { exitSoon(controlCloseTimeout, log) })
+	context.AfterFunc(ctx, func() { exitSoon(log) })
 
 	var serving atomic.Pointer[control.Member]
 	watch.WatchCluster(func() *admin.Status {

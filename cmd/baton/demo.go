@@ -79,7 +79,8 @@ func (o *demoOptions) run(ctx context.Context, stdout, stderr io.Writer) (err er
 		return err
 	}
 	defer cluster.Stop()
-	figures, err := storm.Run(ctx, cluster, o.storm)
+	// A cluster that is overloaded or frozen can keep the storm's calls waiting for many seconds.
+	figures, err := unlessStopped(ctx, func() (*storm.Figures, error) { return storm.Run(ctx, cluster, o.storm) })
 	if figures == nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -30,20 +29,9 @@ func operate[Result any](
 		defer network.Close()
 		client := admin.NewClient(env.Real(0), network, cluster.ControlAddresses()).As(operatorName())
 
-		var result Result
-		answered := make(chan error, 1)
-		go func() {
-			var err error
-			result, err = ask(client, args)
-			answered <- err
-		}()
-		select {
-		case <-cmd.Context().Done():
-			return errors.New("interrupted")
-		case err := <-answered:
-			if err != nil {
-				return err
-			}
+		result, err := unlessStopped(cmd.Context(), func() (Result, error) { return ask(client, args) })
+		if err != nil {
+			return err
 		}
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(result)

@@ -130,7 +130,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer watch.Close()
-	starting := context.AfterFunc(ctx, func() { exitSoon(serverCloseTimeout, log) })
+	starting := context.AfterFunc(ctx, func() { exitSoon(log) })
 	scheme, err := f.tls.load(ctx, log)
 	if err != nil {
 		return err
@@ -168,7 +168,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	starting()
-	defer exitSoon(serverCloseTimeout, log)
+	defer exitSoon(log)
 	watch.WatchConfig(node.Coordinator().Config)
 	return f.serveS3(ctx, node, key, log, watch, requests)
 }

@@ -17,9 +17,8 @@ import (
 const (
 	// interruptTimeout is all that requests in flight get after SIGINT.
 	interruptTimeout = 2 * time.Second
-	// How long a process that has stopped serving gets to close its files. etcd first tries to pass on its leadership.
-	serverCloseTimeout  = 5 * time.Second
-	controlCloseTimeout = 20 * time.Second
+	// closeTimeout is how long a process that has stopped serving gets to close its files.
+	closeTimeout = 10 * time.Second
 )
 
 var (
@@ -42,10 +41,27 @@ func untilSignal() context.Context {
 	return ctx
 }
 
+// unlessStopped returns what work does, or leaves it behind when ctx ends.
+func unlessStopped[T any](ctx context.Context, work func() (T, error)) (T, error) {
+	var value, none T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = work()
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	case err := <-done:
+		return value, err
+	}
+}
+
 // exitSoon ends the process if closing takes too long, as on a device with no room at all. Nothing that was acknowledged
 // depends on a clean close.
-func exitSoon(timeout time.Duration, log *slog.Logger) {
-	time.AfterFunc(timeout, func() {
+func exitSoon(log *slog.Logger) {
+	time.AfterFunc(closeTimeout, func() {
 		log.Error("closing takes too long: exiting without it; the next start replays the log")
 		os.Exit(1)
 	})

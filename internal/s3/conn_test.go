@@ -180,3 +180,23 @@ func TestConnectionsAreBounded(t *testing.T) {
 		t.Errorf("a second connection got %+v", f.reply(response, nil))
 	}
 }
+
+// Once a body has ended, net/http reads the connection itself. A deadline on that read would cancel the context of
+// every later request on the connection.
+func TestASlowAnswerDoesNotSpoilTheConnection(t *testing.T) {
+	t.Parallel()
+	f := start(t, func(f *fixture) {
+		f.limits.idle = time.Second
+		f.backend.write = func(w coord.Write) (record.Version, error) {
+			defer time.Sleep(f.limits.idle * 3 / 2)
+			return f.backend.Backend.Write(w)
+		}
+	})
+	for _, body := range []string{"", "content"} {
+		put := f.reply(f.server.Client().Do(f.signed(http.MethodPut, "/files/k", body)))
+		list := f.reply(f.server.Client().Do(f.signed(http.MethodGet, "/files", "")))
+		if put.status != http.StatusOK || list.status != http.StatusOK {
+			t.Errorf("after a PUT of %q with status %d, a listing got %d %s", body, put.status, list.status, list.code)
+		}
+	}
+}
