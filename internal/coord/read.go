@@ -12,31 +12,17 @@ type reader struct {
 	inline inline
 	// displace commits the winner under a new ballot even if it is confirmed.
 	displace bool
-	// rival is the last promise seen above the winner. The reader leaves its round alone until yieldUntil.
-	rival      record.Version
-	yield      time.Duration
-	yieldUntil time.Duration
-}
-
-// firstYield is how long a reader waits for a round under way. It doubles with each new round that the reader sees,
-// so that readers stay out of a contest between writers.
-const firstYield = 20 * time.Millisecond
-
-// stalled reports whether a promise above the winner has stood for so long that the reader must run a round itself.
-func (r *reader) stalled(promise record.Version) bool {
-	now := r.Runtime.Elapsed()
-	if promise != r.rival {
-		r.rival, r.yield = promise, min(max(2*r.yield, firstYield), maxBackOff)
-		r.yieldUntil = now + r.yield
-	}
-	return now >= r.yieldUntil
+	rivalry
 }
 
 // pass returns the winner once it is confirmed, committing it first if it has to.
 func (r *reader) pass() (record.Record, error) {
 	q := question{inline: r.inline, confirm: true}
 	t, err := r.query(q)
-	if err == nil && (r.displace || t.contested() && r.stalled(t.promise)) {
+	if err == nil && (r.displace || t.contested()) {
+		if !r.displace && r.giveWay(r.Runtime, t.promise) {
+			return record.Record{}, errAgain
+		}
 		q = question{inline: fromAll, ballot: r.choose(r.newWriteID(), 0)}
 		t, err = r.query(q)
 	}
@@ -45,15 +31,12 @@ func (r *reader) pass() (record.Record, error) {
 	}
 	winner, confirmed := t.winner, false
 	switch {
-	case !q.ballot.IsZero():
-		if t.promise.Max(winner.Version).Above(q.ballot) {
-			return winner, errBelowPromise
-		}
-		winner.Version = q.ballot
-	case t.contested():
+	case q.ballot.IsZero():
+		confirmed = t.confirmed(r.window)
+	case t.promise.Max(winner.Version).Above(q.ballot):
 		return winner, errBelowPromise
 	default:
-		confirmed = t.confirmed(r.window)
+		winner.Version = q.ballot
 	}
 	if winner.LacksInline() && (r.inline != fromNobody || !confirmed) {
 		r.inline = fromAll

@@ -22,8 +22,9 @@ type writer struct {
 	first record.Version
 	// sent says whether this attempt has sent the value, and not since learned that it lost.
 	sent bool
-	// rounds is set once the write has to go by ballots.
+	// rounds is set while the write has to go by ballots.
 	rounds bool
+	rivalry
 	// replaced is the manifest of the file that the write last saw, if that had one.
 	replaced *record.Manifest
 }
