@@ -10,10 +10,11 @@ COPY internal internal
 ARG VERSION=dev
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /out/usr/local/bin/baton ./cmd/baton \
     && install -d -m 1777 /out/tmp \
-    && install -d -o 65532 -g 65532 -m 700 /out/data
+    && install -d -m 700 /data
 
 FROM scratch
 COPY --from=build /out/ /
+COPY --from=build --chown=65532:65532 /data /data
 COPY LICENSE /
 USER 65532:65532
 ENV BATON_DIR=/data

@@ -37,4 +37,4 @@ reasoning: such a server would acknowledge a lower write on the strength of a re
 
 ## Found and left
 - Reading a route whole starts again if it takes longer than the source keeps its change log (an hour).
-- On a device with no space at all, SIGTERM can wait for ever on a queued write.
+- On a device with no space at all, SIGTERM could wait for ever on a queued write. `stopping.md` has the later fix.

@@ -22,7 +22,8 @@ export function brief(ms) {
 export function span(ms) {
   const s = Math.max(1, Math.round(ms / 1000));
   if (s < 100) return `${s} s`;
-  if (s < 3600) return `${Math.floor(s / 60)} min ${s % 60} s`;
+  if (s < 600) return `${Math.floor(s / 60)} min ${s % 60} s`;
+  if (s < 3600) return `${Math.floor(s / 60)} min`;
   if (s < 48 * 3600) return `${Math.floor(s / 3600)} h ${Math.floor(s / 60) % 60} min`;
   return `${Math.round(s / 86400)} days`;
 }

@@ -136,7 +136,7 @@ export class Plot {
   rate(samples) {
     const runs = this.#runs(samples, () => true);
     const most = runs.flat().reduce((most, s) => Math.max(most, s.rate), 10);
-    const step = 10 ** Math.floor(Math.log10(most)), highest = Math.ceil(most / step) * step;
+    const step = 10 ** Math.floor(Math.log10(most)) / 2, highest = Math.ceil(most / step) * step;
     const y = rate => 10 + (this.height - 11) * (1 - rate / highest);
     this.#level(count(highest), y(highest));
     this.#line(runs, 'p99', s => y(s.rate), true);
