@@ -2,8 +2,12 @@ package peers
 
 import "time"
 
-// cutOffAfter is well past the time in which one of many servers would answer.
-const cutOffAfter = 250 * time.Millisecond
+const (
+	// cutOffAfter is well past the time in which one of many servers would answer.
+	cutOffAfter = 250 * time.Millisecond
+	// cutOffFor ends the verdict of a server that has stopped asking, which would otherwise never get clients again.
+	cutOffFor = 5 * time.Second
+)
 
 // silence follows the calls to other servers since the last answer from any.
 type silence struct {
@@ -11,10 +15,11 @@ type silence struct {
 	servers int           // how many have been asked in it
 	wide    bool          // they are so many that the fault is probably here
 	since   time.Duration // when it became wide
+	last    time.Duration // of the calls
 }
 
 func (s *silence) asked(k *peer, now time.Duration, known int) {
-	if k.askedIn == s.number+1 {
+	if s.last = now; k.askedIn == s.number+1 {
 		return
 	}
 	k.askedIn = s.number + 1
@@ -30,5 +35,5 @@ func (p *Peers) CutOff() bool {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.silence.wide && now-p.silence.since >= cutOffAfter
+	return p.silence.wide && now-p.silence.since >= cutOffAfter && now-p.silence.last < cutOffFor
 }
