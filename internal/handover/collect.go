@@ -44,6 +44,9 @@ func (h *Handover) catchUp(p *page, digests []record.Digest) error {
 // lacking returns the digests that show something higher than this server has.
 func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
 	for _, d := range pace.Gently(h.Peers.Pacer, digests) {
+		if p.overtaken() {
+			return nil, errYield
+		}
 		i, ok := p.place(d.Key)
 		if !ok {
 			continue
@@ -80,7 +83,7 @@ func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
 		if rest := h.Peers.Pacer.Rest(h.Runtime.Elapsed() - began); rest > 0 {
 			p.source.wake.Wait(rest)
 		}
-		if next, _, _ := h.nextPage(p.source); len(keys) > 0 && (h.Tasks.Stopped() || next != nil && next.request.Pull) {
+		if len(keys) > 0 && (h.Tasks.Stopped() || p.overtaken()) {
 			return errYield
 		}
 	}

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"math"
 	"slices"
 
 	"baton.example/baton/internal/config"
@@ -30,6 +31,8 @@ type duty struct {
 	heard  []config.Voter   // the sources that have been read to the end
 	merged record.Seq       // where our own log stood once a finishing duty had heard both other owners
 	ended  bool
+	// turn orders the pulls. It is last until the route's fence has risen.
+	turn uint64
 }
 
 // onlyTracks reports whether this server reads a source for the cursor alone, and must take nothing from it.
@@ -63,7 +66,7 @@ func (h *Handover) assign(id config.RouteID) {
 	h.Peers.Opened(w)
 	d := &duty{
 		terms:  terms{under: wire.NewUnder(r, w)},
-		opened: w.Num, owners: w.Owners, sources: h.partners(r, w),
+		opened: w.Num, owners: w.Owners, sources: h.partners(r, w), turn: math.MaxUint64,
 	}
 	if len(d.sources) == 0 {
 		h.replace(id, old, nil)
@@ -147,6 +150,9 @@ func (h *Handover) replace(id config.RouteID, old, d *duty) {
 		for _, server := range d.sources {
 			s := h.source(server)
 			s.links.Set(id, &link{duty: d})
+			if d.stage == pulling {
+				s.pullWaits.Store(true)
+			}
 			s.wake.Notify()
 		}
 	}

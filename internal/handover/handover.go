@@ -17,7 +17,6 @@ import (
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
 	"baton.example/baton/internal/owner"
-	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
@@ -91,16 +90,23 @@ func (h *Handover) Start() {
 
 // plan keeps the duties up to date. It looks only at routes that have changed or whose next window has opened.
 func (h *Handover) plan() {
-	for !h.Tasks.Stopped() {
+	var turn uint64
+	for stint := h.Peers.Pacer.Begin(); !h.Tasks.Stopped(); {
 		wait := h.noteStarts()
 		changed := h.Changed.take()
-		for _, id := range pace.Gently(h.Peers.Pacer, changed) {
+		for _, c := range changed {
 			h.mu.Lock()
-			h.assign(id)
+			h.assign(c.route)
+			if d, _ := h.duties.Get(c.route); d != nil && c.fenced {
+				turn++
+				d.turn = min(d.turn, turn)
+			}
 			h.mu.Unlock()
+			stint.Step()
 		}
 		if len(changed) == 0 {
 			h.Changed.signal.Wait(wait)
+			stint = h.Peers.Pacer.Begin()
 		}
 	}
 }
@@ -121,30 +127,4 @@ func (h *Handover) noteStarts() time.Duration {
 		h.starts.Delete(next)
 		h.Changed.Add(next.route)
 	}
-}
-
-// Changes collects the routes whose duty must be worked out again.
-type Changes struct {
-	signal env.Signal
-	mu     sync.Mutex
-	routes btree.Set[config.RouteID]
-}
-
-// NewChanges returns an empty set.
-func NewChanges(tasks *env.Group) *Changes { return &Changes{signal: tasks.NewSignal()} }
-
-// Add never blocks, and may be called under any lock.
-func (c *Changes) Add(id config.RouteID) {
-	c.mu.Lock()
-	c.routes.Insert(id)
-	c.mu.Unlock()
-	c.signal.Notify()
-}
-
-func (c *Changes) take() []config.RouteID {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	ids := c.routes.Keys()
-	c.routes.Clear()
-	return ids
 }

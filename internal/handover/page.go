@@ -18,15 +18,19 @@ import (
 type page struct {
 	source *source
 	boot   config.Version // of the source, when it showed the digests
-	// links, request.Routes and verdicts line up. A verdict turns bad when the route's answer must be discarded.
+	// links, spans, request.Routes and verdicts line up. A verdict turns bad when the route's answer must be discarded.
 	links    []*link
 	request  wire.Scan
 	verdicts []wire.ScanVerdict
 	config   *config.Config
-	index    map[config.RouteID]int
+	spans    []record.Span
+	byBucket map[record.BucketID][]int // places in links
 }
 
 var errMalformed = errors.New("the answer does not match the request")
+
+// overtaken reports whether the page should give way to a pull.
+func (p *page) overtaken() bool { return !p.request.Pull && p.source.pullWaits.Load() }
 
 // read runs a page. Cursors move only at its end, when all that it brought is synced.
 func (h *Handover) read(p *page) error {
@@ -58,20 +62,24 @@ func (h *Handover) read(p *page) error {
 
 // prepare fills in the request. A pull's own fence is synced before it asks anyone (rule 5).
 func (h *Handover) prepare(p *page) error {
-	p.config, p.index = h.Feed.Current(), make(map[config.RouteID]int, len(p.links))
+	p.config, p.byBucket = h.Feed.Current(), make(map[record.BucketID][]int, len(p.links))
 	candidates := p.links
 	p.links = nil
 	var tickets []*store.Ticket
 	for _, l := range pace.Gently(h.Peers.Pacer, candidates) {
+		if p.overtaken() {
+			return errYield
+		}
 		u := l.duty.under
 		ticket := h.Owner.Prepare(u, p.request.Pull)
-		if ticket == nil {
+		r := p.config.Route(u.Route)
+		if ticket == nil || r == nil {
 			h.mu.Lock()
 			h.setBack(l)
 			h.mu.Unlock()
 			continue
 		}
-		p.index[u.Route] = len(p.links)
+		p.byBucket[r.Span.Bucket], p.spans = append(p.byBucket[r.Span.Bucket], len(p.links)), append(p.spans, r.Span)
 		p.links, tickets = append(p.links, l), append(tickets, ticket)
 		if l.cramped = l.cramped && h.Store.Full(); !l.cramped {
 			l.scout = h.Owner.Cursor(u.Route, p.source.id)
@@ -107,12 +115,12 @@ func (p *page) discardUncounted() {
 
 // place returns where in the page a key's route is, if its answer still stands.
 func (p *page) place(k record.Key) (int, bool) {
-	r := p.config.RouteOf(k)
-	if r == nil {
-		return 0, false
+	for _, i := range p.byBucket[k.Bucket] {
+		if p.spans[i].Has(k) {
+			return i, p.verdicts[i].Status == wire.OK
+		}
 	}
-	i, ok := p.index[r.ID]
-	return i, ok && p.verdicts[i].Status == wire.OK
+	return 0, false
 }
 
 // conclude moves the cursors, and decides when each link is next due. One that has more to read rests first.

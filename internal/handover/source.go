@@ -1,7 +1,10 @@
 package handover
 
 import (
+	"cmp"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -20,7 +23,9 @@ const (
 	// scanTimeout is generous for one page, yet short enough that a lost message does not hold up a restart for long.
 	scanTimeout = 2 * time.Second
 	scanRoutes  = 4096
-	warnEvery   = time.Minute
+	// pullRoutes is few enough for the busiest routes to settle well before the rest.
+	pullRoutes = 192
+	warnEvery  = time.Minute
 )
 
 // source is another server whose change log this one follows.
@@ -29,6 +34,8 @@ type source struct {
 	wake  env.Signal
 	links btree.Map[config.RouteID, *link]
 	pulse pulse
+	// pullWaits is set when a pull has begun since the page in hand was put together.
+	pullWaits atomic.Bool
 }
 
 // link is one duty's interest in one source.
@@ -91,6 +98,7 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, best := h.Runtime.Elapsed(), other
+	s.pullWaits.Store(false)
 	var due []*link
 	nextDue = env.Forever
 	s.links.Scan(func(_ config.RouteID, l *link) bool {
@@ -105,11 +113,15 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 			nextDue = min(nextDue, l.due)
 		case kind < best:
 			best, due = kind, append(due[:0], l)
-		case kind == best && len(due) < scanRoutes:
+		case kind == best && (kind != other || len(due) < scanRoutes):
 			due = append(due, l)
 		}
 		return true
 	})
+	if best != other && len(due) > pullRoutes {
+		slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.duty.turn, b.duty.turn) })
+		due = due[:max(pullRoutes, len(due)/16)]
+	}
 	if len(due) > 0 {
 		p = &page{source: s, links: due, request: wire.Scan{Pull: best != other, LookBack: best == newPull}}
 	}

@@ -31,26 +31,41 @@ func (p *Pacer) Breath(worked time.Duration) time.Duration {
 	return max(p.breathUntil-now, 0)
 }
 
-// Gently yields the items, with a Breath after each slice of work. The loop's body should compute rather than wait,
-// and the caller must hold no lock.
+// Stint is a run of background work that computes rather than waits.
+type Stint struct {
+	pacer         *Pacer
+	resumed, left time.Duration
+	steps         int
+}
+
+// Begin starts a stint.
+func (p *Pacer) Begin() Stint { return Stint{pacer: p, resumed: p.rt.Elapsed(), left: loopRest} }
+
+// Step follows each small piece of work, and takes a Breath after each slice. The caller must hold no lock.
+func (s *Stint) Step() {
+	if s.steps++; s.left <= 0 || s.steps%stepsPerLook != 0 {
+		return
+	}
+	rt := s.pacer.rt
+	if worked := rt.Elapsed() - s.resumed; worked >= slice {
+		// More than a slice or two means that the task was kept waiting, which cost nobody anything.
+		if rest := min(s.pacer.Breath(min(worked, 2*slice)), s.left); rest > 0 {
+			env.Sleep(rt, rest)
+			s.left -= rest
+		}
+		s.resumed = rt.Elapsed()
+	}
+}
+
+// Gently yields the items, as the steps of one stint.
 func Gently[T any](p *Pacer, items []T) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
-		resumed, left := p.rt.Elapsed(), loopRest
+		stint := p.Begin()
 		for i, item := range items {
 			if !yield(i, item) {
 				return
 			}
-			if left <= 0 || i%stepsPerLook != stepsPerLook-1 {
-				continue
-			}
-			if worked := p.rt.Elapsed() - resumed; worked >= slice {
-				// More than a slice or two means that the task was kept waiting, which cost nobody anything.
-				if rest := min(p.Breath(min(worked, 2*slice)), left); rest > 0 {
-					env.Sleep(p.rt, rest)
-					left -= rest
-				}
-				resumed = p.rt.Elapsed()
-			}
+			stint.Step()
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (s *Server) Boot() error {
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
-		Fenced: r.changed.Add, Progressed: reporter.Notify,
+		Fenced: r.changed.Fenced, Progressed: reporter.Notify,
 	})
 	if err != nil {
 		return err

@@ -19,14 +19,14 @@ import (
 // Fault is what happens to one server at the boundary.
 type Fault string
 
-// The faults.
+// The faults. Plain clients use only the other servers, unless they are mixed with routing ones.
 const (
 	NoFault Fault = "none"
-	Kill    Fault = "kill" // SIGKILL, and a restart after the outage
-	// With these, plain clients use only the other servers. The last two need a build with the tag "inject".
-	Pause Fault = "pause" // SIGSTOP for the outage
-	Cut   Fault = "cut"   // it is cut off from the cluster, but not from clients
-	Slow  Fault = "slow"  // its disk is 100 times slower
+	Kill    Fault = "kill"  // SIGKILL, and a restart after the outage
+	Pause   Fault = "pause" // SIGSTOP for the outage
+	// These two need a build with the tag "inject".
+	Cut  Fault = "cut"  // it is cut off from the cluster, but not from clients
+	Slow Fault = "slow" // its disk is 100 times slower
 )
 
 // Options describe a storm.
@@ -108,7 +108,7 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	defer hangUp()
 	target := Target(cluster, o.Client)
-	if o.Fault != NoFault && o.Fault != Kill && o.Client == bench.Plain {
+	if o.Fault != NoFault && o.Client == bench.Plain {
 		target.Endpoints = slices.DeleteFunc(target.Endpoints, func(e string) bool { return e == cluster.Process(victim).Endpoint })
 	}
 	b, err := bench.New(target, o.Workload)
