@@ -9,14 +9,25 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-// body streams a range of a file's blobs, fetching each chunk while the one before it is being written.
+// readAhead is how many chunks are on their way while one is being written. The front end budgets for one more.
+const readAhead = 3
+
+// body streams a range of a file's blobs.
 type body struct {
 	*op
 	blobs []record.Blob
 	stamp record.WindowNum
-	// The bytes not yet fetched start at offset in blobs[0], and there are left of them.
+	// The bytes not yet asked for start at offset in blobs[0], and there are left of them.
 	offset, left int64
+	asked        []*piece // in order
 	inHand       []byte
+}
+
+// piece is the part of one chunk that a body needs.
+type piece struct {
+	peers.Piece
+	download *peers.Download // nil if it was in the cache
+	data     []byte
 }
 
 // open returns a range of a record's bytes, with the first chunk fetched.
@@ -28,39 +39,41 @@ func (o *op) open(r *record.Record, offset, length int64) (io.WriterTo, error) {
 		return bytes.NewReader(r.Inline[offset : offset+length]), nil
 	}
 	b := &body{op: o, blobs: r.Blobs, stamp: r.Stamp, offset: offset, left: length}
-	return b, b.receive(b.fetch())
+	b.askAhead()
+	return b, b.receive()
 }
 
-// arrival is a chunk that is in hand, or else on its way.
-type arrival struct {
-	data     []byte
-	download *peers.Download
-}
-
-func (b *body) index() uint32 { return uint32(b.offset / record.ChunkSize) }
-
-func (b *body) fetch() arrival {
-	for b.offset >= b.blobs[0].Size {
-		b.offset, b.blobs = b.offset-b.blobs[0].Size, b.blobs[1:]
+func (b *body) askAhead() {
+	for b.left > 0 && len(b.asked) < readAhead {
+		for b.offset >= b.blobs[0].Size {
+			b.offset, b.blobs = b.offset-b.blobs[0].Size, b.blobs[1:]
+		}
+		p := &piece{Piece: peers.WholeChunk(b.key, b.blobs[0], uint32(b.offset/record.ChunkSize))}
+		p.From = b.offset % record.ChunkSize
+		p.To = min(p.To, p.From+b.left)
+		if chunk := b.cache.get(p.Piece); chunk != nil {
+			p.data = chunk[p.From:p.To]
+		} else {
+			b.download(p)
+		}
+		b.offset, b.left, b.asked = b.offset+p.To-p.From, b.left-(p.To-p.From), append(b.asked, p)
 	}
-	if data := b.cache.get(b.blobs[0], b.index()); data != nil {
-		return arrival{data: data}
-	}
-	return arrival{download: b.Peers.Download(b.key, b.blobs[0], b.index(), b.holders(), b.chain.Keepers(b.stamp))}
 }
 
-func (b *body) receive(a arrival) (err error) {
-	chunk := a.data
-	if a.download != nil {
-		if chunk, _, err = a.download.Wait(); err != nil {
+func (b *body) download(p *piece) {
+	p.download = b.Peers.Download(p.Piece, b.holders(), b.chain.Keepers(b.stamp))
+}
+
+// receive takes the next piece in hand.
+func (b *body) receive() (err error) {
+	p := b.asked[0]
+	if p.download != nil {
+		if p.data, _, err = p.download.Wait(); err != nil {
 			return err
 		}
-		b.cache.put(b.blobs[0], b.index(), chunk)
+		b.cache.put(p.Piece, p.data)
 	}
-	chunk = chunk[b.offset%record.ChunkSize:]
-	b.inHand = chunk[:min(int64(len(chunk)), b.left)]
-	b.offset += int64(len(b.inHand))
-	b.left -= int64(len(b.inHand))
+	b.inHand, b.asked[0], b.asked = p.data, nil, b.asked[1:]
 	return nil
 }
 
@@ -68,20 +81,17 @@ func (b *body) receive(a arrival) (err error) {
 func (b *body) WriteTo(w io.Writer) (written int64, err error) {
 	b.bucket = "" // a new bucket of the same name does not have these bytes
 	for {
-		var next arrival
-		more := b.left > 0
-		if more {
-			next = b.fetch()
-		}
+		b.askAhead()
 		n, err := w.Write(b.inHand)
-		if written += int64(n); err != nil || !more {
+		if written += int64(n); err != nil || len(b.asked) == 0 {
 			return written, err
 		}
-		if b.receive(next) != nil {
-			b.progressed()
-			if err := b.run(func() error { return b.receive(b.fetch()) }); err != nil {
-				return written, err
-			}
+		if b.receive() == nil {
+			continue
+		}
+		b.progressed()
+		if err := b.run(func() error { b.download(b.asked[0]); return b.receive() }); err != nil {
+			return written, err
 		}
 	}
 }

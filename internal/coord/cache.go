@@ -3,6 +3,7 @@ package coord
 import (
 	"github.com/maypok86/otter/v2"
 
+	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/record"
 )
 
@@ -29,15 +30,17 @@ func newChunkCache(bytes uint64) *chunkCache {
 	})}
 }
 
-func (c *chunkCache) get(b record.Blob, index uint32) (data []byte) {
-	if c != nil && b.Size <= cachedBlobBytes {
-		data, _ = c.chunks.GetIfPresent(chunkID{b.ID, index})
+// get returns the whole chunk that a piece is part of, or nil.
+func (c *chunkCache) get(p peers.Piece) (data []byte) {
+	if c != nil && p.Blob.Size <= cachedBlobBytes {
+		data, _ = c.chunks.GetIfPresent(chunkID{p.Blob.ID, p.Index})
 	}
 	return data
 }
 
-func (c *chunkCache) put(b record.Blob, index uint32, data []byte) {
-	if c != nil && b.Size <= cachedBlobBytes {
-		c.chunks.Set(chunkID{b.ID, index}, data)
+// put keeps a piece that is a whole chunk.
+func (c *chunkCache) put(p peers.Piece, data []byte) {
+	if c != nil && p.Blob.Size <= cachedBlobBytes && p == peers.WholeChunk(p.Key, p.Blob, p.Index) {
+		c.chunks.Set(chunkID{p.Blob.ID, p.Index}, data)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
@@ -132,7 +133,7 @@ func (h *Handover) fetchKey(k record.Key) error {
 
 // copyChunk fetches a chunk, which keeps its tag.
 func (h *Handover) copyChunk(k record.Key, b record.Blob, index uint32, holders []config.ServerID, likely config.Owners) error {
-	data, tag, err := h.Peers.Download(k, b, index, holders, likely).Wait()
+	data, tag, err := h.Peers.Download(peers.WholeChunk(k, b, index), holders, likely).Wait()
 	if err != nil {
 		return err
 	}

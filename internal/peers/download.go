@@ -17,7 +17,20 @@ const fetchTimeout = 2 * time.Second
 // ErrNoHolder means that no server handed the chunk over. That does not prove that none has it.
 var ErrNoHolder = errors.New("no server supplied the bytes")
 
-// Download is a chunk on its way from the first server that has it.
+// Piece is the bytes [From, To) of one chunk.
+type Piece struct {
+	Key      record.Key
+	Blob     record.Blob
+	Index    uint32
+	From, To int64
+}
+
+// WholeChunk returns a piece that is all of a chunk.
+func WholeChunk(k record.Key, b record.Blob, index uint32) Piece {
+	return Piece{Key: k, Blob: b, Index: index, To: min(record.ChunkSize, b.Size-int64(index)*record.ChunkSize)}
+}
+
+// Download is a piece on its way from the first server that has it.
 type Download struct {
 	peers   *Peers
 	request wire.Request
@@ -27,13 +40,14 @@ type Download struct {
 	waiting int
 }
 
-// Download starts to fetch one chunk of a blob from the holders, of which there is at least one.
+// Download starts to fetch a piece from the holders, of which there is at least one.
 // Those of them that are likely to have it are asked before others that are about as quick.
-func (p *Peers) Download(k record.Key, b record.Blob, index uint32, holders []config.ServerID, likely config.Owners) *Download {
+func (p *Peers) Download(piece Piece, holders []config.ServerID, likely config.Owners) *Download {
+	chunk := wire.Chunk{Key: piece.Key, Blob: piece.Blob.ID, Index: piece.Index}
 	d := &Download{
 		peers: p, box: env.NewMailbox[Answer](p.Runtime), unasked: slices.Clone(holders),
-		request: wire.Request{Fetch: &wire.Fetch{Chunk: wire.Chunk{Key: k, Blob: b.ID, Index: index}}},
-		size:    min(record.ChunkSize, b.Size-int64(index)*record.ChunkSize),
+		request: wire.Request{Fetch: &wire.Fetch{Chunk: chunk, From: uint32(piece.From), To: uint32(piece.To)}},
+		size:    piece.To - piece.From,
 	}
 	p.rank(d.unasked, likely)
 	d.askNext()
@@ -54,7 +68,7 @@ func (d *Download) askNext() {
 	}
 }
 
-// Wait returns the chunk and its blob's tag. It asks one more holder whenever one fails or is slow.
+// Wait returns the piece and its blob's tag. It asks one more holder whenever one fails or is slow.
 func (d *Download) Wait() ([]byte, record.WindowNum, error) {
 	problem := wire.ErrTimeout
 	for d.waiting > 0 {

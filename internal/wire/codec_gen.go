@@ -869,8 +869,8 @@ func (z *Cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fetch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Chunk.Key.MarshalMsg(o)
@@ -884,6 +884,8 @@ func (z *Fetch) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Chunk.Index)
+	o = msgp.AppendUint32(o, z.From)
+	o = msgp.AppendUint32(o, z.To)
 	return
 }
 
@@ -895,8 +897,8 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -924,13 +926,23 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Chunk", "Index")
 		return
 	}
+	z.From, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.To, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fetch) Msgsize() (s int) {
-	s = 1 + 1 + z.Chunk.Key.Msgsize() + z.Chunk.Blob.Msgsize() + msgp.Uint32Size
+	s = 1 + 1 + z.Chunk.Key.Msgsize() + z.Chunk.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

@@ -78,8 +78,11 @@ type Hold struct {
 	Holders []config.ServerID
 }
 
-// Fetch asks for a chunk, which comes back as the Payload with its blob's Tag.
-type Fetch struct{ Chunk Chunk }
+// Fetch asks for the bytes [From, To) of a chunk, which come back as the Payload with their blob's Tag.
+type Fetch struct {
+	Chunk    Chunk
+	From, To uint32
+}
 
 // Scan asks which entries of some routes have changed. One page comes back.
 type Scan struct {
