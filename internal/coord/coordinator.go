@@ -127,11 +127,11 @@ func (o *op) route() error {
 		if !o.pinned {
 			o.floor = o.chain.Floor()
 		}
-		if o.closing || !o.window.Closed && o.window.Num <= o.chain.Settled {
+		if !o.window.Closed || o.closing {
 			return nil
 		}
 		if o.expired() {
-			return fmt.Errorf("%w: the bucket is being handed over or deleted", ErrUnavailable)
+			return fmt.Errorf("%w: the bucket is being deleted", ErrUnavailable)
 		}
 		o.Feed.Await(o.config.Version+1, configWait)
 	}
