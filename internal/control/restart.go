@@ -56,7 +56,7 @@ func (d *draft) renewAfterRestart(r *config.Route) bool {
 		return false
 	}
 	for _, id := range last.Owners {
-		if d.health[id] == up && !last.Counts(id, d.config.Server(id).Lost) && d.passed(r, d.term.servers[id].seen+probation(r)) {
+		if d.health[id] == up && bootedSince(d.config, id, last) && d.passed(r, d.term.servers[id].seen+probation(r)) {
 			d.renewNow(r, false)
 			return true
 		}
@@ -96,8 +96,13 @@ func (d *draft) vouch(r *config.Route, settled record.WindowNum) {
 			if d.health[id] != up || counts(w, id) || !w.Counts(id, d.config.Server(id).Lost) {
 				continue
 			}
-			vouched = append(vouched, id)
-			d.delta.Vouch = append(d.delta.Vouch, config.Vouching{Route: r.ID, Server: id})
+			trouble := slices.ContainsFunc(w.Owners[:], func(other config.ServerID) bool {
+				return other != id && (d.health[other] == down || !counts(w, other))
+			})
+			if trouble || settled < r.Last().Num && d.passed(r, d.term.routes[r.ID].unsettled+stalledAfter) {
+				vouched = append(vouched, id)
+				d.delta.Vouch = append(d.delta.Vouch, config.Vouching{Route: r.ID, Server: id})
+			}
 		}
 	}
 }
