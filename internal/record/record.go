@@ -102,7 +102,7 @@ func (v Version) String() string {
 
 const (
 	// InlineLimit is the size of the largest body that is kept in its record.
-	InlineLimit = 1 << 10
+	InlineLimit = 16 << 10
 	// ChunkSize is the size of every chunk of a blob but the last. It is part of the stored format.
 	ChunkSize = 1 << 20
 )
