@@ -35,8 +35,7 @@ type phase struct {
 	box     *env.Mailbox[peers.Answer]
 	calls   []call
 	// abort, when set, ends a phase that is held up, so that the request queries again.
-	abort      func() bool
-	leastHedge time.Duration
+	abort func() bool
 }
 
 type call struct {
@@ -106,7 +105,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	o := p.op
 	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
 	defer func() { o.Peers.Pacer.Observe(o.Runtime.Elapsed() - began) }()
-	hedge := max(o.Peers.QueryHedge(), p.leastHedge)
+	hedge := o.Peers.QueryHedge()
 	wake := began + hedge
 	for hedged := false; ; {
 		a, ok := p.box.Take(wake - o.Runtime.Elapsed())

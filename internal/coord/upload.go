@@ -96,16 +96,7 @@ func (u *upload) begin() {
 	}
 	chunk := wire.Chunk{Key: u.key, Blob: u.blob.ID, Index: u.blob.Chunks() - 1}
 	u.sendingTo = here
-	owners, data := slices.Clone(u.window.Owners[:]), u.last
-	u.Peers.Rank(owners)
-	u.sending = u.start(owners, 1, func(rank int) wire.Request {
-		stage := &wire.Stage{Chunk: chunk, Tag: here.window}
-		if rank == 0 {
-			stage.Forward = owners[1:]
-		}
-		return wire.Request{Stage: stage, Payload: data}
-	})
-	u.sending.leastHedge = 250 * time.Millisecond
+	u.sending = u.broadcast(wire.Request{Stage: &wire.Stage{Chunk: chunk, Tag: here.window}, Payload: u.last})
 	for _, id := range u.window.Owners {
 		if !slices.Contains(u.visited, id) {
 			u.visited = append(u.visited, id)
@@ -121,13 +112,7 @@ func (u *upload) finish() error {
 	if u.lastIn != here {
 		sending := u.sending
 		u.sending = nil
-		n := 0
-		if err := sending.wait(func(_ config.ServerID, r *wire.Reply) verdict {
-			if n++; r.More || n == config.Quorum {
-				return enough
-			}
-			return needMore
-		}); err != nil {
+		if err := sending.quorum(func(config.ServerID, *wire.Reply) bool { return true }); err != nil {
 			return err
 		}
 		u.lastIn = here

@@ -162,21 +162,6 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	return reply
 }
 
-// stage syncs a chunk while it passes it down the chain.
-func (r *running) stage(s *wire.Stage, data []byte) *wire.Reply {
-	if len(s.Forward) == 0 {
-		return r.owner.Stage(s, data)
-	}
-	next := env.NewMailbox[peers.Answer](r.peers.Runtime)
-	r.peers.Post(next, s.Forward[0], wire.Request{Stage: &wire.Stage{Chunk: s.Chunk, Tag: s.Tag, Forward: s.Forward[1:]}, Payload: data}, time.Second)
-	reply := r.owner.Stage(s, data)
-	if len(s.Forward) > 1 {
-		a, ok := next.Take(time.Second)
-		reply.More = ok && a.Problem() == nil
-	}
-	return reply
-}
-
 func (r *running) dispatch(req *wire.Request) *wire.Reply {
 	switch {
 	case req.Query != nil:
@@ -184,7 +169,7 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 	case req.Commit != nil:
 		return r.owner.Commit(req.Commit)
 	case req.Stage != nil:
-		return r.stage(req.Stage, req.Payload)
+		return r.owner.Stage(req.Stage, req.Payload)
 	case req.Fetch != nil:
 		return r.owner.Fetch(req.Fetch)
 	case req.List != nil:

@@ -4890,8 +4890,8 @@ func (z *Sender) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Chunk.Key.MarshalMsg(o)
@@ -4910,14 +4910,6 @@ func (z *Stage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tag")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Forward)))
-	for za0001 := range z.Forward {
-		o, err = z.Forward[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Forward", za0001)
-			return
-		}
-	}
 	return
 }
 
@@ -4929,8 +4921,8 @@ func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -4963,38 +4955,13 @@ func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tag")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Forward")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Forward) >= int(zb0003) {
-		z.Forward = (z.Forward)[:zb0003]
-	} else {
-		z.Forward = make([]config.ServerID, zb0003)
-	}
-	for za0001 := range z.Forward {
-		bts, err = z.Forward[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Forward", za0001)
-			return
-		}
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stage) Msgsize() (s int) {
-	s = 1 + 1 + z.Chunk.Key.Msgsize() + z.Chunk.Blob.Msgsize() + msgp.Uint32Size + z.Tag.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Forward {
-		s += z.Forward[za0001].Msgsize()
-	}
+	s = 1 + 1 + z.Chunk.Key.Msgsize() + z.Chunk.Blob.Msgsize() + msgp.Uint32Size + z.Tag.Msgsize()
 	return
 }
 

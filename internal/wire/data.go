@@ -67,8 +67,6 @@ type Chunk struct {
 type Stage struct {
 	Chunk Chunk
 	Tag   record.WindowNum
-	// Forward are the servers to pass it on to, in a chain. More in the reply says that the first has synced it too.
-	Forward []config.ServerID
 }
 
 // Hold stages blobs again without sending them: the server fetches some of the chunks that it lacks from Holders,
