@@ -132,8 +132,8 @@ func jobs() map[string]func(*workplace) error {
 	}
 }
 
-// plantTree writes files of all sizes. The large ones are past every client's threshold for parts, but rclone's
-// 200 MiB: only the long form reaches that.
+// plantTree writes files of all sizes. The large one is past every client's threshold for parts but rclone's
+// 200 MiB, which takes -tree 10.
 func plantTree(t *testing.T) (root string, files map[string][]byte) {
 	root, files = t.TempDir(), map[string][]byte{"films/final cut.mov": content(1, *treeScale*21<<20+1)}
 	for i := range 30 * *treeScale {

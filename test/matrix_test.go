@@ -92,6 +92,7 @@ func (tr trial) run(t *testing.T) {
 	victim := map[role]string{
 		oldOwner: old[0], newOwner: heirs[0], coordinator: c.serversBut(slices.Concat(old, heirs)...)[0], controller: c.controller(),
 	}[tr.role]
+	verifyUploads := c.keepUploading(l.hot, c.serversBut(victim))
 	var backup string
 	if tr.fault == oldDisk {
 		backup = c.copyDisk(victim)
@@ -126,6 +127,7 @@ func (tr trial) run(t *testing.T) {
 	if now := c.owners(l.hot); !slices.Equal(now, heirs) {
 		t.Errorf("the hot bucket is with %v, not %v", now, heirs)
 	}
+	verifyUploads()
 	l.serverFails = tr.role != controller
 	l.verifyUnharmed()
 	if tr.role == controller {

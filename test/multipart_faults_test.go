@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/bench"
 )
 
 // Each step of an upload meets other owners, and the servers that took its first part are destroyed on the way.
@@ -61,6 +63,61 @@ func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	c.awaitFloorRise(bucket)
 	must(t, errors.Join(u.expect(bucket, "copy", whole), u.delete(bucket, "copy")))
 	c.awaitUsage(bucket, 0, 0)
+}
+
+// keepUploading makes files in parts through some servers, and copies them, until verify is called. Each upload stays
+// open for a while, so that some span any boundary. A call is tried three times, as SDKs do.
+func (c *cluster) keepUploading(bucket string, servers []string) (verify func()) {
+	var users []user
+	for _, name := range servers {
+		users = append(users, c.user(name))
+	}
+	turn, files := 0, map[string][]byte{}
+	call := func(f func(user) error) (err error) {
+		for range 3 {
+			turn++
+			if err = f(users[turn%len(users)]); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	step := func(n int, open []*upload) ([]*upload, error) {
+		var up *upload
+		err := call(func(u user) (err error) {
+			up, err = u.sendParts(bucket, fmt.Sprint("films/", n), content(n, 20_000))
+			return err
+		})
+		if open = append(open, up); err != nil || len(open) <= 4 {
+			return open, err
+		}
+		key, body := open[0].key, content(n-4, 20_000)
+		files[key], files[key+"-copy"] = body, body
+		err = errors.Join(call(func(u user) error { return u.complete(open[0]) }), call(func(u user) error { return u.copy(bucket, key, key+"-copy") }))
+		if n%2 == 0 {
+			files[key], err = nil, errors.Join(err, call(func(u user) error { return u.delete(bucket, key) }))
+		}
+		return open[1:], err
+	}
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var uploading sync.WaitGroup
+	var failure error
+	uploading.Go(func() {
+		var open []*upload
+		for n := 0; failure == nil && bench.Sleep(ctx, 250*time.Millisecond); n++ {
+			open, failure = step(n, open)
+		}
+	})
+	return func() {
+		cancel()
+		uploading.Wait()
+		if must(c.t, failure); len(files) == 0 {
+			c.t.Error("no upload was completed")
+		}
+		for key, want := range files {
+			must(c.t, users[0].expect(bucket, key, want))
+		}
+	}
 }
 
 // acrossBoundaries calls round again and again, while the bucket goes through two moves of all its owners. At the first

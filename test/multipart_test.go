@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,6 +22,7 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/sigv4"
 )
 
 const minPart = 5 << 20
@@ -79,7 +81,7 @@ func (u user) abort(up *upload) error {
 }
 
 func (u user) copy(bucket, from, to string) error {
-	_, err := u.sdk.CopyObject(u.ctx, &s3.CopyObjectInput{Bucket: &bucket, Key: &to, CopySource: aws.String(bucket + "/" + from)})
+	_, err := u.sdk.CopyObject(u.ctx, &s3.CopyObjectInput{Bucket: &bucket, Key: &to, CopySource: aws.String(bucket + "/" + sigv4.EscapePath(from))})
 	return err
 }
 
@@ -88,6 +90,7 @@ func TestMultipartCalls(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 3})
 	for bucket, test := range map[string]func(*testing.T, user, string){
 		"checksums": testPartChecksums, "refusals": testRefusedCompletes, "listings": testUploadListings, "copies": testPartCopies,
+		"keys": testAnyKey,
 	} {
 		must(t, c.user("s1").createBucket(bucket))
 		t.Run(bucket, func(t *testing.T) { test(t, c.user("s2"), bucket) })
@@ -254,6 +257,30 @@ func testPartCopies(t *testing.T, u user, bucket string) {
 	wantCode(t, "onto itself", "InvalidRequest", u.copy(bucket, "source", "source"))
 	must(t, errors.Join(copyPart(fmt.Sprint("bytes=100-", len(source)-1), "*"), copyPart("bytes=0-99", "*"), u.complete(up), u.copy(bucket, "film", "copy")))
 	must(t, u.expect(bucket, "copy", slices.Concat(source[100:], source[:100])))
+}
+
+func testAnyKey(t *testing.T, u user, bucket string) {
+	keys := []string{"\x00", "\x00\x01", " ", "%2F+&?#", "../a", "/", "a\r\n", "a//b/", strings.Repeat("k", 1023), "ÿu", "\uffff", "\U0010ffff"}
+	var want, got []string
+	for i, key := range keys {
+		up, err := u.sendParts(bucket, key, content(i, 100))
+		must(t, err)
+		must(t, errors.Join(u.complete(up), u.copy(bucket, key, key+"~"), u.expect(bucket, key+"~", content(i, 100))))
+		want = append(want, key, key+"~")
+	}
+	for in, more := (&s3.ListObjectVersionsInput{Bucket: &bucket, EncodingType: "url", MaxKeys: aws.Int32(5)}), true; more && len(got) <= len(want); {
+		page, err := u.sdk.ListObjectVersions(u.ctx, in)
+		must(t, err)
+		for _, v := range page.Versions {
+			key, err := url.PathUnescape(*v.Key)
+			must(t, err)
+			got, in.KeyMarker = append(got, key), &key
+		}
+		more, in.VersionIdMarker = *page.IsTruncated, page.NextVersionIdMarker
+	}
+	if slices.Sort(want); !slices.Equal(got, want) {
+		t.Errorf("listed %.20q, want %.20q", got, want)
+	}
 }
 
 func TestAbandonedUploadsExpire(t *testing.T) {

@@ -2,7 +2,6 @@ package coord
 
 import (
 	"sync/atomic"
-	"time"
 
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/record"
@@ -15,11 +14,6 @@ const (
 	partDeleters = 8
 )
 
-// Expired reports whether an upload has outlived the cluster's setting.
-func Expired(id record.UploadID, now time.Time, expiry time.Duration) bool {
-	return expiry > 0 && now.Sub(id.Created()) > expiry
-}
-
 // Tidy ends an upload that has expired. If the upload has ended, it deletes the parts that its file does not name.
 // Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
 func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
@@ -29,7 +23,7 @@ func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
 		return err
 	}
 	if state.Live {
-		if !Expired(u.ID, c.Runtime.Now(), c.Config().Settings.UploadExpiry) {
+		if !u.ID.Expired(c.Runtime.Now(), c.Config().Settings.UploadExpiry) {
 			return nil
 		}
 		if _, err := m.swap(state.Origin, Write{}); err != nil {

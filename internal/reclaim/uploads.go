@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/record"
 )
 
@@ -93,11 +93,18 @@ func (w *uploadWalk) visit(k record.Key) error {
 	}
 	needed := w.manifest.Names(u.ID, part)
 	if w.open {
-		needed = !coord.Expired(u.ID, w.Runtime.Now(), w.Feed.Current().Settings.UploadExpiry)
+		needed = !u.ID.Expired(w.Runtime.Now(), w.Feed.Current().Settings.UploadExpiry)
 	}
 	if needed || w.tidied {
 		return nil
 	}
 	w.tidied = true
-	return w.Tidy(k.Bucket, u)
+	// Tidy may wait long for a quorum, and may be broken off anywhere. It must not hold up a server that is stopping.
+	outcome := env.NewMailbox[error](w.Runtime)
+	w.Runtime.Go(func() { outcome.Put(w.Tidy(k.Bucket, u)) })
+	for {
+		if err, ended := outcome.Take(tick); ended || w.Tasks.Stopped() {
+			return err
+		}
+	}
 }

@@ -1,0 +1,32 @@
+package record
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+	"unicode/utf8"
+)
+
+func FuzzInternalNames(f *testing.F) {
+	f.Add("a", "a\x00", "\x00\x01\x00\xff", uint16(1), uint64(1))
+	f.Add("\x00\x01", "", "\xffp", uint16(256), uint64(1<<64-1))
+	f.Fuzz(func(t *testing.T, file, other, id string, number uint16, attempt uint64) {
+		Hash(FirstInternal + id) // a name from the wire may be anything
+		if !utf8.ValidString(file) || !utf8.ValidString(other) {
+			return
+		}
+		u, p := Upload{File: file}, Part{Number: number, Attempt: attempt}
+		copy(u.ID[:], id)
+		for name, want := range map[string]Part{u.Name(): {}, u.PartName(p): p} {
+			if gotUpload, got := ParseInternal(name); gotUpload != u || got != want || Hash(name) != Hash(file) || name <= other {
+				t.Errorf("%q is read as %+v and %+v, or is out of place", name, gotUpload, got)
+			}
+		}
+		if file != other && cmp.Compare(u.Name(), Upload{File: other}.Name()) != cmp.Compare(file, other) {
+			t.Errorf("the uploads of %q and %q sort unlike their files", file, other)
+		}
+		if strings.HasPrefix(u.Name(), UploadsPrefix(other)) != strings.HasPrefix(file, other) {
+			t.Errorf("the prefix %q fits only one of %q and its upload", other, file)
+		}
+	})
+}
