@@ -3,9 +3,9 @@ package admission
 import "time"
 
 const (
-	// This many running requests fill the batches of the network and the disk. More only crowd the caches, and set off hedges.
+	// This many running requests fill the batches of the network and the disk. Fewer would leave the cores idle behind a slow disk.
 	runningPerCore            = 16
-	leastRunning, mostRunning = 32, 512
+	leastRunning, mostRunning = 128, 512
 	// While fewer than longQueue wait, nothing is refused. So a closed loop of up to that many clients never is.
 	longQueue = 512
 	// maxWaiting and maxWait bound the queue even when the server is stalled rather than overloaded.

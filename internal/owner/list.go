@@ -12,7 +12,7 @@ const (
 	// maxListed bounds one page of a listing.
 	maxListed = 2000
 	// Stepping over this many entries costs about as much as seeking past them.
-	maxSteps = 12
+	maxSteps = 6
 )
 
 // List answers with a run of the route's synced entries.
