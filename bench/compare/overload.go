@@ -38,9 +38,11 @@ type trial struct {
 func overloadCommand(r *runner) *cobra.Command {
 	o := &overload{runner: r, runs: map[string][]report{}}
 	scenarios := map[string]func(*trial, *cluster) error{
-		"twice": (*trial).twice, "hot": (*trial).hotKey,
-		"clients": func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256") },
-		"flood":   func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2)) },
+		"twice":     func(t *trial, c *cluster) error { return t.twice(c, 4096) },
+		"unbounded": func(t *trial, c *cluster) error { return t.twice(c, 16384) },
+		"hot":       (*trial).hotKey,
+		"clients":   func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256") },
+		"flood":     func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2)) },
 	}
 	cmd := &cobra.Command{
 		Use: "overload STORE...", Short: "Twice the peak load, a noisy bucket, and a hot key", Long: storesHelp, Args: cobra.MinimumNArgs(1),
@@ -48,7 +50,7 @@ func overloadCommand(r *runner) *cobra.Command {
 			steps := []func(*trial, *cluster) error{(*trial).findPeak}
 			for _, name := range o.scenarios {
 				if steps = append(steps, scenarios[name]); scenarios[name] == nil {
-					return fmt.Errorf("--scenarios takes twice, clients, flood and hot, not %q", name)
+					return fmt.Errorf("--scenarios takes twice, unbounded, clients, flood and hot, not %q", name)
 				}
 			}
 			defer func() { o.print(o.size, o.stores, func(name string) string { return flaws(o.runs[name]...) }) }()
@@ -66,7 +68,7 @@ func overloadCommand(r *runner) *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&o.size, "size", "4KiB", "the size of files")
 	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long each load runs")
-	f.StringSliceVar(&o.scenarios, "scenarios", []string{"twice", "clients", "flood", "hot"}, "what to run once the peak is known")
+	f.StringSliceVar(&o.scenarios, "scenarios", []string{"twice", "unbounded", "clients", "flood", "hot"}, "what to run once the peak is known")
 	return cmd
 }
 
@@ -103,16 +105,19 @@ func (t *trial) findPeak(c *cluster) error {
 	return nil
 }
 
-func (t *trial) twice(c *cluster) error {
-	r, err := t.checked(c, "twice", t.arguments(t.duration, t.rate(2)))
+// twice runs for twice as long as the other loads, since a queue that has stopped growing is shed only after 8 s.
+func (t *trial) twice(c *cluster, connections int) error {
+	r, err := t.checked(c, fmt.Sprint("twice", connections), t.arguments(2*t.duration, t.rate(2), fmt.Sprint("--connections=", connections)))
 	if err != nil {
 		return err
 	}
-	t.note("Twice the peak: goodput, % of the peak", 100*r.Rate/t.peak)
-	t.note("Twice the peak: median wait when served, ms", r.Waits.P50)
-	t.note("Twice the peak: p99 wait when served, ms", r.Waits.P99)
-	t.note("Twice the peak: median wait for SlowDown, ms", r.ByKind["shed"].P50)
-	t.note("Twice the peak: most memory of one server, MB", float64(r.ServerMemory)/1e6)
+	name := fmt.Sprintf("Twice the peak, up to %d connections: ", connections)
+	t.note(name+"goodput, % of the peak", 100*r.Rate/t.peak)
+	t.note(name+"calls not sent, %", 100*float64(r.Unsent)/(4*t.duration.Seconds()*t.peak))
+	t.note(name+"p99 wait when served, ms", r.Waits.P99)
+	t.note(name+"median wait for SlowDown, ms", r.ByKind["shed"].P50)
+	t.note(name+"p99 wait for SlowDown, ms", r.ByKind["shed"].P99)
+	t.note(name+"most memory of one server, MB", float64(r.ServerMemory)/1e6)
 	return nil
 }
 

@@ -65,6 +65,7 @@ func benchCommand() *cobra.Command {
 	o.targetFlags(f)
 	f.Float64Var(&o.pace.Rate, "rate", 0, "open loop: requests a second")
 	f.IntVar(&o.pace.Workers, "workers", 128, "closed loop: the number of clients")
+	f.IntVar(&o.pace.Connections, "connections", 4096, "open loop: the most requests in flight")
 	f.BoolVar(&o.pace.Overload, "overload", false, "give each call one attempt, and count SlowDown apart instead of as a failure")
 	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long the load runs")
 	f.DurationVar(&o.boundary, "boundary", 0, "also report the span from 5 s before to 25 s after this time into the load")

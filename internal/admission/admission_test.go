@@ -12,7 +12,7 @@ const second = time.Second
 
 func everyone(share float64) *team { return &team{first: 100, buckets: 200, rate: share * capacity} }
 
-func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T) {
+func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRest(t *testing.T) {
 	for _, buckets := range []flowID{1, 8, 3000} {
 		load := &team{first: 1, buckets: buckets, rate: 0.7 * capacity}
 		m := newModel(load)
@@ -90,6 +90,15 @@ func TestAClosedLoopIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
+	load := &team{first: 1, buckets: 8, clients: 2000}
+	m := newModel(load)
+	m.run(patience + 2*second)
+	if m.run(10 * second); load.refused/10 < int(m.promptRate) || load.refused/10 > int(m.promptRate)+load.clients*int(second/refusalDelay) {
+		t.Fatalf("%d were refused in 10 s", load.refused)
+	}
+}
+
 func TestRequestsThatHangDoNotHoldUpTheRest(t *testing.T) {
 	load := everyone(0.5)
 	load.hangs = 0.2
@@ -103,21 +112,24 @@ func TestAServerThatServesNothingHoldsABoundedQueue(t *testing.T) {
 	load := everyone(0.7)
 	m := newModel(load)
 	m.run(second)
-	m.speed = 0
+	m.speed, load.rate = 0, 2*capacity
 	if m.run(10 * second); load.refused == 0 || m.longestQueue > maxWaiting+longQueue {
 		t.Fatalf("%d were refused, and up to %d waited", load.refused, m.longestQueue)
 	}
 }
 
 func TestANoisyBucketDoesNotDoubleTheOthersWaits(t *testing.T) {
-	for name, noise := range map[string]team{"closed": {clients: 200}, "open": {rate: 2 * capacity}, "just too much": {rate: capacity}} {
+	for name, noise := range map[string]team{"closed": {clients: 200}, "a crowd": {clients: 3000}, "open": {rate: 2 * capacity}, "just too much": {rate: capacity}} {
 		t.Run(name, func(t *testing.T) {
 			noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.1)
 			m := newModel(noisy, quiet)
 			m.run(3 * second)
 			alone := quiet.p99()
 			noisy.clients, noisy.rate = noise.clients, noise.rate
-			m.run(6 * second)
+			m.run(second)
+			if noise.rate == capacity {
+				m.run(5 * second) // it is served in full until the server knows that it cannot be
+			}
 			m.run(10 * second)
 			if quiet.refused > 0 || quiet.p99() > 2*alone || len(noisy.waits) < 10*capacity/2 {
 				t.Errorf("the others' p99 went from %v to %v, and %d were refused; the noisy one got %d", alone, quiet.p99(), quiet.refused, len(noisy.waits))

@@ -17,6 +17,11 @@ const (
 	tenureFactor         = 16
 	minTenure, maxTenure = 20 * time.Millisecond, 2 * time.Second
 
+	// A refusal costs about a third of a small request, so clients that try again at once could leave the server doing
+	// little else. Past promptPerCore a second, each refusal is delayed, which takes its connection out of the race.
+	promptPerCore = 500
+	refusalDelay  = 500 * time.Millisecond
+
 	tick = 50 * time.Millisecond
 )
 
@@ -33,6 +38,7 @@ type door struct {
 	ordinary, restrained lane
 	waitingOf            [flows]uint16
 	flowsWaiting         int
+	promptRate, prompt   float64 // the refusals that may be made at once: a second, and now
 	meanRun              time.Duration
 
 	pressure pressure
@@ -41,7 +47,7 @@ type door struct {
 
 func (d *door) init(cores int, decided func(*Ticket)) {
 	d.decided, d.maxRunning = decided, min(max(runningPerCore*cores, leastRunning), mostRunning)
-	d.noise.unrestrained = d.maxRunning
+	d.noise.unrestrained, d.promptRate = d.maxRunning, float64(promptPerCore*cores)
 }
 
 func (d *door) waiting() int { return d.ordinary.waiting.len + d.restrained.waiting.len }
@@ -71,6 +77,9 @@ func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
 		d.start(t)
 	case d.refuses(flow):
 		d.pressure.refusals++
+		if t.delayed = d.prompt < 1; !t.delayed {
+			d.prompt--
+		}
 	default:
 		t.state = waiting
 		t.lane.waiting.push(t)
@@ -152,10 +161,10 @@ func (d *door) advance(now time.Duration) {
 	if span < tick {
 		return
 	}
-	d.ticked = d.now
+	d.ticked, d.prompt = d.now, min(d.prompt+d.promptRate*span.Seconds(), d.promptRate)
 	before := d.noise.restrained
-	d.pressure.tick(span, d.waiting(), before != 0)
-	d.noise.tick(span, d.restrained.waiting.len, d.pressure.withinCapacity())
+	d.pressure.tick(span, d.waiting()-d.noise.gathered, before != 0)
+	d.noise.tick(span, d.restrained.waiting.len, &d.pressure)
 	if noisy := d.noise.restrained; noisy != before {
 		var next *Ticket
 		for t := d.ordinary.waiting.first; t != nil; t = next {

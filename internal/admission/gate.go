@@ -34,8 +34,11 @@ func (g *Gate) Enter(ctx context.Context, t *Ticket, bucket string) bool {
 	flow, now := flowID(1+maphash.String(g.seed, bucket)%(flows-1)), time.Since(g.epoch)
 	g.mu.Lock()
 	if g.door.arrive(t, flow, now); t.state != waiting {
-		defer g.mu.Unlock()
-		return t.state == running
+		admitted := t.state == running
+		if g.mu.Unlock(); t.delayed {
+			time.Sleep(refusalDelay)
+		}
+		return admitted
 	}
 	t.decided = make(chan struct{})
 	g.keepTicking()

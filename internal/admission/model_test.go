@@ -22,6 +22,7 @@ type model struct {
 	paused  bool   // requests pile up outside
 	outside []*job // those that have
 	working []*job
+	delayed []*job // refusals
 	jobs    map[*Ticket]*job
 	teams   []*team
 
@@ -58,8 +59,11 @@ func newModel(teams ...*team) *model {
 func (m *model) decide(j *job) {
 	switch {
 	case j.state != running:
-		j.team.refused++
-		j.team.busy--
+		if j.team.refused++; j.delayed {
+			m.delayed = append(m.delayed, j)
+		} else {
+			j.team.busy--
+		}
 	case m.rng.Float64() >= j.team.hangs:
 		m.working = append(m.working, j)
 	}
@@ -101,6 +105,9 @@ func (m *model) serve() {
 		} else {
 			m.decide(j)
 		}
+	}
+	for ; len(m.delayed) > 0 && m.clock-m.delayed[0].arrived >= refusalDelay; m.delayed = m.delayed[1:] {
+		m.delayed[0].team.busy--
 	}
 	m.credit = min(m.credit, 1) + m.speed*capacity*step.Seconds()
 	for ; m.credit >= 1 && len(m.working) > 0 && m.clock-m.working[0].started >= transit; m.credit-- {

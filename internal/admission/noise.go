@@ -18,6 +18,8 @@ const (
 	tolerance = 1.25
 
 	firstAllowance = 2
+	// The clients of a closed loop have all joined the queue this long after it is restrained.
+	gathering = 200 * time.Millisecond
 )
 
 // noise finds a flow that makes the others slow, and how many of its requests may run at once without doing so.
@@ -25,6 +27,9 @@ type noise struct {
 	restrained   flowID
 	allowance    int // for the restrained flow: from 1 to unrestrained
 	unrestrained int
+	age          time.Duration // of the restraint
+	// gathered is the backlog that may be a closed loop's. Such a backlog does not grow, so nothing need be done about it.
+	gathered int
 
 	busy     [flows]time.Duration // in this tick
 	total    time.Duration
@@ -50,10 +55,15 @@ func (n *noise) observe(flow flowID, ran, wait time.Duration) {
 }
 
 // tick ends a span. backlog is how many of the restrained flow's requests wait.
-func (n *noise) tick(span time.Duration, backlog int, withinCapacity bool) {
+func (n *noise) tick(span time.Duration, backlog int, p *pressure) {
 	n.findDominant(span)
+	if n.age += span; n.restrained == 0 || p.overloaded() {
+		n.gathered = 0
+	} else if n.age <= gathering {
+		n.gathered = backlog
+	}
 	// Restraint may delay a flow that the server could serve in full, but must not get its requests refused.
-	spared := backlog >= longQueue/2 && withinCapacity
+	spared := backlog >= longQueue+n.gathered && p.withinCapacity()
 	if spared {
 		n.allowance = min(2*n.allowance, n.unrestrained)
 	}
@@ -77,7 +87,7 @@ func (n *noise) tick(span time.Duration, backlog int, withinCapacity bool) {
 	case n.restrained != 0:
 		n.allowance = n.allowance * 2 / 3
 	case hurt && n.streak >= dominantTicks:
-		n.restrained, n.allowance = n.dominant, firstAllowance
+		n.restrained, n.allowance, n.age = n.dominant, firstAllowance, 0
 	case n.usual == 0:
 		n.usual = wait
 	case !hurt || n.dominant == 0:

@@ -22,6 +22,7 @@ type Ticket struct {
 	lane             *lane
 	arrived, started time.Duration
 	prev, next       *Ticket
+	delayed          bool // it was refused on arrival, and must not be told so for refusalDelay
 
 	// These do not change once decided is closed.
 	decided chan struct{}

@@ -15,11 +15,9 @@ import (
 )
 
 const (
-	// maxInFlight bounds an open loop's connections. Past it requests queue, and their waits show that.
+	// maxInFlight bounds an open loop's connections, unless its Pace does. Past it requests queue, and their waits show that.
 	maxInFlight = 4096
-	// An overload must reach the store, and not queue in the generator.
-	maxInOverload = 16384
-	listLimit     = 50
+	listLimit   = 50
 	// Swappers race in groups on one key, which changes after swapsPerKey turns so that the race visits many routes.
 	swapGroup   = 3
 	swapsPerKey = 60
@@ -32,11 +30,17 @@ type Pace struct {
 	Workers  int     // clients that each send a request when their last has been answered
 	MainOnly bool    // leaves out the tricklers and the swappers
 	// Overload gives each call one attempt, and counts those that get SlowDown apart instead of as failures.
+	// So it does with those that find every connection busy, which it does not send.
 	Overload bool
+	// Connections bounds the requests of an open loop that are in flight. Zero means 4,096.
+	Connections int
 }
 
 // Validate names a setting that is out of range.
 func (p Pace) Validate() error {
+	if p.Connections < 0 {
+		return errors.New("the number of connections cannot be negative")
+	}
 	if p.Rate >= 1 && p.Rate <= 1e7 || p.Rate == 0 && p.Workers > 0 && p.Workers <= maxInFlight {
 		return nil
 	}
@@ -56,6 +60,7 @@ type Load struct {
 	stopAt          atomic.Int64 // a time.Duration since began
 	main, side      sync.WaitGroup
 	servers, client *cpuMeter
+	unsent          int
 	maxLag          time.Duration
 
 	done, failed, slowest atomic.Int64
@@ -122,8 +127,12 @@ func (l *Load) dispatch(rate float64) {
 		select {
 		case work <- due:
 		default:
-			if workers == maxInFlight && !l.pace.Overload || workers == maxInOverload {
-				work <- due
+			if workers == cmp.Or(l.pace.Connections, maxInFlight) {
+				if l.pace.Overload {
+					l.unsent++
+				} else {
+					work <- due
+				}
 				break
 			}
 			workers++
@@ -149,7 +158,7 @@ func (l *Load) Stop() *Result {
 	l.stopAt.Store(int64(l.now()))
 	l.stop()
 	l.main.Wait()
-	r := &Result{Began: l.began, Seconds: l.now().Seconds(), MaxLag: milliseconds(l.maxLag), Written: l.bench.Written()}
+	r := &Result{Began: l.began, Seconds: l.now().Seconds(), MaxLag: milliseconds(l.maxLag), Unsent: l.unsent, Written: l.bench.Written()}
 	if done := float64(l.done.Load()); done > 0 {
 		r.Rate = done / r.Seconds
 		r.ServerCPU = float64(l.servers.sample().Microseconds()) / done

@@ -30,6 +30,9 @@ func (r *Result) String() string {
 	for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 		lines = append(lines, fmt.Sprintf("  %d attempts: %s", r.Errors[cause], cause))
 	}
+	if r.Unsent > 0 {
+		lines = append(lines, fmt.Sprintf("  %d calls were not sent: every connection was busy", r.Unsent))
+	}
 	if r.ServerCPU > 0 {
 		lines = append(lines, fmt.Sprintf("servers: %.0f µs of CPU an operation, or %.0f operations a second for each core; the largest held %d MiB",
 			r.ServerCPU, 1e6/r.ServerCPU, r.ServerMemory>>20))

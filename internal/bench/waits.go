@@ -86,9 +86,10 @@ type Result struct {
 	// Rate counts the calls a second that succeeded, apart from trickled and conditional writes.
 	Rate    float64 `json:"ops_per_second"`
 	Failed  int     `json:"failed"`
-	Retries int64   `json:"retries"`       // those of the routing client are not seen
-	Misses  int64   `json:"misses"`        // GETs and HEADs that found no file
-	Written int64   `json:"written_bytes"` // since the run began, the preload included
+	Retries int64   `json:"retries"`          // those of the routing client are not seen
+	Misses  int64   `json:"misses"`           // GETs and HEADs that found no file
+	Unsent  int     `json:"unsent,omitempty"` // calls of an overload that found every connection busy
+	Written int64   `json:"written_bytes"`    // since the run began, the preload included
 	// Errors counts failed attempts by cause, and Failures counts failed calls by "KIND: CAUSE".
 	Failures map[string]int `json:"failures,omitempty"`
 	Errors   map[string]int `json:"errors,omitempty"`
