@@ -85,12 +85,21 @@ func TestQuota(t *testing.T) {
 		t.Errorf("over S3 the usage is %s", text)
 	}
 
-	// Each of these has room when it begins.
-	ask[admin.Quota](c, "quota", "ink", "--bytes", "3MiB", "--files", "none")
-	first, second := c.stalledPut("s1", "ink/first", 2<<20), c.stalledPut("s2", "ink/second", 2<<20)
-	if x, y := first(), second(); x != "" || !strings.Contains(y, over) {
-		t.Errorf("two slow uploads, with room for one: %q and %q", x, y)
+	// Each of these has room when it begins, and those on s1 end together.
+	ask[admin.Quota](c, "quota", "ink", "--bytes", "5MiB", "--files", "none")
+	last := c.stalledPut("s2", "ink/last", 2<<20)
+	var together []func() string
+	for i := range 8 {
+		together = append(together, c.stalledPut("s1", fmt.Sprint("ink/", i), 2<<20))
 	}
+	var group sync.WaitGroup
+	for _, finish := range together {
+		group.Go(func() { finish() })
+	}
+	if group.Wait(); !strings.Contains(last(), over) {
+		t.Error("a slow upload was stored although the room had gone")
+	}
+	c.awaitUsage("ink", 4, 10+4<<20)
 }
 
 // A split bucket is counted through servers that each hold a different part of it.

@@ -112,6 +112,18 @@ func TestKeyCommands(t *testing.T) {
 		t.Errorf("the keys that can read brand are %+v", keys)
 	}
 
+	// The controller may get an order twice, even after the key has been revoked.
+	repeat := func() string {
+		key, err := c.operator.CreateKey(admin.CreateKey{Token: 7, Name: "twice", Read: []string{"moss"}})
+		must(t, err)
+		return key.AccessKey
+	}
+	first, second := repeat(), repeat()
+	ask[admin.Revoked](c, "key", "revoke", first)
+	if late := repeat(); second != first || late == first {
+		t.Errorf("one order made %s and %s, and after the revocation %s", first, second, late)
+	}
+
 	link, err := s3.NewPresignClient(ink.user("s3").sdk).PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: aws.String("ink"), Key: aws.String("file")})
 	must(t, err)
 	follow, err := http.NewRequest(http.MethodGet, link.URL, nil)

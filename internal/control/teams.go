@@ -72,6 +72,8 @@ func describeKey(c *config.Config, k *config.Key) admin.Key {
 			key.Read = append(key.Read, b.Name)
 		}
 	}
+	slices.Sort(key.Read)
+	slices.Sort(key.Write)
 	return key
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
@@ -22,23 +23,15 @@ const (
 	maxMeters  = 1 << 17
 )
 
-// growth is what a write adds to a bucket.
+// growth is what a write adds to a bucket, or the room for that.
 type growth struct{ files, bytes int64 }
 
 func (g growth) within(room growth) bool {
 	return g.files <= max(room.files, 0) && g.bytes <= max(room.bytes, 0)
 }
 
+func (g growth) plus(o growth) growth  { return growth{g.files + o.files, g.bytes + o.bytes} }
 func (g growth) minus(o growth) growth { return growth{g.files - o.files, g.bytes - o.bytes} }
-
-// meter is this server's account of one bucket under one quota.
-type meter struct {
-	quota   config.Quota
-	measure relay[wire.BucketUsage]
-
-	mu        sync.Mutex
-	allowance growth
-}
 
 // meters holds nothing that cannot be measured again.
 type meters struct {
@@ -60,92 +53,141 @@ func (m *meters) of(b *config.Bucket) *meter {
 	return found
 }
 
-func (m *meter) spend(g growth) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	ok := g.within(m.allowance)
-	if ok {
-		m.allowance = m.allowance.minus(g)
-	}
-	return ok
+// meter is this server's account of one bucket under one quota.
+type meter struct {
+	quota   config.Quota
+	measure relay[measurement]
+
+	mu        sync.Mutex
+	allowance growth
+	// Running totals of this server's writes. Any that had not ended when a measurement began may be missing from it.
+	admitted, ended growth
 }
 
-// renew takes this server's part of the room that is left.
-func (m *meter) renew(room growth, servers int) {
-	part := func(room, quota int64) int64 {
-		if quota == 0 {
-			return math.MaxInt64
-		}
-		return min(room, quota/slack) / int64(servers)
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.allowance = growth{part(room.files, m.quota.Files), part(room.bytes, m.quota.Bytes)}
+type measurement struct {
+	wire.BucketUsage
+	ended   growth
+	servers int64
 }
 
-func roomIn(u wire.BucketUsage, q config.Quota) growth {
+func (m *meter) room(seen measurement) growth {
 	left := func(used, quota int64) int64 {
 		if quota == 0 {
 			return math.MaxInt64 / 2
 		}
 		return quota - used
 	}
-	return growth{left(u.Files, q.Files), left(u.Bytes, q.Bytes)}
+	return growth{left(seen.Files, m.quota.Files), left(seen.Bytes, m.quota.Bytes)}
 }
 
-func (o *op) measureFor(m *meter) wire.BucketUsage {
-	c, id := o.Coordinator, o.key.Bucket
-	return m.measure.await(c.Runtime, func() wire.BucketUsage {
-		cfg := c.Feed.Current()
-		if b := cfg.Bucket(id); b != nil {
-			return c.measure(cfg, []*config.Bucket{b}, quotaGrace)[0]
+// spend admits a write out of the allowance.
+func (m *meter) spend(g growth) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	ok := g.within(m.allowance)
+	if ok {
+		m.allowance, m.admitted = m.allowance.minus(g), m.admitted.plus(g)
+	}
+	return ok
+}
+
+// admit admits a write by a measurement, and makes this server's part of the room that is left its allowance.
+func (m *meter) admit(g growth, seen measurement) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	room := m.room(seen).minus(m.admitted.minus(seen.ended))
+	ok := g.within(room)
+	if ok {
+		room, m.admitted = room.minus(g), m.admitted.plus(g)
+	}
+	part := func(room, quota int64) int64 {
+		if quota == 0 {
+			return room
 		}
-		return wire.BucketUsage{}
+		return min(room, quota/slack) / seen.servers
+	}
+	m.allowance = growth{part(room.files, m.quota.Files), part(room.bytes, m.quota.Bytes)}
+	return ok
+}
+
+// charge is the room that a write holds until it ends. The zero charge holds none.
+type charge struct {
+	meter *meter
+	growth
+}
+
+func (c charge) end() {
+	if m := c.meter; m != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.ended = m.ended.plus(c.growth)
+	}
+}
+
+func (c *Coordinator) measureFor(m *meter, id record.BucketID) measurement {
+	return m.measure.await(c.Runtime, func() measurement {
+		cfg := c.Feed.Current()
+		m.mu.Lock()
+		seen := measurement{ended: m.ended, servers: int64(cfg.ServerCount())}
+		m.mu.Unlock()
+		if b := cfg.Bucket(id); b != nil {
+			seen.BucketUsage = c.measure(cfg, []*config.Bucket{b}, quotaGrace)[0]
+		}
+		return seen
 	})
 }
 
-// checkQuota decides whether a file, upload or part of this size may take the key's place.
-// It goes by the owners' counts, which move with the records, so it depends on no control plane and keeps no state
-// that a handover or restart could lose.
-func (o *op) checkQuota(size int64) error {
-	b := o.Feed.Current().Bucket(o.key.Bucket)
+// takeRoom holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
+// so it depends on no control plane and keeps no state that a handover or restart could lose.
+func (w *writer) takeRoom() (charge, error) {
+	// Neither a delete, nor a Complete, nor a change to an upload's record adds anything.
+	if w.Body == nil || w.If != nil && record.Internal(w.key.Name) {
+		return charge{}, nil
+	}
+	b := w.Feed.Current().Bucket(w.key.Bucket)
 	if b == nil || b.Quota == (config.Quota{}) {
-		return nil
+		return charge{}, nil
 	}
-	m, wanted := o.meters.of(b), growth{1, size}
-	if record.IsPart(o.key.Name) {
-		wanted.files = 0
+	c := charge{w.meters.of(b), growth{1, w.Size}}
+	if record.IsPart(w.key.Name) {
+		c.files = 0
 	}
-	if m.spend(wanted) {
-		return nil
+	if c.meter.spend(c.growth) {
+		return c, nil
 	}
-	usage := o.measureFor(m)
-	if usage.Certainty == wire.Unknown {
-		// A read waits for the owners as the write would. If they serve and still cannot count, the quota gives way.
-		if _, err := o.Confirmed(o.key, patience); err != nil {
-			return err
-		}
-		if usage = o.measureFor(m); usage.Certainty == wire.Unknown {
-			return nil
-		}
+	defer w.progressed()
+	return w.measureRoom(c)
+}
+
+func (w *writer) measureRoom(c charge) (charge, error) {
+	m := c.meter
+	seen := w.measureFor(m, w.key.Bucket)
+	if seen.Certainty != wire.Unknown && m.admit(c.growth, seen) {
+		return c, nil
 	}
-	room := roomIn(usage, b.Quota)
-	m.renew(room.minus(wanted), o.Feed.Current().ServerCount())
-	if wanted.within(room) {
-		return nil
-	}
-	present, err := o.Confirmed(o.key, patience)
+	// Only the difference counts. If no owner has answered, this read also waits for them, as the write would.
+	present, err := w.Confirmed(w.key, patience)
 	if err != nil {
-		return err
+		return charge{}, err
 	}
 	if present.Live {
-		wanted = wanted.minus(growth{1, present.Size})
+		c.growth = growth{0, max(c.bytes-present.Size, 0)}
 	}
-	switch {
-	case wanted.within(room):
-		return nil
-	case wanted.files > max(room.files, 0):
-		return fmt.Errorf("%w: it holds %d files, and may hold %d", ErrOverQuota, usage.Files, b.Quota.Files)
+	if seen.Certainty == wire.Unknown {
+		seen = w.measureFor(m, w.key.Bucket)
 	}
-	return fmt.Errorf("%w: it holds %d bytes, this write adds %d, and it may hold %d", ErrOverQuota, usage.Bytes, wanted.bytes, b.Quota.Bytes)
+	for w.progressed(); seen.Certainty != wire.Unknown; seen = w.measureFor(m, w.key.Bucket) {
+		switch room := m.room(seen); {
+		case m.admit(c.growth, seen):
+			return c, nil
+		case c.files > max(room.files, 0):
+			return charge{}, fmt.Errorf("%w: it holds %d files, and may hold %d", ErrOverQuota, seen.Files, m.quota.Files)
+		case !c.within(room):
+			return charge{}, fmt.Errorf("%w: it holds %d bytes, this write adds %d, and it may hold %d", ErrOverQuota, seen.Bytes, c.bytes, m.quota.Bytes)
+		case w.expired():
+			return charge{}, fmt.Errorf("%w: other writes hold the rest of the quota", ErrUnavailable)
+		}
+		env.Sleep(w.Runtime, quotaGrace) // the writes that are in the way may fail, or may have been counted twice
+	}
+	return charge{}, nil // the owners serve but cannot count, so the quota gives way
 }

@@ -58,7 +58,12 @@ func (w *writer) write() (record.Version, error) {
 
 // conclude commits the value, whose body has been taken.
 func (w *writer) conclude() (record.Version, error) {
-	err := w.run(w.pass)
+	room, err := w.takeRoom()
+	if err != nil {
+		return record.Version{}, err
+	}
+	defer room.end()
+	err = w.run(w.pass)
 	switch {
 	case err == nil:
 		if w.replaced != nil {
@@ -93,7 +98,8 @@ func (w *writer) takeBody() (err error) {
 	}
 	if w.Size > record.ChunkSize {
 		// This only spares the upload. The check that counts comes after the body, which may take hours.
-		if err := w.checkQuota(w.Size); err != nil {
+		room, err := w.takeRoom()
+		if room.end(); err != nil {
 			return err
 		}
 	}
@@ -108,9 +114,6 @@ func (w *writer) takeBody() (err error) {
 	}
 	w.value.Live, w.value.Size = true, w.Size
 	w.value.Meta, err = w.Describe()
-	if err == nil {
-		err = w.checkQuota(w.Size)
-	}
 	w.progressed()
 	return err
 }
