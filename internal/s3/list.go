@@ -192,10 +192,13 @@ func (q *request) listObjectsV2() error {
 		XMLName               xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListBucketResult"`
 		KeyCount              int
 		StartAfter            exactText `xml:",omitempty"`
-		ContinuationToken     string    `xml:",omitempty"`
-		NextContinuationToken string    `xml:",omitempty"`
+		ContinuationToken     *string
+		NextContinuationToken string `xml:",omitempty"`
 		objectList
-	}{KeyCount: w.count(), StartAfter: l.encode(after), ContinuationToken: token, objectList: *l}
+	}{KeyCount: w.count(), StartAfter: l.encode(after), objectList: *l}
+	if q.query.Has("continuation-token") {
+		result.ContinuationToken = &token
+	}
 	if w.truncated {
 		result.NextContinuationToken = pageToken(w.from)
 	}
