@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
+	"net/mail"
 	"strconv"
 	"strings"
 	"time"
@@ -153,8 +154,8 @@ func parseClaim(h http.Header, query Query) (claim, error) {
 		}
 	}
 	if c.stamp == "" {
-		if date, err := http.ParseTime(h.Get("Date")); err == nil {
-			c.stamp = date.Format(timeFormat)
+		if date, err := mail.ParseDate(h.Get("Date")); err == nil { // botocore writes the zone as -0000
+			c.stamp = date.UTC().Format(timeFormat)
 		}
 	}
 	if c.payload == "" {

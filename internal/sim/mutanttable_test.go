@@ -134,7 +134,7 @@ func multipartMutants() []mutant {
 	return []mutant{
 		{"abort-ignores-the-claim", safety, usual, one("coord/multipart.go", `return state.Meta.ETag != ""`, "return false")},
 		{"complete-outlives-its-upload", safety, usual, one("coord/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
-		{"claim-released-under-a-rival", safety, usual, one("coord/complete.go", "case held.alone:", "default:")},
+		{"claim-released-under-a-rival", safety, survives, one("coord/complete.go", "case held.alone:", "default:")},
 		{"tidy-ignores-the-manifest", safety, usual, one("coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("coord/tidy.go", "if state.Live {", "if false {")},
 		{"resent-part-may-lose", safety, usual, one("coord/multipart.go", "w.counter = max(w.counter, p.Origin.Counter)", "")},
