@@ -14,7 +14,11 @@ import (
 	"baton.example/baton/internal/durable"
 )
 
-const loopbackYears = 10
+const (
+	// LoopbackDomain has buckets under it in a loopback certificate. Clients refuse a wildcard straight under localhost.
+	LoopbackDomain = "s3.localhost"
+	loopbackYears  = 10
+)
 
 // IssueLoopback writes a pair for this machine's loopback names, and the authority that signed it. The authority's own
 // key is thrown away, so whoever trusts it trusts nothing else.
@@ -35,7 +39,7 @@ func IssueLoopback(f Files, caFile string) error {
 	}
 	certDER, certErr := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject: pkix.Name{CommonName: "localhost"}, NotBefore: from, NotAfter: until,
-		DNSNames: []string{"localhost", "s3.localhost", "*.s3.localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		DNSNames: []string{"localhost", LoopbackDomain, "*." + LoopbackDomain}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}, ca, key.Public(), caKey)
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)

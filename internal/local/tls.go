@@ -18,7 +18,7 @@ func (c *Cluster) useTLS(dir string) {
 	for i := range c.Servers {
 		p := &c.Servers[i]
 		p.Endpoint = "https" + p.Endpoint[len("http"):]
-		p.Command = append(p.Command, "--tls-cert", files.Cert, "--tls-key", files.Key)
+		p.Command = append(p.Command, "--tls-cert", files.Cert, "--tls-key", files.Key, "--domain", certs.LoopbackDomain)
 	}
 }
 
