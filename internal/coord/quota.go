@@ -20,7 +20,9 @@ const (
 	// All servers together may admit one part in slack of a quota without measuring the bucket again.
 	slack      = 100
 	quotaGrace = 20 * time.Millisecond
-	maxMeters  = 1 << 17
+	// doubtFor is how long a write whose fate depends on which owner is right waits for them to agree.
+	doubtFor  = 2 * time.Second
+	maxMeters = 1 << 17
 )
 
 // growth is what a write adds to a bucket, or the room for that.
@@ -65,7 +67,7 @@ type meter struct {
 }
 
 type measurement struct {
-	wire.BucketUsage
+	usage
 	ended   growth
 	servers int64
 }
@@ -95,7 +97,7 @@ func (m *meter) spend(g growth) bool {
 func (m *meter) admit(g growth, seen measurement) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	room := m.room(seen).minus(m.admitted.minus(seen.ended))
+	room := m.room(seen).minus(seen.doubt).minus(m.admitted.minus(seen.ended))
 	ok := g.within(room)
 	if ok {
 		room, m.admitted = room.minus(g), m.admitted.plus(g)
@@ -131,7 +133,7 @@ func (c *Coordinator) measureFor(m *meter, id record.BucketID) measurement {
 		seen := measurement{ended: m.ended, servers: int64(cfg.ServerCount())}
 		m.mu.Unlock()
 		if b := cfg.Bucket(id); b != nil {
-			seen.BucketUsage = c.measure(cfg, []*config.Bucket{b}, quotaGrace)[0]
+			seen.usage = c.measure(cfg, []*config.Bucket{b}, quotaGrace)[0]
 		}
 		return seen
 	})
@@ -176,8 +178,12 @@ func (w *writer) measureRoom(c charge) (charge, error) {
 	if seen.Certainty == wire.Unknown {
 		seen = w.measureFor(m, w.key.Bucket)
 	}
-	for w.progressed(); seen.Certainty != wire.Unknown; seen = w.measureFor(m, w.key.Bucket) {
-		switch room := m.room(seen); {
+	w.progressed()
+	for began := w.Runtime.Elapsed(); seen.Certainty != wire.Unknown; seen = w.measureFor(m, w.key.Bucket) {
+		if w.Runtime.Elapsed()-began > doubtFor {
+			seen.doubt = growth{}
+		}
+		switch room := m.room(seen).plus(seen.doubt); {
 		case m.admit(c.growth, seen):
 			return c, nil
 		case c.files > max(room.files, 0):
@@ -187,7 +193,7 @@ func (w *writer) measureRoom(c charge) (charge, error) {
 		case w.expired():
 			return charge{}, fmt.Errorf("%w: other writes hold the rest of the quota", ErrUnavailable)
 		}
-		env.Sleep(w.Runtime, quotaGrace) // the writes that are in the way may fail, or may have been counted twice
+		env.Sleep(w.Runtime, quotaGrace) // the writes that are in the way may fail, may have been counted twice, or may have yet to reach an owner
 	}
 	return charge{}, nil // the owners serve but cannot count, so the quota gives way
 }

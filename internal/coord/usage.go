@@ -24,7 +24,7 @@ func (c *Coordinator) Usage(bucket string) (wire.BucketUsage, error) {
 	if err != nil {
 		return wire.BucketUsage{}, err
 	}
-	return c.measure(cfg, []*config.Bucket{b}, measureTimeout)[0], nil
+	return c.measure(cfg, []*config.Bucket{b}, measureTimeout)[0].BucketUsage, nil
 }
 
 // Tally answers an operator.
@@ -41,8 +41,16 @@ func (c *Coordinator) Tally(t *wire.Tally) *wire.Reply {
 		}
 		buckets = append(buckets, b)
 	}
-	reply.Usage = c.measure(cfg, buckets, measureTimeout)
+	for _, u := range c.measure(cfg, buckets, measureTimeout) {
+		reply.Usage = append(reply.Usage, u.BucketUsage)
+	}
 	return reply
+}
+
+// usage has doubt while the owners of a bucket's only route disagree: how far the furthest is from the figure.
+type usage struct {
+	wire.BucketUsage
+	doubt growth
 }
 
 // amount is what one server holds of one route. The store counts by bucket, so a route gets its share of that.
@@ -55,8 +63,8 @@ type reading struct {
 	window record.WindowNum
 }
 
-// measure asks each owner of the buckets once. When every route has been heard of, it gives the other owners only grace.
-func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grace time.Duration) []wire.BucketUsage {
+// measure asks each owner of the buckets once. Once two have answered for every route, it gives the others only grace.
+func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grace time.Duration) []usage {
 	questions, readings := map[config.ServerID]*wire.Measure{}, map[config.RouteID][]reading{}
 	for _, b := range buckets {
 		for _, ref := range b.Routes {
@@ -92,15 +100,15 @@ func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grac
 			break
 		}
 	}
-	usage := make([]wire.BucketUsage, len(buckets))
+	all := make([]usage, len(buckets))
 	for i, b := range buckets {
-		usage[i] = usageOf(cfg, b, readings)
+		all[i] = usageOf(cfg, b, readings)
 	}
-	return usage
+	return all
 }
 
-// credit notes one server's answer, and returns for how many routes it is the first.
-func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer peers.Answer) (first int) {
+// credit notes one server's answer, and returns for how many routes it is the second.
+func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer peers.Answer) (second int) {
 	for _, held := range answer.Reply.Held {
 		for _, reach := range held.Routes {
 			others, asked := readings[reach.Route]
@@ -109,12 +117,12 @@ func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer pe
 			}
 			share := cfg.Route(reach.Route).Span.Share() / held.Share
 			a := amount{float64(held.Files) * share, float64(held.Bytes) * share}
-			if readings[reach.Route] = append(others, reading{a, answer.From, reach.Window}); others == nil {
-				first++
+			if readings[reach.Route] = append(others, reading{a, answer.From, reach.Window}); len(others) == 1 {
+				second++
 			}
 		}
 	}
-	return first
+	return second
 }
 
 // current keeps the amounts of those who own the latest window that any has caught up with. Earlier owners get no more writes.
@@ -131,7 +139,8 @@ func current(r *config.Route, readings []reading) (all []amount) {
 	return all
 }
 
-func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][]reading) wire.BucketUsage {
+func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][]reading) usage {
+	u := usage{BucketUsage: wire.BucketUsage{Name: b.Name, Quota: b.Quota}}
 	var sum amount
 	heard, counted := 0.0, true
 	for _, ref := range b.Routes {
@@ -143,20 +152,21 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][
 		}
 		a, sure := mean(all), len(all) == len(config.Owners{}) && len(r.Planned) == 0 && len(config.OwnersOf(r.Windows)) == len(all)
 		if len(b.Routes) == 1 {
-			a, sure = agreed(all)
+			if a, sure = agreed(all); !sure {
+				u.doubt = furthest(all, a)
+			}
 			sure = sure && r.Last().Owners == r.Window(r.Settled).Owners
 		}
 		sum, heard, counted = amount{sum.files + a.files, sum.bytes + a.bytes}, heard+r.Span.Share(), counted && sure
 	}
-	usage := wire.BucketUsage{Name: b.Name, Quota: b.Quota}
 	if heard == 0 {
-		return usage
+		return u
 	}
-	usage.Files, usage.Bytes, usage.Certainty = int64(math.Round(sum.files/heard)), int64(math.Round(sum.bytes/heard)), wire.Estimated
+	u.Files, u.Bytes, u.Certainty = int64(math.Round(sum.files/heard)), int64(math.Round(sum.bytes/heard)), wire.Estimated
 	if counted {
-		usage.Certainty = wire.Counted
+		u.Certainty = wire.Counted
 	}
-	return usage
+	return u
 }
 
 // agreed is for a bucket of one route. An acknowledged write is on two owners, so any two that agree have it.
@@ -167,6 +177,13 @@ func agreed(all []amount) (amount, bool) {
 		}
 	}
 	return mean(all), false
+}
+
+func furthest(all []amount, from amount) (g growth) {
+	for _, a := range all {
+		g = growth{max(g.files, int64(math.Ceil(math.Abs(a.files-from.files)))), max(g.bytes, int64(math.Ceil(math.Abs(a.bytes-from.bytes))))}
+	}
+	return g
 }
 
 // mean is for a split bucket. A route's share is a guess, but the means add up to a third of all that the servers hold,
