@@ -50,8 +50,6 @@ type Reservation struct {
 	Floor   record.WindowNum
 	At      config.Time
 	Config  config.Version // one that has fixed the version's window
-	// Plain means that its query found nothing that a write must act on: no promise, no manifest and no full disks.
-	Plain bool
 }
 
 // File is the winning record of a key. Users see its Origin as the file's version.

@@ -82,13 +82,11 @@ func (w *writer) conclude() (record.Version, error) {
 func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
 	o := c.newOp(bucket, record.Key{Name: key})
 	err = o.run(func() error {
-		t, err := o.query(question{room: true})
-		if err != nil && !errors.Is(err, ErrFull) { // the write may be a delete
+		if _, err := o.query(question{}); err != nil {
 			return err
 		}
 		version := o.choose(c.newWriteID(), 0)
 		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, At: config.TimeOf(c.Runtime.Now()), Config: o.config.Version}
-		r.Plain = err == nil && !t.contested() && t.winner.Manifest == nil
 		return nil
 	})
 	return r, err
@@ -137,9 +135,6 @@ func (w *writer) pass() error {
 	if w.rounds {
 		return w.round()
 	}
-	if w.queried() {
-		return w.commitPlainly()
-	}
 	t, err := w.query(question{room: w.value.Live && !w.sent, confirm: w.If != nil})
 	if err != nil {
 		return err
@@ -154,18 +149,7 @@ func (w *writer) pass() error {
 		w.rounds = true
 		return errAgain
 	}
-	return w.commitPlainly()
-}
-
-// queried reports whether the reservation's query stands for this pass's. The write is then like any other that was
-// held up between its query and its commit. Beside an upload a query takes no time, and its answer is fresher.
-func (w *writer) queried() bool {
-	r := w.Reserved
-	return r != nil && r.Plain && w.bytes == nil && !w.sent && r.Version.Window == w.window.Num
-}
-
-func (w *writer) commitPlainly() error {
-	err := w.commit()
+	err = w.commit()
 	if errors.Is(err, errBelowPromise) {
 		w.rounds = true
 	}

@@ -13,7 +13,7 @@ import (
 
 // A token is, in base64: its format (1 byte), the reservation's fields in order (big-endian), and an HMAC-SHA256
 // of those bytes and of the bucket and key that it is for. A change to coord.Reservation needs a new format.
-const tokenFormat = 2
+const tokenFormat = 1
 
 func (q *request) reserve() error {
 	reservation, err := q.Backend.Reserve(q.bucket, q.key)
