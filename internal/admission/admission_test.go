@@ -12,23 +12,50 @@ const second = time.Second
 
 func everyone(share float64) *team { return &team{first: 100, buckets: 200, rate: share * capacity} }
 
-func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRest(t *testing.T) {
+// At a tenth of the speed, as with large files, the budget covers every refusal.
+func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T) {
+	const slow = capacity / 10
 	for _, buckets := range []flowID{1, 8, 3000} {
-		load := &team{first: 1, buckets: buckets, rate: 0.7 * capacity}
+		load := &team{first: 1, buckets: buckets, rate: 0.7 * slow}
 		m := newModel(load)
+		m.speed = 0.1
 		m.run(3 * second)
-		load.rate = 2 * capacity
-		if m.run(second); load.refused == 0 {
-			t.Errorf("%d buckets: nothing was refused in the first second", buckets)
+		load.rate = 2 * slow
+		if m.run(2 * second); load.refused == 0 {
+			t.Errorf("%d buckets: nothing was refused in the first two seconds", buckets)
 		}
 		m.run(5 * second)
-		if len(load.waits) < 5*capacity*99/100 || m.longestQueue > 2*longQueue || load.p99() > 110*time.Millisecond {
-			t.Errorf("%d buckets: served %d with a p99 of %v, behind up to %d", buckets, len(load.waits), load.p99(), m.longestQueue)
+		if len(load.waits) < 5*slow*99/100 || m.longestQueue > 2*longQueue || load.delayed > 0 {
+			t.Errorf("%d buckets: served %d behind up to %d, and delayed %d refusals", buckets, len(load.waits), m.longestQueue, load.delayed)
 		}
-		load.rate = 0.7 * capacity
-		m.run(second)
-		if m.run(second); load.refused > 0 || load.p99() > 3*transit {
+		load.rate = 0.7 * slow
+		m.run(4 * second)
+		if m.run(second); load.refused > 0 || load.p99() > 20*transit {
 			t.Errorf("%d buckets: afterwards, %d were refused and the p99 was %v", buckets, load.refused, load.p99())
+		}
+	}
+}
+
+func TestRefusalsKeepToTheirBudget(t *testing.T) {
+	for name, load := range map[string]*team{"a pool": {rate: 2 * capacity, pool: 4000}, "retries at once": {clients: 4000}} {
+		load.first, load.buckets = 1, 8
+		m := newModel(load)
+		m.run(patience + 2*second)
+		m.run(10 * second)
+		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || load.delayed > 0 || len(load.waits) < 99*capacity/10 {
+			t.Errorf("%s: %d were served and %d refused, %d of them late", name, len(load.waits), load.refused, load.delayed)
+		}
+	}
+}
+
+func TestWaitsStayBoundedPastTheBudget(t *testing.T) {
+	for _, speed := range []float64{0.2, 1} {
+		load := everyone(3)
+		m := newModel(load)
+		m.speed = speed
+		m.run(10 * second)
+		if m.run(10 * second); load.delayed == 0 || m.longestQueue > maxWaiting+longQueue || load.p99() > overloadWait+second/2 {
+			t.Errorf("at speed %v: the p99 was %v, behind up to %d", speed, load.p99(), m.longestQueue)
 		}
 	}
 }
@@ -84,18 +111,9 @@ func TestAClosedLoopIsNeverRefused(t *testing.T) {
 	m := newModel(load, flood)
 	m.run(3 * second)
 	flood.rate, m.speed = 0, 0.02 // not even while the server believes that it is overloaded, and is very slow
-	m.run(5 * second)
+	m.run(maxWait + 5*second) // what the flood left behind has gone
 	if m.run(20 * second); load.refused > 0 || len(load.waits) == 0 {
 		t.Fatalf("%d were served and %d refused", len(load.waits), load.refused)
-	}
-}
-
-func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
-	load := &team{first: 1, buckets: 8, clients: 2000}
-	m := newModel(load)
-	m.run(patience + 2*second)
-	if m.run(10 * second); load.refused/10 < int(m.promptRate) || load.refused/10 > int(m.promptRate)+load.clients*int(second/refusalDelay) {
-		t.Fatalf("%d were refused in 10 s", load.refused)
 	}
 }
 

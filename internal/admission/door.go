@@ -17,10 +17,14 @@ const (
 	tenureFactor         = 16
 	minTenure, maxTenure = 20 * time.Millisecond, 2 * time.Second
 
-	// A refusal costs about a third of a small request, so clients that try again at once could leave the server doing
-	// little else. Past promptPerCore a second, each refusal is delayed, which takes its connection out of the race.
-	promptPerCore = 500
-	refusalDelay  = 500 * time.Millisecond
+	// A refusal costs about a third of a small request, so refusing all of an overload could leave time for little else.
+	// The budget for refusals is so many a second for each core, or a share of what is served. Past it, requests wait
+	// instead, which holds back any client whose connections are bounded.
+	refusalsPerCore = 500
+	refusalShare    = 0.2
+	// Once the queue is overloadWait long they are refused after all, but only after a delay, which does the same.
+	overloadWait = 2 * time.Second
+	refusalDelay = 500 * time.Millisecond
 
 	tick = 50 * time.Millisecond
 )
@@ -30,15 +34,15 @@ type lane struct{ waiting, running queue }
 
 // door is the logic of a Gate. It is told the time, and never blocks.
 type door struct {
-	decided    func(*Ticket) // is told when a ticket that had to wait starts or expires
-	maxRunning int
-	now        time.Duration
-	ticked     time.Duration
+	decided           func(*Ticket) // is told when a ticket that had to wait starts or expires
+	cores, maxRunning int
+	now               time.Duration
+	ticked            time.Duration
 
 	ordinary, restrained lane
 	waitingOf            [flows]uint16
 	flowsWaiting         int
-	promptRate, prompt   float64 // the refusals that may be made at once: a second, and now
+	budget               float64 // the refusals that may be made now
 	meanRun              time.Duration
 
 	pressure pressure
@@ -46,8 +50,8 @@ type door struct {
 }
 
 func (d *door) init(cores int, decided func(*Ticket)) {
-	d.decided, d.maxRunning = decided, min(max(runningPerCore*cores, leastRunning), mostRunning)
-	d.noise.unrestrained, d.promptRate = d.maxRunning, float64(promptPerCore*cores)
+	d.decided, d.cores, d.maxRunning = decided, cores, min(max(runningPerCore*cores, leastRunning), mostRunning)
+	d.noise.unrestrained = d.maxRunning
 }
 
 func (d *door) waiting() int { return d.ordinary.waiting.len + d.restrained.waiting.len }
@@ -75,11 +79,12 @@ func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
 	switch {
 	case t.lane.running.len < d.limit(t.lane):
 		d.start(t)
-	case d.refuses(flow):
+	case d.budget >= 1 && d.pressure.overloaded() && d.exceedsShare(flow):
+		d.budget--
 		d.pressure.refusals++
-		if t.delayed = d.prompt < 1; !t.delayed {
-			d.prompt--
-		}
+	case d.full() && d.exceedsShare(flow):
+		t.delayed = true
+		d.pressure.refusals++
 	default:
 		t.state = waiting
 		t.lane.waiting.push(t)
@@ -89,10 +94,13 @@ func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
 	}
 }
 
-// refuses spares a flow that has less than an equal share of a long queue.
-func (d *door) refuses(flow flowID) bool {
-	full := d.waiting() >= maxWaiting || d.waiting() >= longQueue && d.pressure.overloaded()
-	return full && int(d.waitingOf[flow]) >= longQueue/d.flowsWaiting
+// exceedsShare reports whether the queue is long, and the flow has at least half an equal share of it.
+func (d *door) exceedsShare(flow flowID) bool {
+	return d.waiting() >= longQueue && int(d.waitingOf[flow]) >= d.waiting()/d.flowsWaiting/2
+}
+
+func (d *door) full() bool {
+	return d.waiting() >= maxWaiting || d.pressure.overloaded() && float64(d.waiting()) > d.pressure.served*overloadWait.Seconds()
 }
 
 func (d *door) start(t *Ticket) {
@@ -138,7 +146,7 @@ func (d *door) dispatch() {
 			d.unlist(t)
 		}
 		for t := l.waiting.first; t != nil; t = l.waiting.first {
-			if t.expired = d.outwaited(t); !t.expired && l.running.len >= d.limit(l) {
+			if t.expired = d.now-t.arrived > maxWait; !t.expired && l.running.len >= d.limit(l) {
 				break
 			}
 			if d.unlist(t); !t.expired {
@@ -149,11 +157,6 @@ func (d *door) dispatch() {
 	}
 }
 
-// outwaited also drops what piled up before an overload was recognized, or all later requests would wait behind that.
-func (d *door) outwaited(t *Ticket) bool {
-	return d.now-t.arrived > maxWait || t.lane.waiting.len > 2*longQueue && d.pressure.overloaded() && d.refuses(t.flow)
-}
-
 // advance sets the time, which callers read before they take the gate's lock.
 func (d *door) advance(now time.Duration) {
 	d.now = max(d.now, now)
@@ -161,7 +164,8 @@ func (d *door) advance(now time.Duration) {
 	if span < tick {
 		return
 	}
-	d.ticked, d.prompt = d.now, min(d.prompt+d.promptRate*span.Seconds(), d.promptRate)
+	rate := max(float64(refusalsPerCore*d.cores), refusalShare*d.pressure.served)
+	d.ticked, d.budget = d.now, min(d.budget+rate*span.Seconds(), rate)
 	before := d.noise.restrained
 	d.pressure.tick(span, d.waiting()-d.noise.gathered, before != 0)
 	d.noise.tick(span, d.restrained.waiting.len, &d.pressure)

@@ -34,11 +34,12 @@ type team struct {
 	first, buckets flowID
 	rate           float64
 	clients, busy  int
+	pool           int     // if not 0, the open loop sends nothing while so many are in flight
 	hangs          float64 // the share of its requests that never end
 	due            time.Duration
 
-	refused int
-	waits   []time.Duration
+	refused, delayed int
+	waits            []time.Duration
 }
 
 type job struct {
@@ -60,6 +61,7 @@ func (m *model) decide(j *job) {
 	switch {
 	case j.state != running:
 		if j.team.refused++; j.delayed {
+			j.team.delayed++
 			m.delayed = append(m.delayed, j)
 		} else {
 			j.team.busy--
@@ -72,13 +74,15 @@ func (m *model) decide(j *job) {
 // run forgets the teams' figures, and then lets time pass.
 func (m *model) run(d time.Duration) {
 	for _, t := range m.teams {
-		t.refused, t.waits, t.due = 0, nil, m.clock
+		t.refused, t.delayed, t.waits, t.due = 0, 0, nil, m.clock
 	}
 	m.longestQueue = 0
 	for end := m.clock + d; m.clock < end; m.clock += step {
 		for _, t := range m.teams {
 			for ; t.rate > 0 && t.due <= m.clock; t.due += time.Duration(m.rng.ExpFloat64() / t.rate * float64(time.Second)) {
-				m.send(t)
+				if t.pool == 0 || t.busy < t.pool {
+					m.send(t)
+				}
 			}
 			for t.busy < t.clients {
 				m.send(t)
