@@ -111,7 +111,7 @@ func TestAClosedLoopIsNeverRefused(t *testing.T) {
 	m := newModel(load, flood)
 	m.run(3 * second)
 	flood.rate, m.speed = 0, 0.02 // not even while the server believes that it is overloaded, and is very slow
-	m.run(maxWait + 5*second) // what the flood left behind has gone
+	m.run(maxWait + 5*second)     // what the flood left behind has gone
 	if m.run(20 * second); load.refused > 0 || len(load.waits) == 0 {
 		t.Fatalf("%d were served and %d refused", len(load.waits), load.refused)
 	}
@@ -137,13 +137,13 @@ func TestAServerThatServesNothingHoldsABoundedQueue(t *testing.T) {
 }
 
 func TestANoisyBucketDoesNotDoubleTheOthersWaits(t *testing.T) {
-	for name, noise := range map[string]team{"closed": {clients: 200}, "a crowd": {clients: 3000}, "open": {rate: 2 * capacity}, "just too much": {rate: capacity}} {
+	for name, noise := range map[string]team{"closed": {clients: 200}, "a crowd": {clients: 3000}, "open": {rate: 2 * capacity}, "a pool": {rate: 2 * capacity, pool: 4000}, "just too much": {rate: capacity}} {
 		t.Run(name, func(t *testing.T) {
 			noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.1)
 			m := newModel(noisy, quiet)
 			m.run(3 * second)
 			alone := quiet.p99()
-			noisy.clients, noisy.rate = noise.clients, noise.rate
+			noisy.clients, noisy.rate, noisy.pool = noise.clients, noise.rate, noise.pool
 			m.run(second)
 			if noise.rate == capacity {
 				m.run(5 * second) // it is served in full until the server knows that it cannot be
@@ -152,7 +152,7 @@ func TestANoisyBucketDoesNotDoubleTheOthersWaits(t *testing.T) {
 			if quiet.refused > 0 || quiet.p99() > 2*alone || len(noisy.waits) < 10*capacity/2 {
 				t.Errorf("the others' p99 went from %v to %v, and %d were refused; the noisy one got %d", alone, quiet.p99(), quiet.refused, len(noisy.waits))
 			}
-			noisy.clients, noisy.rate = 0, 0.6*capacity
+			noisy.clients, noisy.rate, noisy.pool = 0, 0.6*capacity, 0
 			m.run(3 * second)
 			if m.run(3 * second); noisy.refused > 0 {
 				t.Errorf("%d were refused after it had calmed down", noisy.refused)

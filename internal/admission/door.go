@@ -51,14 +51,14 @@ type door struct {
 
 func (d *door) init(cores int, decided func(*Ticket)) {
 	d.decided, d.cores, d.maxRunning = decided, cores, min(max(runningPerCore*cores, leastRunning), mostRunning)
-	d.noise.unrestrained = d.maxRunning
+	d.noise.unrestrained = float64(d.maxRunning)
 }
 
 func (d *door) waiting() int { return d.ordinary.waiting.len + d.restrained.waiting.len }
 
 func (d *door) limit(l *lane) int {
 	if l == &d.restrained && d.noise.restrained != 0 {
-		return d.noise.allowance
+		return d.noise.limit(d.now)
 	}
 	return d.maxRunning
 }
@@ -131,7 +131,7 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 		if ran < maxTenure { // anything slower was waiting for something other than this server
 			d.meanRun += (ran - d.meanRun) / 64
 		}
-		d.noise.observe(t.flow, min(ran, d.tenure()), d.now-t.arrived)
+		d.noise.observe(t.flow, d.now, min(ran, d.tenure()), d.now-t.arrived)
 	}
 	d.unlist(t)
 	d.dispatch()
@@ -167,8 +167,8 @@ func (d *door) advance(now time.Duration) {
 	rate := max(float64(refusalsPerCore*d.cores), refusalShare*d.pressure.served)
 	d.ticked, d.budget = d.now, min(d.budget+rate*span.Seconds(), rate)
 	before := d.noise.restrained
-	d.pressure.tick(span, d.waiting()-d.noise.gathered, before != 0)
-	d.noise.tick(span, d.restrained.waiting.len, &d.pressure)
+	d.pressure.tick(span, d.waiting(), d.noise.gathered, before != 0)
+	d.noise.tick(span, d.restrained.waiting.len, d.pressure.withinCapacity())
 	if noisy := d.noise.restrained; noisy != before {
 		var next *Ticket
 		for t := d.ordinary.waiting.first; t != nil; t = next {

@@ -17,7 +17,8 @@ const (
 	// They are hurt if that is over tolerance times what is usual.
 	tolerance = 1.25
 
-	firstAllowance = 2
+	// An allowance below 1 is the share of the time for which one request may be running.
+	firstAllowance, leastAllowance = 2, 0.2
 	// The clients of a closed loop have all joined the queue this long after it is restrained.
 	gathering = 200 * time.Millisecond
 )
@@ -25,10 +26,12 @@ const (
 // noise finds a flow that makes the others slow, and how many of its requests may run at once without doing so.
 type noise struct {
 	restrained   flowID
-	allowance    int // for the restrained flow: from 1 to unrestrained
-	unrestrained int
+	allowance    float64 // how many of the restrained flow's requests may run
+	unrestrained float64
+	restUntil    time.Duration
 	age          time.Duration // of the restraint
-	// gathered is the backlog that may be a closed loop's. Such a backlog does not grow, so nothing need be done about it.
+	// gathered is the backlog that a closed loop, or a flood that has run out of connections, has brought.
+	// Such a backlog does not grow, so nothing need be done about it.
 	gathered int
 
 	busy     [flows]time.Duration // in this tick
@@ -43,7 +46,17 @@ type noise struct {
 	usual    time.Duration
 }
 
-func (n *noise) observe(flow flowID, ran, wait time.Duration) {
+func (n *noise) limit(now time.Duration) int {
+	if now < n.restUntil {
+		return 0
+	}
+	return max(int(n.allowance), 1)
+}
+
+func (n *noise) observe(flow flowID, now, ran, wait time.Duration) {
+	if flow == n.restrained && n.allowance < 1 {
+		n.restUntil = now + min(time.Duration(float64(ran)*(1/n.allowance-1)), tick)
+	}
 	n.total += ran
 	if n.busy[flow] += ran; n.busy[flow] > n.busy[n.busiest] {
 		n.busiest = flow
@@ -55,15 +68,15 @@ func (n *noise) observe(flow flowID, ran, wait time.Duration) {
 }
 
 // tick ends a span. backlog is how many of the restrained flow's requests wait.
-func (n *noise) tick(span time.Duration, backlog int, p *pressure) {
+func (n *noise) tick(span time.Duration, backlog int, withinCapacity bool) {
 	n.findDominant(span)
-	if n.age += span; n.restrained == 0 || p.overloaded() {
+	if n.age += span; n.restrained == 0 {
 		n.gathered = 0
-	} else if n.age <= gathering {
-		n.gathered = backlog
+	} else if n.age <= gathering || !withinCapacity {
+		n.gathered = min(backlog, maxWaiting/2)
 	}
 	// Restraint may delay a flow that the server could serve in full, but must not get its requests refused.
-	spared := backlog >= longQueue+n.gathered && p.withinCapacity()
+	spared := backlog >= longQueue+n.gathered && withinCapacity
 	if spared {
 		n.allowance = min(2*n.allowance, n.unrestrained)
 	}
@@ -81,11 +94,11 @@ func (n *noise) tick(span time.Duration, backlog int, p *pressure) {
 	hurt := n.usual > 0 && float64(wait) > tolerance*float64(n.usual)
 	switch {
 	case n.restrained != 0 && !hurt:
-		n.relax(n.allowance/8+1, backlog)
-	case n.restrained != 0 && (spared || n.allowance == 1):
+		n.relax(max(n.allowance/8, min(n.allowance/4, 1)), backlog)
+	case n.restrained != 0 && (spared || n.allowance == leastAllowance):
 		n.usual += n.usual / 256 // restraint can do no more, so the waits are becoming the usual ones
 	case n.restrained != 0:
-		n.allowance = n.allowance * 2 / 3
+		n.allowance = max(n.allowance/2, leastAllowance)
 	case hurt && n.streak >= dominantTicks:
 		n.restrained, n.allowance, n.age = n.dominant, firstAllowance, 0
 	case n.usual == 0:
@@ -112,7 +125,7 @@ func (n *noise) findDominant(span time.Duration) {
 }
 
 // relax raises the allowance, and ends the restraint once that holds nothing back.
-func (n *noise) relax(by, backlog int) {
+func (n *noise) relax(by float64, backlog int) {
 	if n.allowance = min(n.allowance+by, n.unrestrained); n.allowance == n.unrestrained && backlog == 0 {
 		n.restrained = 0
 	}

@@ -43,8 +43,8 @@ func (p *pressure) withinCapacity() bool {
 	return p.offered <= 0.85*p.peak || p.offered <= 1.25*p.peak && !p.overloaded()
 }
 
-// tick ends a span. While a flow is restrained, the server serves less than it could.
-func (p *pressure) tick(span time.Duration, waiting int, restraining bool) {
+// tick ends a span. While a flow is restrained, the server serves less than it could, and what it has gathered is no overload.
+func (p *pressure) tick(span time.Duration, waiting, gathered int, restraining bool) {
 	decay := math.Exp2(-float64(span) / float64(halfLife))
 	if p.excused *= decay; span > silence {
 		p.excused = min(p.excused+p.offered*span.Seconds(), maxWaiting)
@@ -59,7 +59,7 @@ func (p *pressure) tick(span time.Duration, waiting int, restraining bool) {
 	}
 
 	switch {
-	case p.refusals == 0 && float64(waiting) < longQueue+p.excused:
+	case p.refusals == 0 && float64(waiting) < longQueue+p.excused, restraining && p.withinCapacity() && waiting < longQueue+gathered:
 		p.level -= recoverySpeed * span
 	case p.served > stalledBelow*p.peak, restraining && !p.withinCapacity():
 		excess, drain := min(max(p.offered/max(p.peak, 1)-1, 0), 1), max(1-p.offered/max(p.served, 1), 0)
