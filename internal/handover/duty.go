@@ -149,7 +149,7 @@ func (h *Handover) replace(id config.RouteID, old, d *duty) {
 		h.duties.Set(id, d)
 		for _, server := range d.sources {
 			s := h.source(server)
-			s.links.Set(id, &link{duty: d})
+			s.links.Set(id, &link{duty: d, due: h.firstDue(d, s)})
 			if d.stage == pulling {
 				s.pullWaits.Store(true)
 			}

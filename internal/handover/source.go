@@ -26,6 +26,10 @@ const (
 	// pullRoutes is few enough for the busiest routes to settle well before the rest.
 	pullRoutes = 192
 	warnEvery  = time.Minute
+	// A pre-copy starts on its sources over a span of precopyGap for each, and of at most precopySources such gaps.
+	// Pacing acts only after a page, and the first pages from forty sources at once would stall requests.
+	precopyGap     = 50 * time.Millisecond
+	precopySources = 60
 )
 
 // source is another server whose change log this one follows.
@@ -34,6 +38,7 @@ type source struct {
 	wake  env.Signal
 	links btree.Map[config.RouteID, *link]
 	pulse pulse
+	phase time.Duration // random, and below precopyGap
 	// pullWaits is set when a pull has begun since the page in hand was put together.
 	pullWaits atomic.Bool
 }
@@ -56,11 +61,19 @@ type link struct {
 func (h *Handover) source(id config.ServerID) *source {
 	s, ok := h.sources.Get(id)
 	if !ok {
-		s = &source{id: id, wake: h.Tasks.NewSignal()}
+		s = &source{id: id, wake: h.Tasks.NewSignal(), phase: time.Duration(h.Runtime.Uint64() % uint64(precopyGap))}
 		h.sources.Set(id, s)
 		h.Tasks.Go(func() { h.follow(s) })
 	}
 	return s
+}
+
+// firstDue returns when a new duty first scans a source. The caller holds the lock.
+func (h *Handover) firstDue(d *duty, s *source) time.Duration {
+	if d.owners.Has(h.self) {
+		return 0
+	}
+	return h.Runtime.Elapsed() + s.phase*time.Duration(min(h.sources.Len(), precopySources))
 }
 
 // follow scans one source for every route that needs it, a page at a time.

@@ -72,7 +72,8 @@ func (f *follower) watchControl() {
 		}
 		rest := watchSpacing * time.Duration(f.feed.Current().ServerCount())
 		if err != nil {
-			member++
+			// Any other, at random. Taking them in turn brings the servers into step, and then one member feeds them all.
+			member += 1 + int(f.Runtime.Uint64()%uint64(max(len(f.Controls)-1, 1)))
 			f.tasks.Sleep(watchRetry)
 		} else if rest > 0 {
 			f.hurry.Wait(rest)
