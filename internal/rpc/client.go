@@ -17,6 +17,9 @@ const (
 	redialAfter = 50 * time.Millisecond
 	// suspectWait is how long calls keep joining a dial to a peer that was silent. Later ones fail at once.
 	suspectWait = 250 * time.Millisecond
+	// A session with no call for idleTicks takes no more, and is closed after linger.
+	idleTicks = int(5 * time.Minute / tick)
+	linger    = 5 * time.Second
 )
 
 // ErrClosed is the error of calls on a closed Client.
@@ -78,15 +81,34 @@ func (c *Client) checkSessions() {
 		for _, l := range [...]*lane{&p.small, &p.bulk} {
 			if s := l.current.Load(); s != nil {
 				s.check()
+				l.retireIfIdle(s)
 			}
 		}
 	}
 }
 
-// lane is a succession of sessions with one peer, of which at most the current one is alive.
+// lane is a succession of sessions with one peer, of which only the current one takes calls.
 type lane struct {
 	current atomic.Pointer[session]
 	dialing sync.Mutex
+	// Only the tick touches these: the session's last call as of the tick before, and the ticks since it had one.
+	lastID callID
+	idle   int
+}
+
+// retireIfIdle keeps a server from holding a connection to every server that it has ever called.
+// The next call dials anew. One that has just picked the old session has a while to end on it.
+func (l *lane) retireIfIdle(s *session) {
+	s.mu.Lock()
+	lastID, waiting := s.lastID, len(s.calls.byID)
+	s.mu.Unlock()
+	if l.idle++; lastID != l.lastID || waiting > 0 {
+		l.lastID, l.idle = lastID, 0
+	}
+	if l.idle >= idleTicks && l.current.CompareAndSwap(s, nil) {
+		l.idle = 0
+		time.AfterFunc(linger, func() { s.end(errors.New("the connection was idle")) })
+	}
 }
 
 // session returns the session that a call should join, or why the peer is not worth trying now.
