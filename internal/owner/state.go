@@ -3,6 +3,7 @@ package owner
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
@@ -48,7 +49,7 @@ type holding struct {
 	pulled       record.WindowNum
 	cursorsMoved bool
 
-	served   int // requests since the load was last measured
+	served   atomic.Int64 // requests since the load was last measured
 	reported wire.RouteLoad
 }
 

@@ -37,6 +37,7 @@ type Options struct {
 	Boot    config.Version
 	Head    func() record.Position
 	Local   wire.Handler
+	Prompt  wire.Prompt
 	Pacer   *pace.Pacer
 	// Behind is told of a server whose config is newer. It must not block.
 	Behind func(config.Version, config.ServerID)
@@ -135,7 +136,7 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		p.Network.Send(server.Address, &req, timeout, answered)
 	case waiting > maxLocalCalls:
 		answered(nil, errors.New("too many calls are waiting for this server's disk"))
-	default:
+	case !p.Prompt(&req, func(reply *wire.Reply) { answered(reply, nil) }):
 		p.Runtime.Go(func() { answered(p.Local(&req), nil) })
 	}
 }

@@ -18,9 +18,10 @@ type socket struct {
 	didRead, didWrite atomic.Bool // cleared at each tick
 
 	// Only the reading goroutine uses these.
-	flowing bool // the last read filled its buffer, so more is waiting
-	ahead   *[transferBytes]byte
-	unread  []byte // the rest of ahead
+	beforeRead func() // if set, it is called before each read, which may block
+	flowing    bool   // the last read filled its buffer, so more is waiting
+	ahead      *[transferBytes]byte
+	unread     []byte // the rest of ahead
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -44,6 +45,9 @@ func (s *socket) Read(b []byte) (int, error) {
 }
 
 func (s *socket) receive(b []byte) (int, error) {
+	if s.beforeRead != nil {
+		s.beforeRead()
+	}
 	n, err := s.Conn.Read(b)
 	s.flowing = n == len(b)
 	s.didRead.Store(true)

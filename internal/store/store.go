@@ -87,7 +87,7 @@ type Store struct {
 
 	rt     env.Runtime
 	disk   disk.FS
-	index  disk.Index
+	index  *rowCache
 	log    *slog.Logger
 	fatal  func(error)
 	tuning Tuning
