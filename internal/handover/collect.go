@@ -66,7 +66,7 @@ func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Di
 	return wanted, nil
 }
 
-// collectAll collects the entries a batch at a time. Unless it is a pull, it rests between batches.
+// collectAll collects the entries a batch at a time. Unless it is a pull, it may rest between batches.
 func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
 	keys := make([]record.Key, len(wanted))
 	for i, d := range wanted {
@@ -80,7 +80,7 @@ func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
 		if p.request.Pull {
 			continue
 		}
-		if rest := h.Peers.Pacer.Rest(h.Runtime.Elapsed() - began); rest > 0 {
+		if rest := h.rest(p, h.Runtime.Elapsed()-began); rest > 0 {
 			p.source.wake.Wait(rest)
 		}
 		if len(keys) > 0 && (h.Tasks.Stopped() || p.overtaken()) {

@@ -2,7 +2,6 @@ package handover
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"baton.example/baton/internal/config"
@@ -53,11 +52,22 @@ func (h *Handover) read(p *page) error {
 		return err
 	}
 	var rest time.Duration
-	if !p.request.Pull && slices.ContainsFunc(p.verdicts, func(v wire.ScanVerdict) bool { return v.Status == wire.OK && !v.Done }) {
-		rest = h.Peers.Pacer.Rest(worked)
+	if !p.request.Pull {
+		rest = h.rest(p, worked)
 	}
 	h.conclude(p, rest)
 	return nil
+}
+
+// rest paces the pages that read routes whole. Those that follow the log must keep up with the writes,
+// or what they put off would all fall due in the next pull.
+func (h *Handover) rest(p *page, worked time.Duration) time.Duration {
+	for i, v := range p.verdicts {
+		if was := p.request.Routes[i].Cursor; v.Status == wire.OK && (v.Cursor.Partial || was.Partial || was == wire.Cursor{}) {
+			return h.Peers.Pacer.Rest(worked)
+		}
+	}
+	return 0
 }
 
 // prepare fills in the request. A pull's own fence is synced before it asks anyone (rule 5).
