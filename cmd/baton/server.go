@@ -158,7 +158,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer rpc.ServePromptly(peerListener, key.TLS(), node.Handle, node.Prompt).Close()
+	defer rpc.Serve(peerListener, key.TLS(), node.Handle).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)

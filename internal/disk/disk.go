@@ -38,8 +38,6 @@ type FS interface {
 type File interface {
 	io.ReaderAt
 	io.Closer
-	// ReadCached reports whether it could fill b without waiting for the device.
-	ReadCached(b []byte, off int64) bool
 	// WriteAt writes the buffers one after another, from off.
 	WriteAt(off int64, buffers ...[]byte) error
 	// Allocate extends the file with zeros to size, so that no write below that runs out of space.

@@ -68,15 +68,6 @@ func (f memFile) ReadAt(b []byte, off int64) (n int, err error) {
 	return n, err
 }
 
-// ReadCached finds every other run of bytes, so that both ways of reading are tried.
-func (f memFile) ReadCached(b []byte, off int64) bool {
-	if off%2 == 1 {
-		return false
-	}
-	_, err := f.ReadAt(b, off)
-	return err == nil
-}
-
 func (f memFile) WriteAt(off int64, buffers ...[]byte) error {
 	return f.mount.do(func(m *Mem) error {
 		e := extent{int(off), int(off)}

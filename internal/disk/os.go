@@ -145,11 +145,6 @@ func (f osFile) ReadAt(b []byte, off int64) (int, error) {
 	return f.File.ReadAt(b, off)
 }
 
-func (f osFile) ReadCached(b []byte, off int64) bool {
-	n, _ := unix.Preadv2(int(f.Fd()), [][]byte{b}, off, unix.RWF_NOWAIT)
-	return n == len(b) && !inject.Slow()
-}
-
 func (f osFile) Sync() error {
 	defer inject.Sync()()
 	return call("sync", f.File, unix.Fdatasync)

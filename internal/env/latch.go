@@ -10,7 +10,7 @@ import (
 type Latch struct {
 	mu      sync.Mutex
 	open    bool
-	waiters []waiter
+	waiters []Signal
 }
 
 // Open releases every present and future waiter.
@@ -31,25 +31,6 @@ func (l *Latch) IsOpen() bool {
 	return l.open
 }
 
-// Then calls f once the latch is open: at once, or in the task that opens it. f must not block.
-func (l *Latch) Then(f func()) {
-	l.mu.Lock()
-	open := l.open
-	if !open {
-		l.waiters = append(l.waiters, &callback{f})
-	}
-	l.mu.Unlock()
-	if open {
-		f()
-	}
-}
-
-type waiter interface{ Notify() }
-
-type callback struct{ f func() }
-
-func (c *callback) Notify() { c.f() }
-
 // Wait reports whether the latch opened before the timeout.
 func (l *Latch) Wait(rt Runtime, timeout time.Duration) bool {
 	l.mu.Lock()
@@ -65,6 +46,6 @@ func (l *Latch) Wait(rt Runtime, timeout time.Duration) bool {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool { return w == signal })
+	l.waiters = slices.DeleteFunc(l.waiters, func(w Signal) bool { return w == signal })
 	return l.open
 }

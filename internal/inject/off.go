@@ -18,8 +18,5 @@ func Conn(c net.Conn) net.Conn { return c }
 // Sync precedes a sync, and its result follows it.
 func Sync() (done func()) { return func() {} }
 
-// Slow reports whether the disk is slow now.
-func Slow() bool { return false }
-
 // Device stands for work that takes a healthy device the given time.
 func Device(time.Duration) {}

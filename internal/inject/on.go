@@ -8,7 +8,6 @@ import (
 	"os/signal"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -55,13 +54,6 @@ func (c conn) Read(b []byte) (int, error) {
 	return c.Conn.Read(b)
 }
 
-func (c conn) SyscallConn() (syscall.RawConn, error) {
-	if c.cut.Load() {
-		return nil, syscall.EAGAIN
-	}
-	return c.Conn.(syscall.Conn).SyscallConn()
-}
-
 func (c conn) Write(b []byte) (int, error) {
 	c.awaitHeal()
 	return c.Conn.Write(b)
@@ -73,12 +65,9 @@ func Sync() (done func()) {
 	return func() { Device(time.Since(began)) }
 }
 
-// Slow reports whether the disk is slow now.
-func Slow() bool { return process().slow.Load() }
-
 // Device stands for work that takes a healthy device the given time.
 func Device(d time.Duration) {
-	if Slow() {
+	if process().slow.Load() {
 		time.Sleep((slowdown - 1) * d)
 	}
 }

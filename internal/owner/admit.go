@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/record"
@@ -27,7 +26,6 @@ type admission struct {
 	span   record.Span
 	counts bool          // this server is a voter of the request's window
 	synced *store.Ticket // the answer waits for this
-	served *atomic.Int64
 }
 
 func (a admission) reply() *wire.Reply {
@@ -93,8 +91,11 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 	}
 	a.Since, a.span, a.synced = v.config.Since(v.route, o.Self), v.Span, v.saved
 	a.counts = window.Counts(o.Self, a.Since)
-	if a.served = &v.served; how == serve && a.counts && o.catchingUp(v) {
-		a.Status = wire.NotReady
+	if how == serve {
+		v.served++
+		if a.counts && o.catchingUp(v) {
+			a.Status = wire.NotReady
+		}
 	}
 	return a
 }
@@ -108,28 +109,17 @@ func (o *Owner) catchingUp(v view) bool {
 // It returns once all that the request may see or has written is synced.
 func (o *Owner) enter(u wire.Under, write func(admission) *store.Batch) (admission, error) {
 	o.Feed.Await(u.Config, configWait)
-	return o.queue(u, write).wait()
-}
-
-// queue is the part of enter that never blocks.
-func (o *Owner) queue(u wire.Under, write func(admission) *store.Batch) admission {
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	a := o.admit(u, serve)
 	if a.Status == wire.OK && write != nil {
 		if b := write(a); b != nil {
 			a.synced = o.Store.Submit(*b)
 		}
 	}
-	return a
-}
-
-// wait is the rest of enter. It counts the request as served.
-func (a admission) wait() (admission, error) {
+	o.mu.Unlock()
 	if a.Status != wire.OK {
 		return a, nil
 	}
-	a.served.Add(1)
 	return a, a.synced.Wait()
 }
 

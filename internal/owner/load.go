@@ -36,9 +36,9 @@ func (o *Owner) load(id config.RouteID, period time.Duration) (load wire.RouteLo
 	share := width(h.Span) / held
 	files, bytes := o.Store.Size(h.Span.Bucket)
 	load = wire.RouteLoad{
-		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share), Ops: float64(h.served.Swap(0)) / period.Seconds(),
+		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share), Ops: float64(h.served) / period.Seconds(),
 	}
-	if o.Store.Erasing(h.Span.Bucket) {
+	if h.served = 0; o.Store.Erasing(h.Span.Bucket) {
 		load.Files, load.Bytes = h.reported.Files, h.reported.Bytes
 	}
 	const noticeableOps = 10

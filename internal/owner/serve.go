@@ -19,35 +19,9 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 	})
 	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
 		e, err := o.Store.Get(q.Key, q.Inline)
-		o.show(reply, e)
+		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
 		return err
 	})
-}
-
-// QueryPromptly is Query as a wire.Prompt.
-func (o *Owner) QueryPromptly(q *wire.Query, answer func(*wire.Reply)) bool {
-	if !q.Ballot.IsZero() || !o.knows(q.Under) {
-		return false
-	}
-	a := o.queue(q.Under, nil)
-	if a.Status != wire.OK || !a.synced.Done() {
-		return false
-	}
-	e, atHand := o.Store.GetAtHand(q.Key, q.Inline)
-	if atHand {
-		a, err := a.wait()
-		answer(o.read(q.Under, a, err, func(reply *wire.Reply) error {
-			o.show(reply, e)
-			return nil
-		}))
-	}
-	return atHand
-}
-
-func (o *Owner) knows(u wire.Under) bool { return o.Feed.Current().Version >= u.Config }
-
-func (o *Owner) show(reply *wire.Reply, e record.Entry) {
-	reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
 }
 
 // read fills in the reply to an admitted request, and withdraws it if the admission has lapsed by then.
@@ -67,31 +41,13 @@ func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply
 }
 
 // Commit acknowledges once the record, or a higher one, is synced.
-func (o *Owner) Commit(c *wire.Commit) *wire.Reply { return acknowledge(o.enter(c.Under, batchOf(c))) }
-
-// CommitPromptly is Commit as a wire.Prompt.
-func (o *Owner) CommitPromptly(c *wire.Commit, answer func(*wire.Reply)) bool {
-	if !o.knows(c.Under) {
-		return false
-	}
-	if a := o.queue(c.Under, batchOf(c)); a.Status == wire.OK {
-		a.synced.Then(func() { answer(acknowledge(a.wait())) })
-	} else {
-		answer(a.reply())
-	}
-	return true
-}
-
-func batchOf(c *wire.Commit) func(admission) *store.Batch {
-	return func(a admission) *store.Batch {
+func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
+	a, err := o.enter(c.Under, func(a admission) *store.Batch {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
 		return &store.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}}
-	}
-}
-
-func acknowledge(a admission, err error) *wire.Reply {
+	})
 	if err != nil {
 		return Failure(err)
 	}

@@ -3,7 +3,6 @@ package owner
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
@@ -49,7 +48,7 @@ type holding struct {
 	pulled       record.WindowNum
 	cursorsMoved bool
 
-	served   atomic.Int64 // requests since the load was last measured
+	served   int // requests since the load was last measured
 	reported wire.RouteLoad
 }
 

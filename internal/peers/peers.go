@@ -37,7 +37,6 @@ type Options struct {
 	Boot    config.Version
 	Head    func() record.Position
 	Local   wire.Handler
-	Prompt  wire.Prompt
 	Pacer   *pace.Pacer
 	// Behind is told of a server whose config is newer. It must not block.
 	Behind func(config.Version, config.ServerID)
@@ -136,7 +135,7 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		p.Network.Send(server.Address, &req, timeout, answered)
 	case waiting > maxLocalCalls:
 		answered(nil, errors.New("too many calls are waiting for this server's disk"))
-	case !p.Prompt(&req, func(reply *wire.Reply) { answered(reply, nil) }):
+	default:
 		p.Runtime.Go(func() { answered(p.Local(&req), nil) })
 	}
 }

@@ -15,8 +15,6 @@ const (
 	queueBytes = 64 << 20
 	// entryBytes is charged for each frame on top of its contents.
 	entryBytes = 128
-	// promptBytes of frames fit in a corked socket's buffer, TLS and all, so writing them there cannot block.
-	promptBytes = transferBytes / 2
 	// keptFrames is the longest queue whose memory is kept for reuse.
 	keptFrames = 1024
 )
@@ -34,22 +32,13 @@ type outgoing struct {
 }
 
 // outbox is the queue of one connection. Any goroutine may push, and one drains.
-//
-// Waking that one costs more than a write does. So a goroutine that is about to wait anyway holds the outbox while it
-// pushes, and then writes for itself whatever can go without blocking.
 type outbox struct {
 	bytes atomic.Int64 // queued or being written
 	wake  chan struct{}
 
-	// writing is held from taking frames until they are written. It guards the next two fields.
-	writing sync.Mutex
-	batch   []outgoing
-	unsent  bool // the socket is still corked, and only the drain may go on
-
-	mu      sync.Mutex
-	frames  []outgoing
-	holders int
-	closed  bool
+	mu     sync.Mutex
+	frames []outgoing
+	closed bool
 }
 
 func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
@@ -74,52 +63,11 @@ func (o *outbox) push(f outgoing, limit int64) error {
 		return ErrBusy
 	}
 	o.bytes.Add(f.bytes)
-	if o.frames = append(o.frames, f); o.holders == 0 {
-		o.wakeDrain()
-	}
-	return nil
-}
-
-// wakeDrain needs mu.
-func (o *outbox) wakeDrain() {
-	if !o.closed && len(o.wake) == 0 {
+	if o.frames = append(o.frames, f); len(o.frames) == 1 {
+		// There is room: the drain takes the last signal before it empties the queue.
 		o.wake <- struct{}{}
 	}
-}
-
-// hold leaves what is pushed to the release that must follow, with no blocking in between.
-func (o *outbox) hold() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.holders++
-}
-
-// release writes the queue to l, or wakes the drain for it. It never blocks.
-func (o *outbox) release(l *link) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.holders--; len(o.frames) == 0 {
-		return
-	}
-	if len(o.wake) > 0 || !o.writing.TryLock() {
-		o.wakeDrain()
-		return
-	}
-	defer o.writing.Unlock()
-	if !o.unsent && o.bytes.Load() <= promptBytes {
-		o.batch, o.frames = o.frames, o.batch[:0]
-		o.mu.Unlock()
-		err := o.encode(l)
-		o.unsent = err != nil || !l.socket.TryUncork()
-		o.mu.Lock()
-		if err != nil {
-			l.close()
-		}
-		if !o.unsent {
-			return
-		}
-	}
-	o.wakeDrain()
+	return nil
 }
 
 func (o *outbox) close() {
@@ -133,36 +81,29 @@ func (o *outbox) close() {
 
 // drain writes the frames to l until the outbox is closed or a write fails.
 func (o *outbox) drain(l *link) error {
+	var batch []outgoing
 	for range o.wake {
 		// Goroutines that are ready to run often have frames for this peer, and can then share the write.
 		runtime.Gosched()
-		if err := o.writeAll(l); err != nil {
+		o.mu.Lock()
+		batch, o.frames = o.frames, batch[:0]
+		o.mu.Unlock()
+
+		if err := o.write(l, batch); err != nil {
 			return err
+		}
+		if cap(batch) > keptFrames {
+			batch = nil
 		}
 	}
 	return nil
 }
 
-func (o *outbox) writeAll(l *link) error {
-	o.writing.Lock()
-	defer o.writing.Unlock()
-	o.mu.Lock()
-	o.batch, o.frames = o.frames, o.batch[:0]
-	o.mu.Unlock()
-	err := o.encode(l)
-	if err == nil {
-		err = l.socket.Uncork()
-	}
-	o.unsent = err != nil
-	return err
-}
-
-// encode corks the socket and writes the batch to it.
-func (o *outbox) encode(l *link) error {
+func (o *outbox) write(l *link, batch []outgoing) error {
 	e := l.socket.pool.plain.get(func() *encoder { return &encoder{} })
 	l.socket.Cork()
-	for i, f := range o.batch {
-		o.batch[i] = outgoing{}
+	for i, f := range batch {
+		batch[i] = outgoing{}
 		if f.ended == nil || !f.ended.Load() {
 			if err := e.add(l.stream, f); err != nil {
 				return err
@@ -170,14 +111,13 @@ func (o *outbox) encode(l *link) error {
 		}
 		o.bytes.Add(-f.bytes)
 	}
-	if cap(o.batch) > keptFrames {
-		o.batch = nil
+	if err := e.flush(l.stream); err != nil {
+		return err
 	}
-	err := e.flush(l.stream)
 	if cap(e.pending) <= transferBytes {
 		l.socket.pool.plain.put(e)
 	}
-	return err
+	return l.socket.Uncork()
 }
 
 // encoder gathers small frames into few TLS records. A payload goes to TLS straight from its owner's buffer.

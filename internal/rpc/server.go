@@ -29,8 +29,6 @@ type Server struct {
 	listener     net.Listener
 	config       *tls.Config
 	handler      wire.Handler
-	prompt       wire.Prompt
-	promised     atomic.Int64 // requests that prompt has taken and not answered
 	open         context.Context
 	close        context.CancelFunc
 	callers      sync.Map // *caller to struct{}
@@ -41,12 +39,7 @@ type Server struct {
 
 // Serve starts answering connections from listener, which it takes over.
 func Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
-	return ServePromptly(listener, config, handler, func(*wire.Request, func(*wire.Reply)) bool { return false })
-}
-
-// ServePromptly is Serve, but offers each request to prompt first, on the goroutine that has read it.
-func ServePromptly(listener net.Listener, config *tls.Config, handler wire.Handler, prompt wire.Prompt) *Server {
-	s := &Server{listener: listener, config: config, handler: handler, prompt: prompt, buffers: newBufferPool()}
+	s := &Server{listener: listener, config: config, handler: handler, buffers: newBufferPool()}
 	s.workers.do = s.answer
 	s.open, s.close = context.WithCancel(context.Background())
 	go s.accept()
@@ -93,65 +86,40 @@ func (s *Server) serve(l *link) {
 		_ = c.outbox.drain(l)
 		l.close()
 	}()
-	// The answers to all the requests of one read leave in one write.
-	holding := false
-	l.socket.beforeRead = func() {
-		if holding {
-			holding = false
-			c.outbox.release(l)
-		}
-	}
 	for frames := (frameReader{from: l.stream}); ; {
 		f, err := frames.next()
 		if err != nil || s.open.Err() != nil {
 			return
 		}
-		if !holding {
-			holding = true
-			c.outbox.hold()
+		j := job{c, f}
+		c.unanswered.Add(1)
+		if s.handledBytes.Add(j.bytes()) > maxHandledBytes || !s.workers.start(j) {
+			s.finish(j, &wire.Reply{Status: wire.NotReady, Problem: "too many requests are in progress"})
 		}
-		s.begin(c, f)
 	}
 }
 
-// job is a request that has yet to be answered.
+// job is a request on its way to a handler.
 type job struct {
-	caller  *caller
-	id      callID
-	bytes   int64
-	request *wire.Request
+	caller *caller
+	frame  frame
 }
 
-// begin never blocks.
-func (s *Server) begin(c *caller, f frame) {
-	j := job{c, f.id, int64(len(f.message) + len(f.payload)), &wire.Request{Payload: f.payload}}
-	c.unanswered.Add(1)
-	handled := s.handledBytes.Add(j.bytes)
-	if err := f.decode(j.request); err != nil {
+func (j job) bytes() int64 { return int64(len(j.frame.message) + len(j.frame.payload)) }
+
+func (s *Server) answer(j job) {
+	req := &wire.Request{Payload: j.frame.payload}
+	if err := j.frame.decode(req); err != nil {
 		s.finish(j, wire.Fail(err))
-	} else if handled > maxHandledBytes || !s.offer(j) && !s.workers.start(j) {
-		s.finish(j, &wire.Reply{Status: wire.NotReady, Problem: "too many requests are in progress"})
+		return
 	}
+	s.finish(j, s.handler(req))
 }
-
-// offer reports whether prompt has taken the job.
-func (s *Server) offer(j job) bool {
-	taken := s.promised.Add(1) <= maxHandlers && s.prompt(j.request, func(reply *wire.Reply) {
-		s.promised.Add(-1)
-		s.finish(j, reply)
-	})
-	if !taken {
-		s.promised.Add(-1)
-	}
-	return taken
-}
-
-func (s *Server) answer(j job) { s.finish(j, s.handler(j.request)) }
 
 func (s *Server) finish(j job, reply *wire.Reply) {
-	j.caller.reply(j.id, reply)
+	j.caller.reply(j.frame.id, reply)
 	j.caller.unanswered.Add(-1)
-	s.handledBytes.Add(-j.bytes)
+	s.handledBytes.Add(-j.bytes())
 }
 
 func (s *Server) checkCallers() {

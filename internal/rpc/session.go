@@ -89,10 +89,6 @@ func (s *session) run(ctx context.Context) error {
 // send returns an error, or else takes on the duty to call done.
 func (s *session) send(req *wire.Request, deadline time.Duration, done func(*wire.Reply, error)) error {
 	c := &call{deadline: deadline, done: done}
-	if l := s.link.Load(); l != nil && !req.Bulk() {
-		s.outbox.hold()
-		defer s.outbox.release(l)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if end := s.ending.Load(); end != nil {

@@ -18,10 +18,9 @@ type socket struct {
 	didRead, didWrite atomic.Bool // cleared at each tick
 
 	// Only the reading goroutine uses these.
-	beforeRead func() // if set, it is called before each read, which may block
-	flowing    bool   // the last read filled its buffer, so more is waiting
-	ahead      *[transferBytes]byte
-	unread     []byte // the rest of ahead
+	flowing bool // the last read filled its buffer, so more is waiting
+	ahead   *[transferBytes]byte
+	unread  []byte // the rest of ahead
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -45,9 +44,6 @@ func (s *socket) Read(b []byte) (int, error) {
 }
 
 func (s *socket) receive(b []byte) (int, error) {
-	if s.beforeRead != nil {
-		s.beforeRead()
-	}
 	n, err := s.Conn.Read(b)
 	s.flowing = n == len(b)
 	s.didRead.Store(true)

@@ -93,7 +93,7 @@ func (s *Server) Boot() error {
 	r := &running{changed: handover.NewChanges(s.tasks)}
 	r.peers = peers.New(peers.Options{
 		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
-		Head: s.Store.Head, Local: s.Handle, Prompt: s.Prompt, Pacer: s.Store.Pacer, Behind: s.follower.behind,
+		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
@@ -160,23 +160,6 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	reply := r.dispatch(req)
 	reply.From = r.peers.Sender()
 	return reply
-}
-
-// Prompt is a wire.Prompt. It takes the commits, and the queries that can be answered from memory.
-func (s *Server) Prompt(req *wire.Request, answer func(*wire.Reply)) bool {
-	r := s.running.Load()
-	if r == nil || req.To != r.peers.Self || req.Query == nil && req.Commit == nil {
-		return false
-	}
-	r.peers.Observe(req.From)
-	stamped := func(reply *wire.Reply) {
-		reply.From = r.peers.Sender()
-		answer(reply)
-	}
-	if req.Commit != nil {
-		return r.owner.CommitPromptly(req.Commit, stamped)
-	}
-	return r.owner.QueryPromptly(req.Query, stamped)
 }
 
 func (r *running) dispatch(req *wire.Request) *wire.Reply {

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"baton.example/baton/internal/disk"
 	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/store/seglog"
 )
 
 func (r *entryRow) entry(k record.Key) record.Entry {
@@ -35,35 +33,16 @@ func (s *Store) Get(k record.Key, inline bool) (record.Entry, error) {
 	}
 }
 
-// GetAtHand is Get, if that takes nothing from the disk and meets no trouble.
-func (s *Store) GetAtHand(k record.Key, inline bool) (e record.Entry, ok bool) {
-	r, err := s.entryRowIn(s.index.atHand(), k)
-	if e = r.entry(k); err != nil || !inline || !e.Record.LacksInline() {
-		return e, err == nil
-	}
-	if r.lostBody() {
-		return e, false
-	}
-	body := make([]byte, r.Body.Len)
-	e.Record.Inline = body
-	return e, s.files.readAtHand(r.Body.segment(), body, r.Body.Pos.Offset()) && seglog.Sum(0, body) == r.Body.Sum
-}
-
 func (s *Store) entryRow(k record.Key) (*entryRow, error) {
-	r, err := s.entryRowIn(s.index, k)
-	return r, s.checked(err)
-}
-
-func (s *Store) entryRowIn(rows disk.Rows, k record.Key) (*entryRow, error) {
 	r := new(entryRow)
 	s.viewMu.RLock()
 	v := s.view.Load()
-	_, err := getRow(rows, entries.key(k), r)
+	_, err := getRow(s.index, entries.key(k), r)
 	s.viewMu.RUnlock()
 	if err != nil || v.hides(k, r.Seq) {
 		*r = entryRow{}
 	}
-	return r, err
+	return r, s.checked(err)
 }
 
 // Entries yields the bucket's entries from a key on, in order and without inline bodies, until yield returns false.

@@ -34,26 +34,12 @@ func (c *fileCache) read(id segmentID, into []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	defer c.release(f)
 	_, err = f.ReadAt(into, offset)
-	return err
-}
-
-// readAtHand reports whether it could read everything without waiting for the device.
-func (c *fileCache) readAtHand(id segmentID, into []byte, offset int64) bool {
-	f, err := c.hold(id)
-	if err != nil {
-		return false
-	}
-	defer c.release(f)
-	return f.ReadCached(into, offset)
-}
-
-func (c *fileCache) release(f *openFile) {
 	c.mu.Lock()
 	last := f.letGo()
 	c.mu.Unlock()
 	last.close()
+	return err
 }
 
 func (c *fileCache) hold(id segmentID) (*openFile, error) {

@@ -35,9 +35,6 @@ func (t *Ticket) Wait() error {
 	return t.err
 }
 
-// Then calls f once Wait would return at once. f must not block.
-func (t *Ticket) Then(f func()) { t.done.Then(f) }
-
 // Done reports whether Wait would return at once.
 func (t *Ticket) Done() bool { return t.done.IsOpen() }
 

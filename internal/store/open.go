@@ -36,7 +36,7 @@ func condemn(d disk.FS, cause error, log *slog.Logger) {
 // It fails with ErrCorrupt if anything that had been synced, other than file bytes, is damaged or missing.
 func Open(o Options) (*Store, error) {
 	s := &Store{
-		Pacer: pace.New(o.Runtime), rt: o.Runtime, disk: o.Disk, index: &rowCache{Index: o.Index}, log: o.Log, fatal: o.Fatal,
+		Pacer: pace.New(o.Runtime), rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal,
 		synced: env.NewMailbox[syncedGroup](o.Runtime), files: newFileCache(o.Disk), background: env.NewGroup(o.Runtime),
 		sizes: bucketSizes{rows: map[record.BucketID]sizeRow{}},
 	}
@@ -63,7 +63,7 @@ func (s *Store) recover(tuning Tuning) error {
 		return err
 	}
 	s.tuning = tuning.withDefaults(capacity)
-	s.index.slots = make([]slot, s.tuning.cachedRows())
+	s.index = newRowCache(s.index, s.tuning.cachedRows())
 	names, err := s.disk.List()
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync"
 
@@ -41,6 +40,10 @@ type writtenRow struct {
 	found      bool
 }
 
+func newRowCache(index disk.Index, slots int64) *rowCache {
+	return &rowCache{Index: index, slots: make([]slot, slots)}
+}
+
 // slot returns nil for the tables that are not cached. No cached one is ever deleted by range.
 func (c *rowCache) slot(key []byte) *slot {
 	if t := table(key[0]); t != entries && t != blobs && t != chunks && t != wants {
@@ -60,7 +63,7 @@ func (s *slot) fill(key, value []byte, found bool) {
 func (c *rowCache) Get(key []byte, use func([]byte)) error { return c.get(c.Index, key, use) }
 
 // get serves a transaction's reads as well: a row that it has written has an empty slot.
-func (c *rowCache) get(from getter, key []byte, use func([]byte)) error {
+func (c *rowCache) get(from disk.Rows, key []byte, use func([]byte)) error {
 	s := c.slot(key)
 	if s == nil {
 		return from.Get(key, use)
@@ -91,24 +94,6 @@ func (c *rowCache) get(from getter, key []byte, use func([]byte)) error {
 		keep(nil)
 	}
 	return err
-}
-
-var errNotAtHand = errors.New("the row is not cached")
-
-// atHand returns rows whose Get fails rather than go to the index.
-func (c *rowCache) atHand() disk.Rows { return cachedRows{c} }
-
-type cachedRows struct{ *rowCache }
-
-func (c cachedRows) Get(key []byte, use func([]byte)) error { return c.get(noRows{}, key, use) }
-
-type noRows struct{}
-
-func (noRows) Get([]byte, func([]byte)) error { return errNotAtHand }
-
-// getter is what lies behind the cache.
-type getter interface {
-	Get(key []byte, use func([]byte)) error
 }
 
 func (c *rowCache) Begin() (disk.Txn, error) {

@@ -18,7 +18,7 @@ import (
 func TestRowCacheNeverShowsAnOldRow(t *testing.T) {
 	index, err := disk.OpenPebble(vfs.NewMem(), "index", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	must(t, err)
-	cache := &rowCache{Index: index, slots: make([]slot, 2)}
+	cache := newRowCache(index, 2)
 	defer func() { must(t, cache.Close()) }()
 	keys := [][]byte{entries.key(record.Key{Name: "a"}), entries.key(record.Key{Name: "b"}), entries.key(record.Key{Name: "c"})}
 	number := func(rows disk.Rows, key []byte) (n uint64) {

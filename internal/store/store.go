@@ -87,7 +87,7 @@ type Store struct {
 
 	rt     env.Runtime
 	disk   disk.FS
-	index  *rowCache
+	index  disk.Index
 	log    *slog.Logger
 	fatal  func(error)
 	tuning Tuning

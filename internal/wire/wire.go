@@ -14,7 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:134217728 maps:64"
-//msgp:ignore Handler Prompt Network
+//msgp:ignore Handler Network
 //msgp:tuple Sender
 //msgp:replace pace.Strain with:uint8
 
@@ -23,10 +23,6 @@ const Protocol = 1
 
 // Handler answers a request. It runs as a task of its own and may block.
 type Handler func(*Request) *Reply
-
-// Prompt is offered a request before its Handler, and never blocks. If it takes the request, it calls answer exactly
-// once, perhaps before it returns. answer must not block. This spares most requests a task, and the wake-ups for it.
-type Prompt func(req *Request, answer func(*Reply)) (taken bool)
 
 // Network carries requests. It may lose, delay, reorder and repeat them.
 type Network interface {
