@@ -43,9 +43,9 @@ func (d *draft) register(req *wire.Register) *wire.Reply {
 	return &wire.Reply{Status: wire.Conflict}
 }
 
-// bootedSince reports whether the server's last failed disk check is too late for it to count for w.
+// bootedSince reports whether the server's present boot is too late for it to count for w by itself.
 func bootedSince(c *config.Config, id config.ServerID, w *config.Window) bool {
-	return w.FixedAt <= c.Server(id).Lost
+	return w.FixedAt <= c.Server(id).Boot
 }
 
 // renewAfterRestart gives a restarted owner of the last window a window that it counts for (rule 8).
@@ -96,8 +96,13 @@ func (d *draft) vouch(r *config.Route, settled record.WindowNum) {
 			if d.health[id] != up || counts(w, id) || !w.Counts(id, d.config.Server(id).Lost) {
 				continue
 			}
-			vouched = append(vouched, id)
-			d.delta.Vouch = append(d.delta.Vouch, config.Vouching{Route: r.ID, Server: id})
+			trouble := slices.ContainsFunc(w.Owners[:], func(other config.ServerID) bool {
+				return other != id && (d.health[other] == down || !counts(w, other))
+			})
+			if trouble || settled < r.Last().Num && d.passed(r, d.term.routes[r.ID].unsettled+stalledAfter) {
+				vouched = append(vouched, id)
+				d.delta.Vouch = append(d.delta.Vouch, config.Vouching{Route: r.ID, Server: id})
+			}
 		}
 	}
 }
