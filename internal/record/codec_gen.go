@@ -8,7 +8,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zf88ce922limitArrays = 65536
+	zf88ce922limitArrays = 16384
 	zf88ce922limitMaps   = 64
 )
 

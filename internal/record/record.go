@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:65536 maps:64"
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:16384 maps:64"
 //msgp:tuple Key Version Header Blob Meta Record Entry Digest Position Span
 
 // BucketID names a bucket. An id is never reused, so a new bucket never sees an old one's records.
@@ -102,7 +102,7 @@ func (v Version) String() string {
 
 const (
 	// InlineLimit is the size of the largest body that is kept in its record.
-	InlineLimit = 64 << 10
+	InlineLimit = 16 << 10
 	// ChunkSize is the size of every chunk of a blob but the last. It is part of the stored format.
 	ChunkSize = 1 << 20
 )
