@@ -186,3 +186,11 @@ func TestDefiniteFailuresSaySo(t *testing.T) {
 	}
 	c.holds("k", "old")
 }
+
+func TestACopyIsSentWithoutAReservation(t *testing.T) {
+	c := start(t)
+	c.must(c.put("k", strings.NewReader("first")))
+	_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
+	c.must(err)
+	c.holds("copy", "first")
+}
