@@ -19,6 +19,8 @@ const (
 	// sealDelay is how long a lane idles before it writes an empty frame. That frame proves that the group before it
 	// was synced, so that rot there cannot pass for a torn tail.
 	sealDelay = 200 * time.Millisecond
+	// briefestSegment spaces out the starts of segments, each of which costs four syncs.
+	briefestSegment = 500 * time.Millisecond
 )
 
 // Ticket stands for a write on its way to the disk.
@@ -76,6 +78,9 @@ type lane struct {
 	wake    env.Signal
 	stopped env.Latch
 	frames  []*seglog.Frame
+	// The open segment, and until when it may outgrow the usual limit.
+	segment    uint32
+	youngUntil time.Duration
 
 	mu       sync.Mutex
 	queue    []*write
@@ -141,6 +146,7 @@ func (l *lane) run() {
 			l.commit(group)
 			sealed = false
 		case !sealed && (stopping || !l.wake.Wait(sealDelay)):
+			l.youngUntil = 0 // an outsize segment ends now, so that it can be compacted
 			seal := &write{optional: true, ticket: &Ticket{}}
 			l.mu.Lock()
 			l.count(seal.size())
@@ -215,14 +221,22 @@ func (l *lane) append(group []*write) error {
 }
 
 // segmentLimit grows with the store, so that a small one gives space back soon and a large one has few files.
+// A segment that fills within a moment may grow on.
 func (l *lane) segmentLimit() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.rollAt == l.log.Pos().Segment() {
 		return 0
 	}
-	least := l.s.tuning.SegmentSize
-	return max(least, min(l.s.space.logBytes.Load()/256, 32*least, l.s.tuning.Reserve/4))
+	now := l.s.rt.Elapsed()
+	if open := l.log.Pos().Segment(); open != l.segment {
+		l.segment, l.youngUntil = open, now+briefestSegment
+	}
+	least, wanted := l.s.tuning.SegmentSize, l.s.space.logBytes.Load()/256
+	if now < l.youngUntil {
+		wanted = max(wanted, 16*least)
+	}
+	return max(least, min(wanted, 32*least, l.s.tuning.Reserve/4))
 }
 
 // roll ends a segment early, if it is still the open one, so that it can be compacted.
