@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,10 +17,7 @@ import (
 // maxBuffers is the most that one pwritev call takes.
 const maxBuffers = 1024
 
-type osDir struct {
-	dir    *os.File
-	bounce *sync.Pool
-}
+type osDir struct{ dir *os.File }
 
 // OpenDir creates a directory if need be, and locks it against other processes until Close.
 func OpenDir(path string) (FS, error) {
@@ -35,7 +31,7 @@ func OpenDir(path string) (FS, error) {
 	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("locking %s, which another process may be using: %w", path, err), dir.Close())
 	}
-	return osDir{dir, newBouncePool()}, nil
+	return osDir{dir}, nil
 }
 
 // makeDir is os.MkdirAll with every new name synced.
@@ -78,7 +74,7 @@ func (d osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f, &direct{open: func() (*os.File, error) { return openDirect(f.Name()) }, bounce: d.bounce}}, nil
+	return osFile{f}, nil
 }
 
 func (d osDir) Space() (free, total int64, err error) {
@@ -87,18 +83,9 @@ func (d osDir) Space() (free, total int64, err error) {
 	return int64(s.Bavail) * s.Bsize, int64(s.Blocks) * s.Bsize, err
 }
 
-// osFile has one writer at a time.
-type osFile struct {
-	*os.File
-	direct *direct
-}
-
-func (f osFile) Close() error { return errors.Join(f.direct.close(), f.File.Close()) }
+type osFile struct{ *os.File }
 
 func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
-	if isLarge(buffers) {
-		return f.direct.writeAt(f.File, off, buffers)
-	}
 	for len(buffers) > 0 {
 		var n int
 		err := call("write", f.File, func(fd int) (err error) {
