@@ -166,6 +166,16 @@ func TestANoisyBucketDoesNotDoubleTheOthersWaits(t *testing.T) {
 	}
 }
 
+func TestARestrainedClosedLoopIsNeverRefused(t *testing.T) {
+	noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.002)
+	m := newModel(noisy, quiet)
+	m.run(3 * second)
+	noisy.clients, m.speed = 400, 0.005 // so slow that the others stay hurt, and the restrained queue takes long
+	if m.run(60 * second); noisy.refused+quiet.refused > 0 || m.noise.restrained == 0 {
+		t.Fatalf("%d and %d were refused; flow %d is restrained", noisy.refused, quiet.refused, m.noise.restrained)
+	}
+}
+
 func TestUnderOverloadABucketWithinItsShareIsNotRefused(t *testing.T) {
 	greedy, modest := &team{first: 1, buckets: 4, rate: 2 * capacity}, &team{first: 9, buckets: 1, rate: 0.05 * capacity}
 	m := newModel(greedy, modest)

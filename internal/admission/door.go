@@ -22,7 +22,7 @@ const (
 	// instead, which holds back any client whose connections are bounded.
 	refusalsPerCore = 500
 	refusalShare    = 0.2
-	// Once the queue is overloadWait long they are refused after all, but only after a delay, which does the same.
+	// Once the queue would take overloadWait to serve, they are refused after all, but only after a delay, which does the same.
 	overloadWait = 2 * time.Second
 	refusalDelay = 500 * time.Millisecond
 
@@ -168,7 +168,11 @@ func (d *door) advance(now time.Duration) {
 	d.ticked, d.budget = d.now, min(d.budget+rate*span.Seconds(), rate)
 	before := d.noise.restrained
 	d.pressure.tick(span, d.waiting(), d.noise.gathered, before != 0)
-	d.noise.tick(span, d.restrained.waiting.len, d.pressure.withinCapacity())
+	waited := time.Duration(0)
+	if t := d.restrained.waiting.first; t != nil {
+		waited = d.now - t.arrived
+	}
+	d.noise.tick(span, d.restrained.waiting.len, waited, d.pressure.withinCapacity())
 	if noisy := d.noise.restrained; noisy != before {
 		var next *Ticket
 		for t := d.ordinary.waiting.first; t != nil; t = next {

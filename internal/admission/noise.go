@@ -14,13 +14,15 @@ const (
 	// The other flows are judged by the 90th percentile of their waits, once there are enough, or it has been long enough.
 	enoughWaits, mostWaits = 12, 128
 	judgeEvery             = 500 * time.Millisecond
-	// They are hurt if that is over tolerance times what is usual.
-	tolerance = 1.25
+	// They are hurt if that is over harm times what is usual, or over doubt times it twice running.
+	doubt, harm = 1.25, 2
 
 	// An allowance below 1 is the share of the time for which one request may be running.
 	firstAllowance, leastAllowance = 2, 0.2
 	// The clients of a closed loop have all joined the queue this long after it is restrained.
 	gathering = 200 * time.Millisecond
+	// A restraint ends when it has held nothing back for this long.
+	needless = time.Second
 )
 
 // noise finds a flow that makes the others slow, and how many of its requests may run at once without doing so.
@@ -30,6 +32,7 @@ type noise struct {
 	unrestrained float64
 	restUntil    time.Duration
 	age          time.Duration // of the restraint
+	unused       time.Duration
 	// gathered is the backlog that a closed loop, or a flood that has run out of connections, has brought.
 	// Such a backlog does not grow, so nothing need be done about it.
 	gathered int
@@ -44,6 +47,7 @@ type noise struct {
 	seen     int
 	unjudged time.Duration
 	usual    time.Duration
+	doubted  bool // at the last judgment
 }
 
 func (n *noise) limit(now time.Duration) int {
@@ -67,44 +71,55 @@ func (n *noise) observe(flow flowID, now, ran, wait time.Duration) {
 	}
 }
 
-// tick ends a span. backlog is how many of the restrained flow's requests wait.
-func (n *noise) tick(span time.Duration, backlog int, withinCapacity bool) {
+// tick ends a span. backlog is how many of the restrained flow's requests wait, the first of them for so long.
+func (n *noise) tick(span time.Duration, backlog int, waited time.Duration, withinCapacity bool) {
 	n.findDominant(span)
-	if n.age += span; n.restrained == 0 {
-		n.gathered = 0
+	if n.unused += span; backlog > 0 {
+		n.unused = 0
+	}
+	if n.age += span; n.restrained == 0 || n.unused > needless {
+		n.restrained, n.gathered = 0, 0
 	} else if n.age <= gathering || !withinCapacity {
 		n.gathered = min(backlog, maxWaiting/2)
 	}
 	// Restraint may delay a flow that the server could serve in full, but must not get its requests refused.
-	spared := backlog >= longQueue+n.gathered && withinCapacity
+	spared := withinCapacity && (backlog >= longQueue+n.gathered || waited > maxWait/2)
 	if spared {
-		n.allowance = min(2*n.allowance, n.unrestrained)
+		n.relax(n.allowance)
 	}
 	if n.unjudged += span; n.seen < enoughWaits && n.unjudged < judgeEvery {
 		return
 	}
+	n.judge(spared)
+}
+
+func (n *noise) judge(spared bool) {
 	waits := n.waits[:min(n.seen, mostWaits)]
 	n.seen, n.unjudged = 0, 0
 	if len(waits) == 0 {
-		n.relax(n.allowance, backlog)
+		n.relax(n.allowance)
 		return
 	}
 	slices.Sort(waits)
 	wait := waits[(len(waits)-1)*9/10]
-	hurt := n.usual > 0 && float64(wait) > tolerance*float64(n.usual)
-	switch {
-	case n.restrained != 0 && !hurt:
-		n.relax(max(n.allowance/8, min(n.allowance/4, 1)), backlog)
-	case n.restrained != 0 && (spared || n.allowance == leastAllowance):
-		n.usual += n.usual / 256 // restraint can do no more, so the waits are becoming the usual ones
-	case n.restrained != 0:
-		n.allowance = max(n.allowance/2, leastAllowance)
-	case hurt && n.streak >= dominantTicks:
-		n.restrained, n.allowance, n.age = n.dominant, firstAllowance, 0
-	case n.usual == 0:
+	if n.usual == 0 {
 		n.usual = wait
-	case !hurt || n.dominant == 0:
-		n.usual += (min(wait, 2*n.usual) - n.usual) / 16
+		return
+	}
+	ratio := float64(wait) / float64(n.usual)
+	hurt := ratio > harm || ratio > doubt && n.doubted
+	switch n.doubted = ratio > doubt; {
+	case n.restrained == 0 && ratio > harm && n.streak >= dominantTicks:
+		n.restrained, n.allowance, n.age, n.unused = n.dominant, firstAllowance, 0, 0
+	case n.restrained == 0 && (!n.doubted || n.dominant == 0):
+		n.usual += (min(wait, harm*n.usual) - n.usual) / 16
+	case n.restrained == 0:
+	case hurt && (spared || n.allowance == leastAllowance):
+		n.usual += n.usual / 256 // restraint can do no more, so the waits are becoming the usual ones
+	case hurt:
+		n.allowance = max(n.allowance/2, leastAllowance)
+	case !n.doubted:
+		n.relax(max(n.allowance/8, min(n.allowance/4, 1)))
 	}
 }
 
@@ -124,9 +139,4 @@ func (n *noise) findDominant(span time.Duration) {
 	n.total = 0
 }
 
-// relax raises the allowance, and ends the restraint once that holds nothing back.
-func (n *noise) relax(by float64, backlog int) {
-	if n.allowance = min(n.allowance+by, n.unrestrained); n.allowance == n.unrestrained && backlog == 0 {
-		n.restrained = 0
-	}
-}
+func (n *noise) relax(by float64) { n.allowance = min(n.allowance+by, n.unrestrained) }
