@@ -96,6 +96,38 @@ func TestNothingIsRefusedAtSeventyPercent(t *testing.T) {
 	}
 }
 
+// On a slow server, the queue has room for a much longer hiccup.
+func TestALongPauseOrStallIsWaitedOut(t *testing.T) {
+	for paused, lasts := range map[bool]time.Duration{true: 12 * second, false: 5 * second} {
+		load := everyone(0.035)
+		m := newModel(load)
+		m.speed = 0.05
+		m.run(3 * second)
+		m.speed, m.paused = 0.002, paused
+		m.run(lasts)
+		refused := load.refused
+		m.speed, m.paused = 0.05, false
+		if m.run(40 * second); refused+load.refused > 0 {
+			t.Errorf("paused: %v; %d were refused, and then %d", paused, refused, load.refused)
+		}
+	}
+}
+
+func TestTheNextNoisyBucketIsRestrainedInItsTurn(t *testing.T) {
+	noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.1)
+	m := newModel(noisy, quiet)
+	m.run(3 * second)
+	for noisy.clients = 200; noisy.first <= 2; noisy.first++ {
+		if m.run(4 * second); m.noise.restrained != noisy.first {
+			t.Fatalf("flow %d is noisy, and flow %d is restrained", noisy.first, m.noise.restrained)
+		}
+	}
+	noisy.clients = 0
+	if m.run(4 * second); m.noise.restrained != 0 {
+		t.Fatal("the restraint has outlived the noise")
+	}
+}
+
 func TestABucketThatFitsIsServedInFullThoughItSlowsTheOthers(t *testing.T) {
 	one, rest := &team{first: 1, buckets: 1}, everyone(0.05)
 	m := newModel(one, rest)

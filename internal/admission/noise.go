@@ -109,7 +109,7 @@ func (n *noise) judge(spared bool) {
 	ratio := float64(wait) / float64(n.usual)
 	hurt := ratio > harm || ratio > doubt && n.doubted
 	switch n.doubted = ratio > doubt; {
-	case n.restrained == 0 && ratio > harm && n.streak >= dominantTicks:
+	case n.restrained != n.dominant && ratio > harm && n.streak >= dominantTicks:
 		n.restrained, n.allowance, n.age, n.unused = n.dominant, firstAllowance, 0, 0
 	case n.restrained == 0 && (!n.doubted || n.dominant == 0):
 		n.usual += (min(wait, harm*n.usual) - n.usual) / 16
