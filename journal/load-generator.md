@@ -21,6 +21,19 @@ generator still spoils a tail measured at 100,000 a second, so every report stat
 At 2,000 a second the median wait against that server was 0.76 ms, no lower than in the saturated closed loop. We put
 that down to the granularity of Go's timers in an idle process, and did not confirm it.
 
+Once a 4 KiB GET cost the servers only three times what it cost the generator, the generator was cut again: it parses the five
+headers that it checks instead of calling `http.ReadResponse`, times attempts by socket deadlines instead of contexts, shares its read
+buffers, and collects garbage at 400%. Against six servers on 16 crowded cores, alternately, twice each, with
+`baton bench --buckets 8 --keys 250 --zipf 0 --puts 0 --deletes 0 --heads 0 --lists 0 --duration 3s`:
+
+| CPU for a GET, µs | Before | After | After, with `GOMAXPROCS=4` |
+|---|---|---|---|
+| 4 KiB | 49; 47 | 38; 36 | 31; 32 |
+| 300 KB | 108; 113 | 91; 91 | 69; 72 |
+
+Half of what is left is in system calls, and a fifth in the scheduler. With 4 of 16 cores the generator held the 4 KiB rate down by a third, so
+`bench/compare` gives it half. Caching signatures would save another tenth, but no real client could do that.
+
 ## Bodies and ETags (reasoned, not measured)
 
 A body is its 8-byte id and a run of one pool of random bytes, so sending copies nothing and checking is one comparison.

@@ -49,6 +49,28 @@ in about the last second of an upload whose reservation has also expired.
 A losing attempt must have stopped reading before the call returns. Otherwise the caller reuses its buffer, and the loser sends
 those bytes under a valid reservation.
 
+## Can the reservation's round trip go?
+
+It adds 0.3 ms to a PUT of 0.75 ms, and 40% to the servers' CPU for it. Every way around it that we found gives up the promise:
+
+- **Reserve ahead, in batches.** A version must be above every write acknowledged before the *call* began, so it cannot be older than the call.
+- **Let the client choose a version by its clock.** Then a clock decides what is lost.
+- **Send the first attempt plain, and rely on the check that its socket is still open.** A close does not cross a partition. And two attempts
+  with different counters can have a third client's write between them, so one call takes effect twice.
+- **Reserve while the body is being sent.** It hides the round trip only behind bodies so large that it does not matter.
+
+What can go is the *second query*: a reserved write asks the owners again, though its reservation just has. Commit 13a2070 skips that when the
+window is the same and the first query saw no promise, manifest or full disk. It passed 1,500 seeds of the simulation. With
+`compare throughput --sizes 4KiB --loads put`, three runs each, on a crowded 32-vCPU AMD EPYC VM:
+
+| | Two queries | One query |
+|---|---|---|
+| One client: PUTs a second | 914 (904 to 924) | 952 (809 to 1,015) |
+| 128 clients: server CPU, µs | 508 (474 to 523) | 469 (449 to 542) |
+
+We expected it to recover half of the cost. The cost is the HTTP exchange, not the query. The gain is within the noise, and rule 3 would have had
+one more case, so it was removed.
+
 ## Slow or silent
 
 A timer cannot tell a long upload from a dead server. A timer on the upload's progress (only reasoned about) fails both ways: a

@@ -1,0 +1,22 @@
+# Listing: letting owners skip a folder
+
+`baton bench calls` on a million files in 1,000 folders showed the worst gap among the calls other than GET and PUT. Listing the folders
+ran at 730 to 1,800 a second, because the front end found each folder with a quorum round of its own. Durable SeaweedFS listed 24,000 a second, though with 100 folders.
+
+| Option | Why not, or why |
+|---|---|
+| Owners return folder names | A folder exists if one *confirmed* file is in it. An owner that missed a delete would bring a folder back. |
+| An index of folders | The delimiter is the caller's choice, and every write would pay. |
+| Several seeks in parallel | Where the next folder starts is not known until this one is. |
+| Owners return entries up to the first live one in each folder, and seek past the rest | Chosen. |
+
+The coordinator weighs these entries as it does any others. A live winner shows the folder. If an owner's live entry turns out to be deleted, no quorum has been
+heard about the names after it, so the page ends there and the next goes on. The mutant `list-past-a-skipped-folder` drops that rule, and the simulation catches it.
+
+An owner steps over six entries before it seeks, since a seek costs about as much as a dozen steps and many folders are small.
+
+The same change merged the answers in order instead of through a map, and wrote the files' XML without reflection. Afterwards the front end is 7% of a page's
+CPU, and reading the index is 56%. [docs/other-calls.md](../docs/other-calls.md) has the figures.
+
+Tombstones are still read and sent one by one until the sweep removes them. Owners could send a hash of each run of tombstones, but they would still have to read them,
+so that would gain a factor of two at most. It was not built.
