@@ -39,7 +39,7 @@ func overloadCommand(r *runner) *cobra.Command {
 	o := &overload{runner: r, runs: map[string][]report{}}
 	scenarios := map[string]func(*trial, *cluster) error{
 		"twice":     func(t *trial, c *cluster) error { return t.twice(c, 4096) },
-		"unbounded": func(t *trial, c *cluster) error { return t.twice(c, 16384) },
+		"crowd": func(t *trial, c *cluster) error { return t.twice(c, 16384) },
 		"hot":       (*trial).hotKey,
 		"clients":   func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256") },
 		"flood":     func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2)) },
@@ -50,7 +50,7 @@ func overloadCommand(r *runner) *cobra.Command {
 			steps := []func(*trial, *cluster) error{(*trial).findPeak}
 			for _, name := range o.scenarios {
 				if steps = append(steps, scenarios[name]); scenarios[name] == nil {
-					return fmt.Errorf("--scenarios takes twice, unbounded, clients, flood and hot, not %q", name)
+					return fmt.Errorf("--scenarios takes twice, crowd, clients, flood and hot, not %q", name)
 				}
 			}
 			defer func() { o.print(o.size, o.stores, func(name string) string { return flaws(o.runs[name]...) }) }()
@@ -68,7 +68,7 @@ func overloadCommand(r *runner) *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&o.size, "size", "4KiB", "the size of files")
 	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long each load runs")
-	f.StringSliceVar(&o.scenarios, "scenarios", []string{"twice", "unbounded", "clients", "flood", "hot"}, "what to run once the peak is known")
+	f.StringSliceVar(&o.scenarios, "scenarios", []string{"twice", "crowd", "clients", "flood", "hot"}, "what to run once the peak is known")
 	return cmd
 }
 

@@ -68,7 +68,7 @@ type callOptions struct {
 }
 
 // call behaves like an S3 client behind a list of endpoints: it picks one at random, and after a timeout, a broken
-// connection or a 5xx it backs off and tries the next. The routing client makes its own attempts, so it gets one.
+// connection or a 5xx it backs off and tries the next. The routing client makes its own attempts, so it gets another only after SlowDown.
 func (c *caller) call(o callOptions, try func(*attempt) error) error {
 	endpoints := c.connection.endpoints
 	first := c.rng.IntN(len(endpoints))
@@ -84,12 +84,14 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 			return nil
 		}
 		c.tally.attempts.note("", err)
-		if routed || c.once || n+1 == plainAttempts || rejected(err) || errors.Is(err, errWrong) {
+		if routed && errorCode(err) != slowDown || c.once || n+1 == plainAttempts || rejected(err) || errors.Is(err, errWrong) {
 			return err
 		}
 		pause := time.Duration(c.rng.Int64N(int64(firstBackoff << (2 * n))))
 		if neverSent(err) {
 			pause = 0
+		} else if routed {
+			pause += time.Second // the client's throttle lasts that long
 		}
 		if !Sleep(c.ctx, pause) {
 			return err
