@@ -38,11 +38,11 @@ type trial struct {
 func overloadCommand(r *runner) *cobra.Command {
 	o := &overload{runner: r, runs: map[string][]report{}}
 	scenarios := map[string]func(*trial, *cluster) error{
-		"twice":     func(t *trial, c *cluster) error { return t.twice(c, 4096) },
-		"crowd": func(t *trial, c *cluster) error { return t.twice(c, 16384) },
-		"hot":       (*trial).hotKey,
-		"clients":   func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256") },
-		"flood":     func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2)) },
+		"twice":   func(t *trial, c *cluster) error { return t.twice(c, 4096) },
+		"crowd":   func(t *trial, c *cluster) error { return t.twice(c, 16384) },
+		"hot":     (*trial).hotKey,
+		"clients": func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256") },
+		"flood":   func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2)) },
 	}
 	cmd := &cobra.Command{
 		Use: "overload STORE...", Short: "Twice the peak load, a noisy bucket, and a hot key", Long: storesHelp, Args: cobra.MinimumNArgs(1),
