@@ -17,6 +17,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"baton.example/baton/internal/concat"
 )
 
 const (
@@ -118,12 +120,12 @@ func (e *endpoint) roundTrip(user *caller, r *http.Request, deadline time.Time) 
 
 // write sends the head and the body with one system call where it can, straight from the pool of random bytes.
 func (c *conn) write(r *http.Request) error {
-	c.head = appendAll(c.head[:0], r.Method, " ", r.URL.RequestURI(), " HTTP/1.1\r\nHost: ", r.Host, "\r\n")
+	c.head = concat.Append(c.head[:0], r.Method, " ", r.URL.RequestURI(), " HTTP/1.1\r\nHost: ", r.Host, "\r\n")
 	if r.Method == http.MethodPut || r.Method == http.MethodPost {
-		c.head = appendAll(c.head, "Content-Length: ", strconv.FormatInt(r.ContentLength, 10), "\r\n")
+		c.head = concat.Append(c.head, "Content-Length: ", strconv.FormatInt(r.ContentLength, 10), "\r\n")
 	}
 	for name, values := range r.Header {
-		c.head = appendAll(c.head, name, ": ", values[0], "\r\n")
+		c.head = concat.Append(c.head, name, ": ", values[0], "\r\n")
 	}
 	c.head = append(c.head, "\r\n"...)
 	if r.Body == nil {
@@ -140,13 +142,6 @@ func (c *conn) write(r *http.Request) error {
 		_, err = io.Copy(c.Conn, r.Body)
 	}
 	return err
-}
-
-func appendAll(b []byte, parts ...string) []byte {
-	for _, p := range parts {
-		b = append(b, p...)
-	}
-	return b
 }
 
 func (c *conn) readHead(method string) (a answer, err error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"baton.example/baton/internal/concat"
 	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sigv4"
@@ -54,22 +55,15 @@ type fileForm struct {
 }
 
 func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
-	b = key.appendTo(appendAll(b, "<", f.element, "><Key>"))
-	b = appendXMLTime(appendAll(b, "</Key><LastModified>"), modified(r))
-	b = exactText(r.Meta.ETag).appendTo(appendAll(b, "</LastModified><ETag>&#34;"))
-	b = strconv.AppendInt(appendAll(b, "&#34;</ETag><Size>"), r.Size, 10)
-	b = appendAll(b, "</Size><StorageClass>", storageClass, "</StorageClass>")
+	b = key.appendTo(concat.Append(b, "<", f.element, "><Key>"))
+	b = appendXMLTime(concat.Append(b, "</Key><LastModified>"), modified(r))
+	b = exactText(r.Meta.ETag).appendTo(concat.Append(b, "</LastModified><ETag>&#34;"))
+	b = strconv.AppendInt(concat.Append(b, "&#34;</ETag><Size>"), r.Size, 10)
+	b = concat.Append(b, "</Size><StorageClass>", storageClass, "</StorageClass>")
 	if f.owner != nil {
-		b = appendAll(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")
+		b = concat.Append(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")
 	}
-	return appendAll(b, f.more, "</", f.element, ">")
-}
-
-func appendAll(b []byte, parts ...string) []byte {
-	for _, p := range parts {
-		b = append(b, p...)
-	}
-	return b
+	return concat.Append(b, f.more, "</", f.element, ">")
 }
 
 // appendXMLTime writes a time of whole seconds in xmlTimeFormat, by way of the one layout that package time has a fast path for.

@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"baton.example/baton/internal/concat"
 )
 
 // maxParams bounds a query, and with it the cost of looking up a parameter.
@@ -56,13 +58,6 @@ func (q Query) Get(name string) string { v, _ := q.Lookup(name); return v }
 // Has reports whether a parameter is present.
 func (q Query) Has(name string) bool { _, ok := q.Lookup(name); return ok }
 
-func appendAll(b []byte, parts ...string) []byte {
-	for _, p := range parts {
-		b = append(b, p...)
-	}
-	return b
-}
-
 // EscapePath percent-encodes every byte of s but slashes and the unreserved characters.
 func EscapePath(s string) string { return string(appendEscaped(nil, s, true)) }
 
@@ -82,11 +77,11 @@ func appendEscaped(b []byte, s string, keepSlash bool) []byte {
 
 // appendCanonical appends the canonical request. S3's form escapes the path once and never normalizes it.
 func appendCanonical(b []byte, r *http.Request, query Query, signedHeaders, payload string) []byte {
-	b = appendAll(b, r.Method, "\n")
+	b = concat.Append(b, r.Method, "\n")
 	b = append(appendEscaped(b, cmp.Or(r.URL.Path, "/"), true), '\n')
 	b = append(appendCanonicalQuery(b, query), '\n')
 	for name := range strings.SplitSeq(signedHeaders, ";") {
-		b = appendAll(b, name, ":")
+		b = concat.Append(b, name, ":")
 		switch name {
 		case "host":
 			b = append(b, cmp.Or(r.Host, r.URL.Host)...)
@@ -97,7 +92,7 @@ func appendCanonical(b []byte, r *http.Request, query Query, signedHeaders, payl
 		}
 		b = append(b, '\n')
 	}
-	return appendAll(b, "\n", signedHeaders, "\n", payload)
+	return concat.Append(b, "\n", signedHeaders, "\n", payload)
 }
 
 func appendCanonicalQuery(b []byte, query Query) []byte {
@@ -112,7 +107,7 @@ func appendCanonicalQuery(b []byte, query Query) []byte {
 		if i > 0 {
 			b = append(b, '&')
 		}
-		b = appendEscaped(appendAll(b, p.Name, "="), p.Value, false)
+		b = appendEscaped(concat.Append(b, p.Name, "="), p.Value, false)
 	}
 	return b
 }

@@ -9,6 +9,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"baton.example/baton/internal/concat"
 )
 
 const (
@@ -125,7 +127,7 @@ func (c *ChunkReader) check(kind, infix string) error {
 		return nil
 	}
 	p.previous = p.key.sign(algorithm+kind, p.stamp, func(b []byte) []byte {
-		b = appendAll(append(b, p.previous[:]...), "\n", infix)
+		b = concat.Append(append(b, p.previous[:]...), "\n", infix)
 		return hex.AppendEncode(b, c.sum.Sum(nil))
 	})
 	c.sum.Reset()

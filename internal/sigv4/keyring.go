@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"baton.example/baton/internal/concat"
 )
 
 // Region is the only region that signatures may name.
@@ -91,7 +93,7 @@ func (k *dayKey) sign(kind, stamp string, appendRest func([]byte) []byte) (sig s
 	if s.key != k {
 		s.key, s.mac = k, hmac.New(sha256.New, k.secret)
 	}
-	b := appendAll(s.buf[:0], kind, "\n", stamp, "\n", stamp[:dayLength], scopeSuffix, "\n")
+	b := concat.Append(s.buf[:0], kind, "\n", stamp, "\n", stamp[:dayLength], scopeSuffix, "\n")
 	b = appendRest(b)
 	s.mac.Reset()
 	s.mac.Write(b)

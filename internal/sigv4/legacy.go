@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"baton.example/baton/internal/concat"
 )
 
 // Unless it is told otherwise, boto3 presigns with Signature Version 2. That version leaves most parameters unsigned,
@@ -65,14 +67,14 @@ func (k *Keyring) VerifyLegacyURL(r *http.Request, query Query, hostBucket strin
 		return nil, &Error{"InvalidRequest", "x-amz-content-sha256 needs " + algorithm + "."}
 	}
 
-	text := appendAll(nil, r.Method, "\n")
+	text := concat.Append(nil, r.Method, "\n")
 	text = append(appendValues(text, r.Header["Content-Md5"]), '\n')
-	text = appendAll(text, strings.Join(r.Header["Content-Type"], ","), "\n", query.Get(legacyExpiresParam), "\n")
+	text = concat.Append(text, strings.Join(r.Header["Content-Type"], ","), "\n", query.Get(legacyExpiresParam), "\n")
 	for _, name := range slices.Sorted(maps.Keys(amz)) {
-		text = appendAll(text, name, ":", strings.Join(amz[name], ","), "\n")
+		text = concat.Append(text, name, ":", strings.Join(amz[name], ","), "\n")
 	}
 	if hostBucket != "" {
-		text = appendAll(text, "/", hostBucket)
+		text = concat.Append(text, "/", hostBucket)
 	}
 	mac := hmac.New(sha1.New, []byte(k.credentials.SecretKey))
 	mac.Write(appendLegacyQuery(append(text, r.URL.EscapedPath()...), signed))
@@ -86,8 +88,8 @@ func appendLegacyQuery(b []byte, params Query) []byte {
 	slices.SortFunc(params, func(a, b Param) int { return strings.Compare(a.Name, b.Name) })
 	separator := "?"
 	for _, p := range params {
-		if b, separator = appendAll(b, separator, p.Name), "&"; p.Value != "" {
-			b = appendAll(b, "=", p.Value)
+		if b, separator = concat.Append(b, separator, p.Name), "&"; p.Value != "" {
+			b = concat.Append(b, "=", p.Value)
 		}
 	}
 	return b
