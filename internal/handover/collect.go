@@ -4,15 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
 )
 
-// collectKeys bounds a batch, which a request's commit may have to wait behind in the journal.
-const collectKeys = 128
+const (
+	// collectKeys bounds a batch, which a request's commit may have to wait behind in the journal.
+	collectKeys = 128
+	// Within nearBoundary of a boundary, a source rests for at most hurriedRest times as long as it has worked.
+	nearBoundary = 30 * time.Second
+	hurriedRest  = 8
+)
 
 // errYield ends a page of background work because a pull is waiting for its source. What it has merged stays merged.
 var errYield = errors.New("a pull comes first")
@@ -43,7 +50,7 @@ func (h *Handover) catchUp(p *page, digests []record.Digest) error {
 
 // lacking returns the digests that show something higher than this server has.
 func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
-	for _, d := range pace.Gently(h.Peers.Pacer, digests) {
+	for _, d := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), digests) {
 		if p.overtaken() {
 			return nil, errYield
 		}
@@ -88,6 +95,24 @@ func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
 		}
 	}
 	return nil
+}
+
+// rest paces the pages that read routes whole. What a page puts off falls due in the next pull, all at once.
+// So those that follow the log do not rest, and those whose boundary is near rest less.
+func (h *Handover) rest(p *page, worked time.Duration) (rest time.Duration) {
+	for i, v := range p.verdicts {
+		route := p.request.Routes[i]
+		if v.Status != wire.OK || !v.Cursor.Partial && !route.Cursor.Partial && (route.Cursor != wire.Cursor{}) {
+			continue
+		}
+		rest = h.Peers.Pacer.Rest(worked)
+		r := p.config.Route(route.Under.Route)
+		if ahead := windowsFrom(r, h.openWindow(r)); len(ahead) > 1 && ahead[1].Start < h.Peers.Now()+config.Time(nearBoundary) {
+			rest = min(rest, hurriedRest*worked)
+		}
+		break
+	}
+	return rest
 }
 
 // collect fetches and merges the entries of some of the keys, and returns the others.

@@ -21,7 +21,7 @@ func (h *Handover) finish() {
 			h.finisher.Wait(env.Forever)
 			continue
 		}
-		for _, d := range pace.Gently(h.Peers.Pacer, duties) {
+		for _, d := range pace.Gently(h.Peers.Pacer, pace.Chore, duties) {
 			if !h.hasBytes(d) {
 				continue
 			}

@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
 	"baton.example/baton/internal/owner"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/peers"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
@@ -26,7 +27,7 @@ const (
 	// clockCheck bounds how late a window opens after the wall clock jumps.
 	clockCheck = 250 * time.Millisecond
 	// saveCursorsEvery bounds how much of its peers' logs a restarted server reads again.
-	saveCursorsEvery = 30 * time.Second
+	saveCursorsEvery = 10 * time.Second
 )
 
 // Options are the parts of a booted server that Handover needs.
@@ -91,7 +92,7 @@ func (h *Handover) Start() {
 // plan keeps the duties up to date. It looks only at routes that have changed or whose next window has opened.
 func (h *Handover) plan() {
 	var turn uint64
-	for stint := h.Peers.Pacer.Begin(); !h.Tasks.Stopped(); {
+	for stint := h.Peers.Pacer.Begin(pace.Pull); !h.Tasks.Stopped(); {
 		wait := h.noteStarts()
 		changed := h.Changed.take()
 		for _, c := range changed {
@@ -106,7 +107,7 @@ func (h *Handover) plan() {
 		}
 		if len(changed) == 0 {
 			h.Changed.signal.Wait(wait)
-			stint = h.Peers.Pacer.Begin()
+			stint = h.Peers.Pacer.Begin(pace.Pull)
 		}
 	}
 }

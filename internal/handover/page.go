@@ -2,7 +2,6 @@ package handover
 
 import (
 	"errors"
-	"time"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
@@ -33,7 +32,6 @@ func (p *page) overtaken() bool { return !p.request.Pull && p.source.pullWaits.L
 
 // read runs a page. Cursors move only at its end, when all that it brought is synced.
 func (h *Handover) read(p *page) error {
-	began := h.Runtime.Elapsed()
 	if err := h.prepare(p); err != nil || len(p.links) == 0 {
 		return err
 	}
@@ -47,27 +45,11 @@ func (h *Handover) read(p *page) error {
 	p.verdicts = append(p.verdicts, reply.Scan.Routes...)
 	p.discardUncounted()
 	p.boot = reply.From.Boot
-	worked := h.Runtime.Elapsed() - began
 	if err := h.catchUp(p, reply.Scan.Digests); err != nil {
 		return err
 	}
-	var rest time.Duration
-	if !p.request.Pull {
-		rest = h.rest(p, worked)
-	}
-	h.conclude(p, rest)
+	h.conclude(p)
 	return nil
-}
-
-// rest paces the pages that read routes whole. Those that follow the log must keep up with the writes,
-// or what they put off would all fall due in the next pull.
-func (h *Handover) rest(p *page, worked time.Duration) time.Duration {
-	for i, v := range p.verdicts {
-		if was := p.request.Routes[i].Cursor; v.Status == wire.OK && (v.Cursor.Partial || was.Partial || was == wire.Cursor{}) {
-			return h.Peers.Pacer.Rest(worked)
-		}
-	}
-	return 0
 }
 
 // prepare fills in the request. A pull's own fence is synced before it asks anyone (rule 5).
@@ -76,7 +58,7 @@ func (h *Handover) prepare(p *page) error {
 	candidates := p.links
 	p.links = nil
 	var tickets []*store.Ticket
-	for _, l := range pace.Gently(h.Peers.Pacer, candidates) {
+	for _, l := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), candidates) {
 		if p.overtaken() {
 			return errYield
 		}
@@ -133,9 +115,9 @@ func (p *page) place(k record.Key) (int, bool) {
 	return 0, false
 }
 
-// conclude moves the cursors, and decides when each link is next due. One that has more to read rests first.
-func (h *Handover) conclude(p *page, rest time.Duration) {
-	for i, l := range pace.Gently(h.Peers.Pacer, p.links) {
+// conclude moves the cursors, and decides when each link is next due.
+func (h *Handover) conclude(p *page) {
+	for i, l := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), p.links) {
 		v, d := p.verdicts[i], l.duty
 		h.mu.Lock()
 		switch {
@@ -147,7 +129,7 @@ func (h *Handover) conclude(p *page, rest time.Duration) {
 			d.opened = max(d.opened, v.Fence)
 			h.setBack(l)
 		case d.ended || !v.Done:
-			l.lookedBack, l.due = true, h.Runtime.Elapsed()+rest
+			l.lookedBack, l.due = true, h.Runtime.Elapsed()
 		case h.hear(d, config.Voter{Server: p.source.id, Since: v.Since}):
 			l.lookedBack, l.due, l.reached = true, env.Forever, v.Cursor.Log
 		default:

@@ -126,12 +126,12 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 			nextDue = min(nextDue, l.due)
 		case kind < best:
 			best, due = kind, append(due[:0], l)
-		case kind == best && (kind != other || len(due) < scanRoutes):
+		case kind == best && (kind == newPull || len(due) < scanRoutes):
 			due = append(due, l)
 		}
 		return true
 	})
-	if best != other && len(due) > pullRoutes {
+	if best == newPull && len(due) > pullRoutes {
 		slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.duty.turn, b.duty.turn) })
 		due = due[:max(pullRoutes, len(due)/16)]
 	}

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
@@ -95,7 +96,7 @@ func (o *Owner) Advance(u wire.Under, source config.ServerID, to wire.Cursor) bo
 
 // SaveCursors writes the cursors that have moved, which shortens the scans after a restart.
 func (o *Owner) SaveCursors() {
-	for _, id := range o.Held() {
+	for _, id := range pace.Gently(o.Store.Pacer, pace.Chore, o.Held()) {
 		o.mu.Lock()
 		if h, ok := o.held.Get(id); ok && h.cursorsMoved {
 			// Nothing waits for this write, so it must not become h.saved and hold up queries.

@@ -13,29 +13,30 @@ import (
 
 // These bound the work for a page, for each key that it may hold.
 const (
-	examinedPerKey = 32
+	examinedPerKey = 8
 	bytesPerKey    = 256
 )
 
 // scan is one page of a scan, as its source builds it.
 type scan struct {
-	owner  *Owner
-	under  []wire.Under
-	spans  []record.Span
-	reply  wire.ScanReply
-	places map[record.Key]int // in reply.Digests
+	owner   *Owner
+	urgency pace.Urgency
+	under   []wire.Under
+	spans   []record.Span
+	reply   wire.ScanReply
+	places  map[record.Key]int // in reply.Digests
 }
 
 // begin admits every route, and waits once for all their fences.
 func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
-	s := &scan{owner: o, under: under, places: map[record.Key]int{}}
+	s := &scan{owner: o, urgency: how == pull, under: under, places: map[record.Key]int{}}
 	var newest config.Version
 	for _, u := range under {
 		newest = max(newest, u.Config)
 	}
 	o.Feed.Await(newest, configWait)
 	admitted := make([]admission, len(under))
-	for i, u := range pace.Gently(o.Store.Pacer, under) {
+	for i, u := range pace.Gently(o.Store.Pacer, s.urgency, under) {
 		o.mu.Lock()
 		admitted[i] = o.admit(u, how)
 		o.mu.Unlock()
@@ -53,7 +54,7 @@ func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
 
 // end withdraws the routes whose admission has lapsed during the read.
 func (s *scan) end() *wire.Reply {
-	for i, u := range pace.Gently(s.owner.Store.Pacer, s.under) {
+	for i, u := range pace.Gently(s.owner.Store.Pacer, s.urgency, s.under) {
 		if v := &s.reply.Routes[i]; v.Status == wire.OK {
 			s.owner.recheck(u, v)
 		}

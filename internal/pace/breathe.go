@@ -18,28 +18,47 @@ const (
 	loopRest = 200 * time.Millisecond
 )
 
+// Urgency says whether background work may go before other background work.
+type Urgency bool
+
+// Requests cost more until a pull has ended, so it does not wait for chores.
+const (
+	Chore Urgency = false
+	Pull  Urgency = true
+)
+
 // Breath returns how long a background task should pause after computing for a time. While the server has requests,
 // all such tasks together get one part in cpuShare of a core.
-func (p *Pacer) Breath(worked time.Duration) time.Duration {
+func (p *Pacer) Breath(u Urgency, worked time.Duration) time.Duration {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.busy(now) {
 		return 0
 	}
-	p.breathUntil = min(max(p.breathUntil, now-worked)+cpuShare*worked, now+loopRest)
-	return max(p.breathUntil-now, 0)
+	spend := func(until *time.Duration) time.Duration {
+		*until = min(max(*until, now-worked)+cpuShare*worked, now+loopRest)
+		return max(*until-now, 0)
+	}
+	rest := spend(&p.choresUntil)
+	if u == Pull {
+		rest = spend(&p.pullsUntil)
+	}
+	return rest
 }
 
 // Stint is a run of background work that computes rather than waits.
 type Stint struct {
 	pacer         *Pacer
+	urgency       Urgency
 	resumed, left time.Duration
 	steps         int
 }
 
 // Begin starts a stint.
-func (p *Pacer) Begin() Stint { return Stint{pacer: p, resumed: p.rt.Elapsed(), left: loopRest} }
+func (p *Pacer) Begin(u Urgency) Stint {
+	return Stint{pacer: p, urgency: u, resumed: p.rt.Elapsed(), left: loopRest}
+}
 
 // Step follows each small piece of work, and takes a Breath after each slice. The caller must hold no lock.
 func (s *Stint) Step() {
@@ -49,7 +68,7 @@ func (s *Stint) Step() {
 	rt := s.pacer.rt
 	if worked := rt.Elapsed() - s.resumed; worked >= slice {
 		// More than a slice or two means that the task was kept waiting, which cost nobody anything.
-		if rest := min(s.pacer.Breath(min(worked, 2*slice)), s.left); rest > 0 {
+		if rest := min(s.pacer.Breath(s.urgency, min(worked, 2*slice)), s.left); rest > 0 {
 			env.Sleep(rt, rest)
 			s.left -= rest
 		}
@@ -58,9 +77,9 @@ func (s *Stint) Step() {
 }
 
 // Gently yields the items, as the steps of one stint.
-func Gently[T any](p *Pacer, items []T) iter.Seq2[int, T] {
+func Gently[T any](p *Pacer, u Urgency, items []T) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
-		stint := p.Begin()
+		stint := p.Begin(u)
 		for i, item := range items {
 			if !yield(i, item) {
 				return

@@ -45,9 +45,9 @@ type Pacer struct {
 	calm       time.Duration
 	own, heard level
 	eased      time.Duration // when own last changed
-	// The two allowances, of Rest and of Breath, are spent until these times.
-	restUntil, breathUntil time.Duration
-	copyingUntil           time.Duration // a copy that calls Rest after this is a new one
+	// The allowances, of Rest and of Breath, are spent until these times.
+	restUntil, choresUntil, pullsUntil time.Duration
+	copyingUntil                       time.Duration // a copy that calls Rest after this is a new one
 }
 
 type level struct {

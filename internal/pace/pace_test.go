@@ -79,7 +79,7 @@ func TestALoopBreathesOnlyWhileThereAreRequests(t *testing.T) {
 	loop := func(work time.Duration) time.Duration {
 		const step = 5 * time.Microsecond
 		began := c.now
-		for range Gently(p, make([]struct{}, work/step)) {
+		for range Gently(p, Chore, make([]struct{}, work/step)) {
 			c.now += step
 		}
 		return c.now - began
@@ -110,5 +110,15 @@ func TestACopyStartsSlowlyOnABusyServer(t *testing.T) {
 	}
 	if rest := p.Rest(time.Millisecond); rest != 0 {
 		t.Fatalf("a copy that does no harm still rests for %v", rest)
+	}
+}
+
+func TestChoresWaitForPullsButNotTheOtherWayRound(t *testing.T) {
+	c := &clock{}
+	p := New(c)
+	run(c, p, time.Second, time.Millisecond, 0)
+	first := p.Breath(Chore, time.Millisecond)
+	if pull, chore := p.Breath(Pull, time.Millisecond), p.Breath(Chore, time.Millisecond); pull != first || chore < 3*first {
+		t.Fatalf("after a chore's %v, a pull rests %v and a chore %v", first, pull, chore)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/pace"
 	"baton.example/baton/internal/record"
 )
 
@@ -65,7 +66,7 @@ func (s *Store) erase(list []void) {
 				t.removeVoids(list)
 			}
 		})
-		if err != nil || !s.background.Sleep(erasePause+s.Pacer.Breath(s.rt.Elapsed()-began)) {
+		if err != nil || !s.background.Sleep(erasePause+s.Pacer.Breath(pace.Chore, s.rt.Elapsed()-began)) {
 			return
 		}
 	}
