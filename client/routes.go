@@ -98,11 +98,11 @@ func (c *routeCache) lookup(bucket string) *table {
 	return c.tables[bucket]
 }
 
-// begin reports whether the caller may fetch a bucket's routes. If so it must call end.
-func (c *routeCache) begin(bucket string) bool {
+// begin reports whether the caller may fetch a bucket's routes, as of a version. If so it must call end.
+func (c *routeCache) begin(bucket string, version uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.fetching[bucket] || len(c.fetching) == maxFetches {
+	if t := c.tables[bucket]; t != nil && t.version >= version || c.fetching[bucket] || len(c.fetching) == maxFetches {
 		return false
 	}
 	c.fetching[bucket] = true
@@ -134,7 +134,7 @@ func (c *Client) followStamp(bucket string, response *http.Response, from *serve
 		return
 	}
 	bucket = strings.Clone(bucket) // or the cache would pin the whole path
-	if !c.routes.begin(bucket) {
+	if !c.routes.begin(bucket, stamp) {
 		return
 	}
 	go func() {
