@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/md5"
 	"crypto/sha256"
@@ -13,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 
 	"baton.example/baton/internal/sigv4"
 )
@@ -52,8 +54,29 @@ func (q *request) openBody(limit int64) (*body, error) {
 	if q.payload.Chunked {
 		b.chunks = sigv4.NewChunkReader(q, q.payload)
 		b.source = b.chunks
+	} else if strings.Contains(strings.ToLower(q.header("Content-Encoding")), "aws-chunked") {
+		if err := b.refuseFraming(); err != nil {
+			return nil, err
+		}
 	}
 	return b, q.admit(b)
+}
+
+// refuseFraming is for a body that is called aws-chunked but not signed as such. S3 stores it as it is, which is right
+// unless it does begin like a chunk: the framing would then be stored as the file.
+func (b *body) refuseFraming() error {
+	peeked := bufio.NewReader(b.source)
+	b.source = peeked
+	start, _ := peeked.Peek(int(min(b.size, 18))) // a later read meets any error again
+	rest := bytes.TrimLeft(start, "0123456789abcdefABCDEF")
+	if len(rest) < len(start) && (bytes.HasPrefix(rest, []byte("\r\n")) || bytes.HasPrefix(rest, []byte(";"))) {
+		return errUnsignedFraming()
+	}
+	return nil
+}
+
+func errUnsignedFraming() error {
+	return badRequest("InvalidRequest", "An aws-chunked body needs a STREAMING form of x-amz-content-sha256.")
 }
 
 // admit waits for the memory to read a body.
@@ -92,7 +115,7 @@ func (q *request) bodySize(limit int64) (int64, error) {
 		}
 	} else if decoded != "" {
 		// Taking the body as it is would store the chunks' framing as the file.
-		return 0, badRequest("InvalidRequest", "An aws-chunked body needs a STREAMING form of x-amz-content-sha256.")
+		return 0, errUnsignedFraming()
 	}
 	if size < 0 {
 		return 0, &apiError{http.StatusLengthRequired, "MissingContentLength", "The request needs Content-Length, or x-amz-decoded-content-length if it is aws-chunked."}

@@ -49,6 +49,7 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 		{"PUT /files/k", chunked + "2", "3\r\nnew\r\n0\r\n" + trailer, "InvalidRequest"},
 		{"PUT /files/k", chunked + "x", "0\r\n", "MissingContentLength"},
 		{"PUT /files/k", chunked + fmt.Sprint(maxObjectBytes+1), "0\r\n", "EntityTooLarge"},
+		{"PUT /files/k", "Content-Encoding: aws-chunked", "3\r\nnew\r\n0\r\n", "InvalidRequest"},
 		{"PUT /files/k", "Content-Encoding: aws-chunked|X-Amz-Decoded-Content-Length: 3", "3\r\nnew\r\n0\r\n", "InvalidRequest"},
 		{"PUT /files/k", "X-Amz-Meta-A: " + strings.Repeat("x", maxMetadataBytes), "new", "MetadataTooLarge"},
 		{"PUT /files/k", "Cache-Control: " + strings.Repeat("x", maxStoredBytes), "new", "RequestHeaderSectionTooLarge"},
