@@ -7,7 +7,7 @@ mkdir -p "$results"
 for flags; do
   json=$results/storm${flags// /}.json
   # shellcheck disable=SC2086
-  "${BATON:-./baton}" demo --share 0.7 --size 12KB --tail 1.2 --second-move=false --json $flags >"$json" 2>"${json%.json}.log" ||
+  "${BATON:-./baton}" demo --share 0.7 --size 12KB --tail 1.2 --second-move=false --avoid-victim --json $flags >"$json" 2>"${json%.json}.log" ||
     tail -n 1 "${json%.json}.log"
   jq -r --arg flags "$flags" 'def r: . * 10 | round / 10; "\($flags): \(.offered_ops_per_second | round)/s" +
     " p99.9 \(.span.p999_ms | r) max \(.span.max_ms | round) ms, failed \(.load.failed)," +

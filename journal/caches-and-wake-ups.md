@@ -27,7 +27,7 @@ mark on every cycle, which is about what the cache saves. A library cache was no
 old row and fills the cache after a writer has committed would serve a stale record for good. A write empties and locks its slot before the index
 changes, and a reader fills a slot only if its turn number has not moved. The chunk cache has no such problem, since blobs never change, so it is a library's.
 
-**The chunk cache can hide a loss from a test** that reads everything back. The process tests run with 1 MiB of it.
+**The chunk cache can hide a loss from a test** that reads everything back. The process tests run without it, but for one of its own.
 
 ## Dropped: answering on the goroutine that reads the request
 The same mix costs 170 µs an operation at full load and 330 µs at 30,000 a second. On a VM with idle cores, every wake-up of a thread is an

@@ -31,7 +31,7 @@ func buildAndRun(m *testing.M) error {
 		return err
 	}
 	// The cache of files must not hide lost bytes from a test that reads everything back.
-	if err := os.Setenv("BATON_CACHE", "1MiB"); err != nil {
+	if err := os.Setenv("BATON_CACHE", "0"); err != nil {
 		return err
 	}
 	m.Run()

@@ -42,6 +42,7 @@ func demoCommand() *cobra.Command {
 	f.StringVar((*string)(&s.Fault), "fault", string(s.Fault), "what happens to one server at the boundary: kill, pause, cut, slow or none")
 	f.DurationVar(&s.Loan, "loan", 0, "lend the routes, and hand them back after this long")
 	f.DurationVar(&s.Outage, "outage", s.Outage, "how long that server stays away")
+	f.BoolVar(&s.AvoidVictim, "avoid-victim", false, "keep plain clients off that server even if it is killed")
 	f.BoolVar(&s.SecondMove, "second-move", s.SecondMove, "order another move before the first is complete")
 	f.BoolVar(&o.json, "json", false, "print the result as JSON")
 	workloadFlags(f, &s.Workload, &s.Client)

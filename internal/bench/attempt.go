@@ -84,7 +84,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 			return nil
 		}
 		c.tally.attempts.note("", err)
-		if routed && errorCode(err) != slowDown || c.once || n+1 == plainAttempts || rejected(err) || errors.Is(err, errWrong) {
+		if routed && (c.connection.impatient || errorCode(err) != slowDown) || c.once || n+1 == plainAttempts || rejected(err) || errors.Is(err, errWrong) {
 			return err
 		}
 		pause := time.Duration(c.rng.Int64N(int64(firstBackoff << (2 * n))))

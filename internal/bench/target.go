@@ -40,6 +40,8 @@ type Target struct {
 	// Timeout limits one attempt. A call of the routing client gets as long as all a plain call's attempts.
 	// Zero means DefaultTimeout.
 	Timeout time.Duration
+	// Impatient makes a SlowDown from the routing client fail its call, which would otherwise be tried again.
+	Impatient bool
 	// PIDs, which may be nil, returns the store's processes on this machine.
 	PIDs func() []int
 }
@@ -83,6 +85,7 @@ type connection struct {
 	endpoints []*endpoint
 	client    Client
 	timeout   time.Duration
+	impatient bool
 	pids      func() []int
 	keyring   *sigv4.Keyring
 	routing   *client.Client
@@ -95,7 +98,7 @@ func connect(t Target) (*connection, error) {
 	if err := t.Client.Validate(); err != nil {
 		return nil, err
 	}
-	c := &connection{client: t.Client, timeout: t.Timeout, pids: t.PIDs}
+	c := &connection{client: t.Client, timeout: t.Timeout, impatient: t.Impatient, pids: t.PIDs}
 	if c.timeout == 0 {
 		c.timeout = DefaultTimeout
 	}

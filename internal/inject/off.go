@@ -1,7 +1,5 @@
 //go:build !inject
 
-// Package inject lets a build with the tag "inject" suffer a slow disk or a cut network on a signal, so that the storm
-// can measure them without root. In every other build it does nothing.
 package inject
 
 import (

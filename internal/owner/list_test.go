@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
 
@@ -32,5 +33,16 @@ func TestAListShowsAFolderUpToItsFirstLiveFile(t *testing.T) {
 		if !slices.Equal(names, all[:limit]) || reply.More != (limit < len(all)) {
 			t.Errorf("limit %d: %v, more: %v", limit, names, reply.More)
 		}
+	}
+}
+
+func TestAListSeeksPastALargeFolder(t *testing.T) {
+	run := listing{List: &wire.List{Delimiter: "/"}, span: record.Span{Bucket: 1, To: 1<<64 - 1}, limit: 10, reply: &wire.Reply{}}
+	read := 1
+	for read < 1000 && run.take(&record.Entry{Key: record.Key{Bucket: 1, Name: fmt.Sprintf("large/%03d", read)}, Record: record.Record{Live: true}}) {
+		read++
+	}
+	if read > 10 || !run.seek || run.from != "large0" {
+		t.Fatalf("read %d entries, and then seeks (%v) to %q", read, run.seek, run.from)
 	}
 }

@@ -22,7 +22,8 @@ const (
 )
 
 // oldestProtocol is the oldest that this build speaks. For a rolling upgrade it must reach back to the build before.
-// Messages are maps whose unknown fields are skipped, so a new field needs nothing more than a safe zero value.
+// Request and Reply are maps whose unknown fields are skipped, so a new field there needs only a safe zero value.
+// The types marked msgp:tuple cannot change without a new protocol.
 const oldestProtocol = max(1, wire.Protocol-1)
 
 // protocols is a range of wire.Protocol. Two builds can talk if their ranges meet.

@@ -19,7 +19,7 @@ import (
 // Fault is what happens to one server at the boundary.
 type Fault string
 
-// The faults. Plain clients use only the other servers, unless they are mixed with routing ones.
+// The faults. Plain clients would hang on the victim of the last three, so they use only the other servers.
 const (
 	NoFault Fault = "none"
 	Kill    Fault = "kill"  // SIGKILL, and a restart after the outage
@@ -40,6 +40,8 @@ type Options struct {
 	Loan        time.Duration // if set, the routes are handed back this long after the boundary
 	Fault       Fault
 	Outage      time.Duration
+	// AvoidVictim keeps plain clients off the victim whatever the fault.
+	AvoidVictim bool
 	// SecondMove orders another move of a fifth of the routes just after the boundary.
 	SecondMove bool
 
@@ -108,7 +110,7 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	defer hangUp()
 	target := Target(cluster, o.Client)
-	if o.Fault != NoFault && o.Client == bench.Plain {
+	if (o.AvoidVictim || o.Fault != NoFault && o.Fault != Kill) && o.Client == bench.Plain {
 		target.Endpoints = slices.DeleteFunc(target.Endpoints, func(e string) bool { return e == cluster.Process(victim).Endpoint })
 	}
 	b, err := bench.New(target, o.Workload)
