@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,7 +46,7 @@ func startCluster(t *testing.T, o local.Options) *cluster {
 	port, release, err := local.FreePorts(local.PortsFor(o.Servers + 1)) // one may be added
 	must(t, err)
 	t.Cleanup(release)
-	o.Binary, o.Dir, o.Port = binary, t.TempDir(), port
+	o.Binary, o.Dir, o.Port = binary, cmp.Or(o.Dir, t.TempDir()), cmp.Or(o.Port, port)
 	o.Died = func(err error) { t.Errorf("a process ended by itself: %v", err) }
 	t.Cleanup(func() { keepLogs(t, filepath.Join(o.Dir, "logs")) })
 	running, err := local.Start(t.Context(), o)

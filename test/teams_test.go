@@ -38,13 +38,18 @@ func ask[Result any](c *cluster, args ...string) (result Result) {
 	return result
 }
 
+type keyPair struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+}
+
 // team returns the cluster as the holder of a new key sees it.
 func (c *cluster) team(name string, rights ...string) *cluster {
 	c.t.Helper()
-	key := ask[struct {
-		AccessKey string `json:"access_key"`
-		SecretKey string `json:"secret_key"`
-	}](c, append([]string{"key", "create", name}, rights...)...)
+	return c.as(ask[keyPair](c, append([]string{"key", "create", name}, rights...)...))
+}
+
+func (c *cluster) as(key keyPair) *cluster {
 	described := *c.Cluster
 	described.AccessKey, described.SecretKey = key.AccessKey, key.SecretKey
 	return &cluster{Running: &local.Running{Cluster: &described}, t: c.t}
