@@ -24,7 +24,8 @@ const (
 func decode[T any](r *http.Request) (value T, err error) {
 	decoder := json.NewDecoder(r.Body)
 	decoder.DisallowUnknownFields()
-	return value, decoder.Decode(&value)
+	err = decoder.Decode(&value)
+	return value, err
 }
 
 func answer[T any](w http.ResponseWriter, status int, value T) {

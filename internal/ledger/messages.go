@@ -65,7 +65,8 @@ func (c command[In, Out]) call(net wire.Network, address string, in In) (out Out
 	if reply.Status != wire.OK {
 		return out, fmt.Errorf("%s: %s", address, reply.Problem)
 	}
-	return out, gob.NewDecoder(bytes.NewReader(reply.Payload)).Decode(&out)
+	err = gob.NewDecoder(bytes.NewReader(reply.Payload)).Decode(&out)
+	return out, err
 }
 
 // route registers the function that answers the command.

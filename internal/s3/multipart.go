@@ -39,15 +39,16 @@ func uploadIDText(id record.UploadID) string {
 func parseUploadID(text string) (id record.UploadID, ok bool) {
 	encoded, ok := strings.CutPrefix(text, uploadIDFormat)
 	raw, err := base64.RawURLEncoding.DecodeString(encoded)
-	return id, copy(id[:], raw) == len(id) && len(raw) == len(id) && ok && err == nil
+	if !ok || err != nil || len(raw) != len(id) {
+		return id, false
+	}
+	return record.UploadID(raw), true
 }
 
 // upload returns the upload that the request names. A malformed id becomes zero, which no upload has.
 func (q *request) upload() record.Upload {
-	if id, ok := parseUploadID(q.query.Get(uploadIDParam)); ok {
-		return record.Upload{File: q.key, ID: id}
-	}
-	return record.Upload{File: q.key}
+	id, _ := parseUploadID(q.query.Get(uploadIDParam))
+	return record.Upload{File: q.key, ID: id}
 }
 
 func (q *request) partNumber() (uint16, error) {
