@@ -1,5 +1,5 @@
-// Package coord runs client requests against the owners of a route: rules 2 to 4, conditional writes and listings.
-// Any server coordinates any request.
+// Package coord runs client requests against the owners of a route: rules 2 to 4, conditional writes, listings and
+// multipart uploads, within an access key's rights and a bucket's quota. Any server coordinates any request.
 package coord
 
 import (
@@ -20,6 +20,12 @@ var (
 	ErrFull           = errors.New("the servers that own this key are out of disk space")
 	ErrUnavailable    = errors.New("too few servers answered")
 	ErrAbandoned      = errors.New("the client has gone")
+	// ErrNoSuchUpload means that the upload was never created, or has been completed, aborted or has expired.
+	ErrNoSuchUpload = errors.New("no such upload")
+	// ErrDenied means that the access key has been revoked, or has no right on the bucket that now has the name.
+	ErrDenied = errors.New("the access key does not allow this")
+	// ErrOverQuota means that a write would take its bucket past its quota. The text around it is for the bucket's users.
+	ErrOverQuota = errors.New("the bucket is at its quota")
 	// ErrReservationExpired means that the floor, or a conditional write, has passed the reservation.
 	// Other attempts may have taken effect.
 	ErrReservationExpired = errors.New("the reservation has expired")

@@ -85,6 +85,20 @@ func (c *Coordinator) CreateBucket(name string) error {
 	return err
 }
 
+// SetCORS replaces a bucket's rules.
+func (c *Coordinator) SetCORS(bucket string, rules []config.CORSRule) error {
+	for {
+		_, b, err := c.findBucket(bucket)
+		if err != nil {
+			return err
+		}
+		// Absent means that the bucket was deleted, which the config shows by now.
+		if reply, err := c.change(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules}); err != nil || reply.Status != wire.Absent {
+			return err
+		}
+	}
+}
+
 // DeleteBucket deletes an empty bucket. It closes the bucket, and lists it under the closed window. That fences
 // the earlier windows, so a write is either seen by the listing or can never be acknowledged.
 func (c *Coordinator) DeleteBucket(name string) error {

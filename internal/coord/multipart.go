@@ -11,9 +11,6 @@ import (
 // Its own record is live until the upload ends. That record's ETag is empty while the upload is open, and is
 // the file's once a Complete has claimed it. Parts are deleted only after the upload has ended: see Tidy.
 
-// ErrNoSuchUpload means that the upload was never created, or has been completed, aborted or has expired.
-var ErrNoSuchUpload = errors.New("no such upload")
-
 // errChanged fails a swap.
 var errChanged = errors.New("the upload's record has changed")
 

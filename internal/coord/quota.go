@@ -1,7 +1,6 @@
 package coord
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -12,9 +11,6 @@ import (
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
-
-// ErrOverQuota means that a write would take its bucket past its quota. The text around it is for the bucket's users.
-var ErrOverQuota = errors.New("the bucket is at its quota")
 
 const (
 	// All servers together may admit one part in slack of a quota without measuring the bucket again.
