@@ -17,13 +17,13 @@ type assembled struct {
 	inHand       io.WriterTo
 }
 
-// openFile is open for any file.
+// openFile returns a range of a file's bytes, whether they are its own or its parts'.
 func (o *op) openFile(r *record.Record, offset, length int64) (io.WriterTo, error) {
-	if r.Manifest == nil {
-		return o.open(r, offset, length)
-	}
 	if offset < 0 || length > r.Size-offset {
 		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
+	}
+	if r.Manifest == nil {
+		return o.open(r, offset, length)
 	}
 	a := &assembled{op: o, upload: record.Upload{File: o.key.Name, ID: r.Manifest.Upload}, parts: r.Manifest.Parts, offset: offset, left: length}
 	part := a.next()

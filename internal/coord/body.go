@@ -2,7 +2,6 @@ package coord
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 
 	"baton.example/baton/internal/peers"
@@ -30,11 +29,8 @@ type piece struct {
 	data     []byte
 }
 
-// open returns a range of a record's bytes, with the first chunk fetched.
+// open returns a range that lies within a record's own bytes, with the first chunk fetched.
 func (o *op) open(r *record.Record, offset, length int64) (io.WriterTo, error) {
-	if offset < 0 || length > r.Size-offset {
-		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
-	}
 	if len(r.Blobs) == 0 {
 		return bytes.NewReader(r.Inline[offset : offset+length]), nil
 	}

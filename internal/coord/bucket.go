@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -139,17 +140,10 @@ func (c *Coordinator) deleteIfEmpty(id record.BucketID) error {
 }
 
 func (o *op) checkEmpty() error {
-	for from := ""; ; {
-		page, err := o.list(Selection{From: from, Limit: 100})
-		switch {
-		case err != nil:
-			return err
-		case len(page.Files) > 0:
-			return ErrBucketNotEmpty
-		case page.Last:
-			return nil
-		}
-		from = page.Next
-		o.progressed()
-	}
+	var found error
+	err := o.each("", "", 100, func(Listed) bool {
+		found = ErrBucketNotEmpty
+		return false
+	})
+	return cmp.Or(err, found)
 }

@@ -114,26 +114,6 @@ func (c *Coordinator) WritePart(bucket string, u record.Upload, number uint16, p
 	return err
 }
 
-// each yields the live records that have a prefix, in order from a name on, each as a read would have returned it.
-func (o *op) each(prefix, from string, pageSize int, yield func(Listed) bool) error {
-	for {
-		page, err := o.list(Selection{Prefix: prefix, From: from, Limit: pageSize})
-		if err != nil {
-			return err
-		}
-		for _, f := range page.Files {
-			if !yield(f) {
-				return nil
-			}
-		}
-		if page.Last {
-			return nil
-		}
-		from = page.Next
-		o.progressed()
-	}
-}
-
 const partsPage = 1024
 
 // eachPart yields the parts whose names have a prefix, superseded ones included.
