@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/env"
 )
 
 const (
@@ -45,12 +44,12 @@ func fromCluster(ask func(client *admin.Client, prefix string) ([]string, error)
 		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 		defer cancel()
 		names, _ := unlessStopped(ctx, func() ([]string, error) {
-			cluster, network, err := openCluster(cmd)
+			c, err := connect(cmd)
 			if err != nil {
 				return nil, err
 			}
-			defer network.Close()
-			return ask(admin.NewClient(env.Real(0), network, cluster.ControlAddresses()), prefix)
+			defer c.network.Close()
+			return ask(c.operator(), prefix)
 		})
 		return names, cobra.ShellCompDirectiveNoFileComp
 	}

@@ -11,12 +11,8 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/term"
 
-	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/console"
-	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
 )
 
 const consoleConnections = 256
@@ -54,10 +50,6 @@ func consoleCommand() *cobra.Command {
 // serveConsole returns what to tell the operator. Only a terminal is given a link that signs in, so that no log has one.
 func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tls *tlsFlags) (where string, stop func(), err error) {
 	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	key, err := secret.Load(cluster.SecretFile)
-	if err != nil {
-		return "", nil, err
-	}
 	scheme, err := tls.load(cmd.Context(), log)
 	if err != nil {
 		return "", nil, err
@@ -73,8 +65,11 @@ func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tl
 	if err != nil {
 		return "", nil, err
 	}
-	network := rpc.NewClient(key.TLS())
-	page := console.New(admin.NewClient(env.Real(0), network, cluster.ControlAddresses()), key.ConsolePassword(), log)
+	c, err := connectTo(cluster)
+	if err != nil {
+		return "", nil, errors.Join(err, listener.Close())
+	}
+	page := console.New(c.operator(), c.secret.ConsolePassword(), log)
 	server := page.Server()
 	go func() { _ = server.Serve(tls.secure(netutil.LimitListener(listener, consoleConnections))) }() // it ends with stop
 
@@ -83,5 +78,5 @@ func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tl
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		where = page.Link(url, operatorName())
 	}
-	return where, func() { _ = server.Close(); network.Close() }, nil
+	return where, func() { _ = server.Close(); c.network.Close() }, nil
 }

@@ -54,7 +54,7 @@ func createKeyCommand() *cobra.Command {
 		}
 		return &createdKey{key, root.S3SecretKey(key.AccessKey)}, nil
 	}, func(w io.Writer, k *createdKey) {
-		_, _ = fmt.Fprintf(w, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", k.AccessKey, k.SecretKey)
+		fmt.Fprintf(w, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", k.AccessKey, k.SecretKey)
 	})
 }
 
@@ -70,9 +70,9 @@ func listKeysCommand() *cobra.Command {
 	cmd.Flags().StringVar(&query.Bucket, "bucket", "", "only the keys that can read this `BUCKET`")
 	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Key, error) { return client.Keys(query) },
 		func(w io.Writer, keys []admin.Key) {
-			_, _ = fmt.Fprintln(w, "NAME\tACCESS KEY\tCREATED\tRIGHTS")
+			fmt.Fprintln(w, "NAME\tACCESS KEY\tCREATED\tRIGHTS")
 			for _, k := range keys {
-				_, _ = fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.AccessKey, timeText(k.Created), rightsText(k))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.AccessKey, timeText(k.Created), rightsText(k))
 			}
 		})
 }
@@ -101,9 +101,9 @@ func revokeKeyCommand() *cobra.Command {
 	}
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Revoked, error) { return client.RevokeKey(args[0]) },
 		func(w io.Writer, r *admin.Revoked) {
-			_, _ = fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
+			fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
 			if len(r.Unreachable) > 0 {
-				_, _ = fmt.Fprintf(w, "Could not reach %s. A server that returns learns of it before it serves a key.\n", strings.Join(r.Unreachable, ", "))
+				fmt.Fprintf(w, "Could not reach %s. A server that returns learns of it before it serves a key.\n", strings.Join(r.Unreachable, ", "))
 			}
 		})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/env"
 )
 
 // operate completes an operator's command: it adds the common flags, connects, asks, and prints the result, either as
@@ -19,15 +18,15 @@ import (
 func operate[Result any](
 	cmd *cobra.Command, ask func(client *admin.Client, args []string) (Result, error), show func(io.Writer, Result),
 ) *cobra.Command {
-	connect := clusterFlag(cmd)
+	clusterFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON value")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, network, err := connect()
+		c, err := connect(cmd)
 		if err != nil {
 			return err
 		}
-		defer network.Close()
-		client := admin.NewClient(env.Real(0), network, cluster.ControlAddresses()).As(operatorName())
+		defer c.network.Close()
+		client := c.operator().As(operatorName())
 
 		result, err := unlessStopped(cmd.Context(), func() (Result, error) { return ask(client, args) })
 		if err != nil {

@@ -29,7 +29,7 @@ func quotaCommand() *cobra.Command {
 		order.Bucket = args[0]
 		return client.SetQuota(order)
 	}, func(w io.Writer, q *admin.Quota) {
-		_, _ = fmt.Fprintf(w, "BUCKET\tMAX SIZE\tMAX FILES\n%s\t%s\t%s\n", q.Bucket, limitText(q.MaxBytes, byteCount), limitText(q.MaxFiles, humanize.Comma))
+		fmt.Fprintf(w, "BUCKET\tMAX SIZE\tMAX FILES\n%s\t%s\t%s\n", q.Bucket, limitText(q.MaxBytes, byteCount), limitText(q.MaxFiles, humanize.Comma))
 	})
 }
 
@@ -66,9 +66,9 @@ func usageCommand() *cobra.Command {
 	return operate(cmd, func(client *admin.Client, args []string) ([]admin.Usage, error) {
 		return client.Usage(strings.Join(args, ""))
 	}, func(w io.Writer, all []admin.Usage) {
-		_, _ = fmt.Fprintln(w, "BUCKET\tSIZE\tMAX SIZE\tFILES\tMAX FILES\tCERTAINTY")
+		fmt.Fprintln(w, "BUCKET\tSIZE\tMAX SIZE\tFILES\tMAX FILES\tCERTAINTY")
 		for _, u := range all {
-			_, _ = fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", u.Bucket,
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", u.Bucket,
 				byteCount(u.Bytes), limitText(u.MaxBytes, byteCount), humanize.Comma(u.Files), limitText(u.MaxFiles, humanize.Comma), u.Certainty)
 		}
 	})

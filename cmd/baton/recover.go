@@ -1,19 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ledger"
-	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
 )
 
 func recoverCommand() *cobra.Command {
@@ -25,23 +19,23 @@ func recoverCommand() *cobra.Command {
 		Example: "  baton control recover\n  baton control recover --lost s4",
 		Args:    cobra.NoArgs,
 	}
-	connect := clusterFlag(cmd)
+	clusterFlag(cmd)
 	lost := cmd.Flags().StringSlice("lost", nil, "servers (by name or peer address) and control members (by address) that are gone for good")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for a controller")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cluster, network, err := connect()
+		c, err := connect(cmd)
 		if err != nil {
 			return err
 		}
-		defer network.Close()
+		defer c.network.Close()
 		for i, name := range *lost {
-			if p := cluster.Process(name); p != nil && p.Endpoint == "" {
+			if p := c.cluster.Process(name); p != nil && p.Endpoint == "" {
 				(*lost)[i] = p.Address // members know each other only by address
 			}
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		version, err := ledger.Recover(ctx, network, cluster.ControlAddresses(), *lost, func(reason string) { cmd.PrintErrln("waiting:", reason) })
+		version, err := ledger.Recover(ctx, c.network, c.cluster.ControlAddresses(), *lost, func(reason string) { cmd.PrintErrln("waiting:", reason) })
 		if err != nil {
 			return err
 		}
@@ -49,31 +43,4 @@ func recoverCommand() *cobra.Command {
 		return err
 	}
 	return cmd
-}
-
-// clusterFlag adds --cluster to cmd, and returns the function that opens the cluster that it names.
-func clusterFlag(cmd *cobra.Command) func() (*local.Cluster, *rpc.Client, error) {
-	cmd.Flags().String("cluster", "", "the cluster.json `FILE` (default $BATON_CLUSTER)")
-	return func() (*local.Cluster, *rpc.Client, error) { return openCluster(cmd) }
-}
-
-func openCluster(cmd *cobra.Command) (*local.Cluster, *rpc.Client, error) {
-	cluster, err := loadCluster(cmd)
-	if err != nil {
-		return nil, nil, err
-	}
-	key, err := secret.Load(cluster.SecretFile)
-	if err != nil {
-		return nil, nil, err
-	}
-	return cluster, rpc.NewClient(key.TLS()), nil
-}
-
-// loadCluster reads the file that clusterFlag names.
-func loadCluster(cmd *cobra.Command) (*local.Cluster, error) {
-	path := cmp.Or(cmd.Flag("cluster").Value.String(), os.Getenv("BATON_CLUSTER"))
-	if path == "" {
-		return nil, errors.New("name the cluster with --cluster FILE or BATON_CLUSTER")
-	}
-	return local.Load(path)
 }

@@ -24,7 +24,7 @@ func (f *tlsFlags) register(cmd *cobra.Command) {
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 }
 
-// load reads the files, if there are any, follows them until ctx ends, and returns the S3 port's URL scheme.
+// load reads the files, if there are any, follows them until ctx ends, and returns the port's URL scheme.
 func (f *tlsFlags) load(ctx context.Context, log *slog.Logger) (scheme string, err error) {
 	if f.files == (certs.Files{}) {
 		return "http", nil
