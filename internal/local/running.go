@@ -17,6 +17,7 @@ import (
 
 	"baton.example/baton/internal/certs"
 	"baton.example/baton/internal/durable"
+	"baton.example/baton/internal/s3/extension"
 )
 
 const (
@@ -196,7 +197,7 @@ func (r *Running) AwaitReady(ctx context.Context, server string) error {
 func ready(ctx context.Context, endpoint string, trust *tls.Config) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/-/ready", nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+extension.ReadyPath, nil)
 	if err != nil {
 		return false
 	}

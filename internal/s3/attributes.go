@@ -76,14 +76,3 @@ func partsOf(r *record.Record, page partsPage) *objectParts {
 func partChecksum(r *record.Record, p record.Part) record.Header {
 	return record.Header{Name: storedChecksum(r.Meta.Headers).Name, Value: p.Checksum}
 }
-
-// getTagging answers that the file has no tags, since none can be set. The AWS CLI asks before it copies a large file.
-func (q *request) getTagging() error {
-	if _, err := q.Backend.Read(coord.Read{Bucket: q.bucket, Key: q.key}); err != nil {
-		return err
-	}
-	return q.respondXML(http.StatusOK, struct {
-		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Tagging"`
-		TagSet  struct{}
-	}{})
-}

@@ -34,7 +34,7 @@ type Backend interface {
 	Usage(bucket string) (wire.BucketUsage, error)
 }
 
-// Options configure a front end. All but the last two are required.
+// Options configure a front end. All but Domains and the last three are required.
 type Options struct {
 	Backend   Backend
 	Multipart Multipart

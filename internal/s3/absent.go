@@ -3,7 +3,11 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
+
+	"baton.example/baton/internal/coord"
 )
+
+// Baton has neither versions nor tags. These calls answer as S3 does for a bucket that has never used them.
 
 // nullVersion is the id of a file's only version in a bucket without versioning.
 const nullVersion = "null"
@@ -38,5 +42,16 @@ func (q *request) getVersioning() error {
 	}
 	return q.respondXML(http.StatusOK, struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ VersioningConfiguration"`
+	}{})
+}
+
+// getTagging answers that the file has no tags, since none can be set. The AWS CLI asks before it copies a large file.
+func (q *request) getTagging() error {
+	if _, err := q.Backend.Read(coord.Read{Bucket: q.bucket, Key: q.key}); err != nil {
+		return err
+	}
+	return q.respondXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Tagging"`
+		TagSet  struct{}
 	}{})
 }
