@@ -123,11 +123,16 @@ func TestSpecimensStillOpen(t *testing.T) {
 			for _, h := range s.Halves {
 				c.expectFiles(h)
 			}
-			// The old records must also survive this build's handovers and sweeps, and take new writes.
-			c.prints("drain s1 --in 0s", "is complete")
+			// The old records must also survive this build's handovers and sweeps.
+			// A clock from before the specimen would have to wait for those, since no window starts before the last.
+			if c.status().Time.After(s.Changes[len(s.Changes)-1].Time) {
+				c.prints("drain s1 --in 0s", "is complete")
+				for _, h := range s.Halves {
+					c.awaitFloorRise(h.Bucket + "-split")
+					c.expectFiles(h)
+				}
+			}
 			for _, h := range s.Halves {
-				c.awaitFloorRise(h.Bucket + "-split")
-				c.expectFiles(h)
 				c.expectTeams(h)
 				c.expectWritesContinue(h)
 			}
