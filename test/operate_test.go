@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -34,12 +33,9 @@ func (c *cluster) prints(line, want string) {
 }
 
 // scripted runs a command line with --json.
-func scripted[Result any](c *cluster, line string) (result Result) {
+func scripted[Result any](c *cluster, line string) Result {
 	c.t.Helper()
-	out, err := c.typed(line + " --json")
-	must(c.t, err)
-	must(c.t, json.Unmarshal([]byte(out), &result))
-	return result
+	return ask[Result](c, strings.Fields(line)...)
 }
 
 func TestOperatorCommandsUnderLoad(t *testing.T) {
