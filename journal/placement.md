@@ -20,3 +20,4 @@ The same test found 10 servers in 5 zones at 250 to 334 routes each, when every 
 
 **Known drift.** Replacing one owner cannot land on another triple. The newcomer is a peer of an owner that stays, but seldom of both. After one
 owner of every route was replaced, mean peers rose from 19.7 to 53 on 999 servers, and from 15.8 to 39.6 on 60. Replacing all three puts a route back on a triple.
+Moves now hold that drift back: see `sixty-servers.md`.
