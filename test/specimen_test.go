@@ -2,6 +2,7 @@ package test
 
 import (
 	"archive/zip"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -254,7 +255,12 @@ func (c *cluster) expectTeams(h half) {
 	wantCode(t, "a revoked key", "InvalidAccessKeyId", c.as(h.Revoked).user("s3").expect(h.Bucket, "new", nil))
 
 	same(t, "the quota", ask[admin.Quota](c, "quota", h.Bucket), h.Quota)
-	wantCode(t, "a file that fits only an empty bucket", "QuotaExceeded", root.put(h.Bucket, "large", make([]byte, h.Quota.MaxBytes/2)))
+	// The refusal comes before the body is read, so the client must wait for it.
+	large := c.signed("s2", http.MethodPut, h.Bucket+"/large", bytes.NewReader(make([]byte, h.Quota.MaxBytes/2)))
+	large.Header.Set("Expect", "100-continue")
+	if status, answer := send(large); status != http.StatusForbidden || !strings.Contains(answer, "<Code>QuotaExceeded</Code>") {
+		t.Errorf("a file that fits only an empty bucket: %d %s", status, answer)
+	}
 	cors, err := root.sdk.GetBucketCors(root.ctx, &s3.GetBucketCorsInput{Bucket: &h.Bucket})
 	must(t, err)
 	same(t, "the CORS rules", cors.CORSRules, h.CORS)
