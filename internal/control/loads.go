@@ -66,12 +66,10 @@ func (l *loads) credit(c *config.Config, server config.ServerID, reported []wire
 func hasOutgrown(c *config.Config, r *config.Route, l load) bool {
 	s := c.Settings
 	return r.CanSplit() && (s.SplitBytes > 0 && l.bytes > float64(s.SplitBytes) ||
-		s.SplitOps > 0 && l.ops > float64(s.SplitOps) && width(r)*float64(c.ServerCount()) > 1)
+		s.SplitOps > 0 && l.ops > float64(s.SplitOps) && r.Span.Share()*float64(c.ServerCount()) > 1)
 }
 
 // width is the share of its bucket's hashes that a route has.
-func width(r *config.Route) float64 { return (float64(r.Span.To-r.Span.From) + 1) / (1 << 64) }
-
 // combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
 // copying. It takes the middle size: an owner's estimate is off while it gains or drops another route of the bucket.
 func (l *loads) combine(r *config.Route) (sum load) {

@@ -54,7 +54,7 @@ func (c *cluster) measure(bytes int64, ops float64) {
 	cfg := c.config()
 	for r := range cfg.Routes() {
 		for _, id := range r.Last().Owners {
-			loads := []wire.RouteLoad{{Route: r.ID, Bytes: int64(float64(bytes) * width(r)), Ops: ops * width(r)}}
+			loads := []wire.RouteLoad{{Route: r.ID, Bytes: int64(float64(bytes) * r.Span.Share()), Ops: ops * r.Span.Share()}}
 			c.call(&wire.Request{From: wire.Sender{Server: id, Boot: cfg.Server(id).Boot}, Report: &wire.Report{Loads: loads}})
 		}
 	}

@@ -114,7 +114,7 @@ func (s *scales) emptiest(p *parcel, place int) config.ServerID {
 // shares, which it keeps up to date, holds each server's part of the bucket's hashes.
 func (s *scales) spread(p *parcel, shares []float64) {
 	fullest := slices.MaxFunc(s.held, func(a, b load) int { return cmp.Compare(a.bytes, b.bytes) }).bytes
-	after := func(id config.ServerID) float64 { return shares[id] + width(p.route) }
+	after := func(id config.ServerID) float64 { return shares[id] + p.route.Span.Share() }
 	for place, from := range p.owners {
 		// Fullness only breaks ties: it counts for less than the narrowest route does.
 		to := s.successor(p, place, func(id config.ServerID) float64 {
@@ -124,7 +124,7 @@ func (s *scales) spread(p *parcel, shares []float64) {
 			continue
 		}
 		if clashes, _ := s.change(p, place, to); clashes <= 0 {
-			shares[from], shares[to] = shares[from]-width(p.route), after(to)
+			shares[from], shares[to] = shares[from]-p.route.Span.Share(), after(to)
 			s.hand(p, place, to)
 		}
 	}

@@ -100,7 +100,7 @@ func (d *draft) sharesOf(b *config.Bucket, at config.Time) []float64 {
 	shares := make([]float64, len(d.health))
 	for _, r := range routesOf(d.config, b) {
 		for _, id := range ownersAt(r, at) {
-			shares[id] += width(r)
+			shares[id] += r.Span.Share()
 		}
 	}
 	return shares

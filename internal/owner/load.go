@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
 
@@ -31,9 +30,9 @@ func (o *Owner) load(id config.RouteID, period time.Duration) (load wire.RouteLo
 	// The store counts by bucket. Hashes are uniform, so a route has its share of the hashes held here.
 	var held float64
 	for _, sibling := range o.buckets[h.Span.Bucket] {
-		held += width(sibling.Span)
+		held += sibling.Span.Share()
 	}
-	share := width(h.Span) / held
+	share := h.Span.Share() / held
 	files, bytes := o.Store.Size(h.Span.Bucket)
 	load = wire.RouteLoad{
 		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share), Ops: float64(h.served) / period.Seconds(),
@@ -50,7 +49,5 @@ func (o *Owner) load(id config.RouteID, period time.Duration) (load wire.RouteLo
 	}
 	return load, news
 }
-
-func width(s record.Span) float64 { return float64(s.To-s.From) + 1 }
 
 func differ(a, b, byShare float64) bool { return math.Abs(a-b) > byShare*max(a, b) }
