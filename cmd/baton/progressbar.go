@@ -10,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
 )
 
 // percentBar returns a bar on stderr, or nil if that is no terminal.
@@ -42,6 +43,31 @@ func planProgress() func(*admin.Progress) {
 		case (p.RoutesLeft != said.RoutesLeft || len(p.Down) != len(said.Down)) && time.Since(saidAt) >= time.Second:
 			said, saidAt = *p, time.Now()
 			fmt.Fprintf(os.Stderr, "%3d%% done; %s\n", percent, line)
+		}
+	}
+}
+
+// redeployProgress draws a bar on a terminal. Elsewhere it writes a line for each wait that lasts, and each restart.
+func redeployProgress() func(*admin.RedeployState) {
+	bar := percentBar()
+	var said, latest string
+	var since time.Time
+	return func(s *admin.RedeployState) {
+		done := s.Count(config.Restarted, config.Skipped)
+		line := fmt.Sprintf("%d of %d servers done", done, len(s.Turns))
+		if s.Waiting != "" && !s.Ended {
+			line += "; waiting for " + s.Waiting
+		}
+		if line != latest {
+			latest, since = line, time.Now()
+		}
+		switch {
+		case bar != nil:
+			bar.Describe(line)
+			_ = bar.Set(100 * done / len(s.Turns)) // a terminal that cannot be written to is no reason to stop
+		case line != said && (s.Count(config.Stopping) > 0 || time.Since(since) >= time.Second):
+			said = line
+			fmt.Fprintln(os.Stderr, line)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 )
 
 func redeployCommand() *cobra.Command {
@@ -59,31 +58,6 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 		order.Progress = redeployProgress()
 		return client.Redeploy(cmd.Context(), order)
 	}, showRedeployed)
-}
-
-// redeployProgress draws a bar on a terminal. Elsewhere it writes a line for each wait that lasts, and each restart.
-func redeployProgress() func(*admin.RedeployState) {
-	bar := percentBar()
-	var said, latest string
-	var since time.Time
-	return func(s *admin.RedeployState) {
-		done := s.Count(config.Restarted, config.Skipped)
-		line := fmt.Sprintf("%d of %d servers done", done, len(s.Turns))
-		if s.Waiting != "" && !s.Ended {
-			line += "; waiting for " + s.Waiting
-		}
-		if line != latest {
-			latest, since = line, time.Now()
-		}
-		switch {
-		case bar != nil:
-			bar.Describe(line)
-			_ = bar.Set(100 * done / len(s.Turns)) // a terminal that cannot be written to is no reason to stop
-		case line != said && (s.Count(config.Stopping) > 0 || time.Since(since) >= time.Second):
-			said = line
-			fmt.Fprintln(os.Stderr, line)
-		}
-	}
 }
 
 func showRedeployed(w io.Writer, r *admin.Redeployed) {

@@ -5,7 +5,6 @@ import (
 	"encoding/xml"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 
 	"baton.example/baton/internal/admission"
@@ -49,7 +48,7 @@ func (q *request) serveInTurn(op *operation) error {
 }
 
 func (q *request) drain() {
-	if q.r.ContentLength <= 0 || q.r.ContentLength > maxDrained || strings.EqualFold(q.header("Expect"), "100-continue") {
+	if q.r.ContentLength <= 0 || q.r.ContentLength > maxDrained || q.expectsContinue() {
 		return
 	}
 	buffer := q.refusals.buffers.Get().(*drainBuffer)

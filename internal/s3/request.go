@@ -61,7 +61,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // serve returns an error only if it has not begun to respond.
 func (q *request) serve() (err error) {
-	if q.r.ContentLength == 0 && strings.EqualFold(q.header("Expect"), "100-continue") {
+	if q.r.ContentLength == 0 && q.expectsContinue() {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next response.
 		q.w.WriteHeader(http.StatusContinue)
 	}
@@ -113,6 +113,10 @@ func checkKey(key string) error {
 
 // header returns a request header by its canonical name. Repeats are joined, so that none is overlooked.
 func (q *request) header(name string) string { return strings.Join(q.r.Header[name], ",") }
+
+func (q *request) expectsContinue() bool {
+	return strings.EqualFold(q.header("Expect"), "100-continue")
+}
 
 // set sets a response header under exactly the given spelling.
 func (q *request) set(name, value string) {
