@@ -75,9 +75,6 @@ func (p *Process) Dead() bool { return p.dead }
 // Pause holds back the process's tasks, timers and messages until Resume.
 func (p *Process) Pause() { p.paused = true }
 
-// Paused reports whether the process is paused.
-func (p *Process) Paused() bool { return p.paused }
-
 // Resume lets all that was held back happen, in random order.
 func (p *Process) Resume() {
 	for _, e := range p.held {
