@@ -30,6 +30,8 @@ its two system calls cost. We did not work this out in full until the gate had l
 | The same, but delay refusals past 500 a second for each core by 0.5 s (commit 3461d8b) | 81%; 85% | 32%; 34% |
 | Refuse within a budget, and let the rest wait (commit 9cfb506) | 92% | 73%, with a p99 of 1.6 s |
 
+The last row is one good run: three more gave 81 to 84% and 66 to 78%, level with no gate at a third of its p99 with 16,384 connections. The goal of 90% is missed at 4 KiB.
+
 Delaying a refusal only adds connections: it is paid for all the same. Waiting is free, and HTTP/1.1 turns it into back-pressure. So small requests are
 mostly held back and partly refused, which still tells a client to slow down. Large requests fit in the budget, and their excess is refused at once.
 The cheapest refusal is one that the client makes, so the Go client throttles itself.
@@ -51,12 +53,14 @@ less of the noisy bucket helps, and that leaves cores idle. It would also length
 arrival, and a second only for a bucket that is seen to do harm.
 
 Restraint pulls against "never refuse at 70%": a bucket with most of the load is also dominant during a handover, when the others' waits rise for another reason.
-The rule is that restraint may delay but yields before it would refuse, unless the load is above the server's peak. Three things went wrong on the way:
+The rule is that restraint may delay but yields before it would refuse, unless the load is above the server's peak. Four things went wrong on the way:
 
 - A flood that had used up its client's connections looked like a modest load, and was let go. The others' p99 stayed 43 times higher. Now only a backlog
   that grows *while* the load is within capacity counts.
 - One 300 KB request at a time on each of three servers was still 58% of two cores, and the others' p99 was 3 to 4 times higher. The allowance now goes below one.
 - Halving on any judgment over 1.25 times the usual wait would, by chance alone, have kept an innocent bucket restrained. This was found by reading, not by a run.
+- The usual wait fell so slowly after a busy spell that, 7 s after the files were preloaded, the others' p99 at 300 KB settled at 3 to 4 times its level. It now falls four times as fast,
+  and the median run gave 1.4.
 
 The first second is the weak point: the noisy bucket's first 128 requests are running before it is recognized.
 

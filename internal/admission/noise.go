@@ -111,6 +111,8 @@ func (n *noise) judge(spared bool) {
 	switch n.doubted = ratio > doubt; {
 	case n.restrained != n.dominant && ratio > harm && n.streak >= dominantTicks:
 		n.restrained, n.allowance, n.age, n.unused = n.dominant, firstAllowance, 0, 0
+	case ratio < 1.0/harm && n.restrained == 0:
+		n.usual += (wait - n.usual) / 4 // a busy spell must not leave the others unprotected for long
 	case n.restrained == 0 && (!n.doubted || n.dominant == 0):
 		n.usual += (min(wait, harm*n.usual) - n.usual) / 16
 	case n.restrained == 0:
