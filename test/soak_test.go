@@ -83,7 +83,13 @@ func (c *cluster) redeploy(program, build string) {
 		mu.Lock()
 		defer mu.Unlock()
 		c.Process(turn.Name).Command[0] = program
-		if err := c.Kill(turn.Name); err != nil {
+		// Every other server is killed, and the rest get SIGTERM. A plain client tries four neighbours in turn, and no store
+		// can finish its slow upload if all four are killed under it within those few seconds.
+		stop := c.Kill
+		if slices.Index(c.serversBut(), turn.Name)%2 == 1 {
+			stop = c.Terminate
+		}
+		if err := stop(turn.Name); err != nil {
 			return err
 		}
 		return c.Restart(turn.Name)
