@@ -70,3 +70,11 @@ been cut. All four are restored.
 At a5cd9ea, `go test -tags awscli,faults ./test` took 638 s on 8 cores, and the longest refusal in any test under the shared load was
 2.2 s, nearly all of it a plain client's own 2 s timeout. One trial of 84 failed for a reason outside the product: the shell that had
 launched the run exited while a server was paused, and that server was sent SIGHUP. A stopped `sleep` met the same end.
+
+## A soak that no store could pass
+`TestSoak` once failed on one slow upload. Its redeploy had killed all twelve servers within 3.2 s, and the logs show four neighbours
+going down one after another during the upload's 3 s. A plain client tries four neighbours in turn, so it had run out of attempts.
+
+The first replacement stopped every other server with SIGTERM. An independent review called that weaker, since it halved the kills and slowed
+their pace, and showed that it could still fail. Now every server is killed as before. A plain attempt is not counted against the four if
+its connection broke while the redeploy had that very server down. The call must still succeed, within eight attempts.

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,6 +35,8 @@ type cluster struct {
 	*local.Running
 	t        *testing.T
 	operator *admin.Client
+	// redeploying holds the endpoints of the servers that a redeploy has killed, until they serve again.
+	redeploying sync.Map
 }
 
 // forgetful makes floors rise every few seconds, so that forgetting races with everything else.

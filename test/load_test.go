@@ -49,6 +49,10 @@ func (c *cluster) startWorkload(w bench.Workload) *load {
 	must(c.t, err)
 	target := storm.Target(c.Running, bench.Both)
 	target.Timeout = 2 * time.Second // a plain client leaves a silent server well within singleFaultLimit
+	target.Killed = func(endpoint string) bool {
+		_, killed := c.redeploying.Load(endpoint)
+		return killed
+	}
 	b, err := bench.New(target, w)
 	must(c.t, err)
 	c.t.Cleanup(b.Close)

@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -83,16 +84,16 @@ func (c *cluster) redeploy(program, build string) {
 		mu.Lock()
 		defer mu.Unlock()
 		c.Process(turn.Name).Command[0] = program
-		// Every other server is killed, and the rest get SIGTERM. A plain client tries four neighbours in turn, and no store
-		// can finish its slow upload if all four are killed under it within those few seconds.
-		stop := c.Kill
-		if slices.Index(c.serversBut(), turn.Name)%2 == 1 {
-			stop = c.Terminate
-		}
-		if err := stop(turn.Name); err != nil {
+		endpoint := c.Process(turn.Name).Endpoint
+		c.redeploying.Store(endpoint, struct{}{})
+		if err := errors.Join(c.Kill(turn.Name), c.Restart(turn.Name)); err != nil {
 			return err
 		}
-		return c.Restart(turn.Name)
+		go func() {
+			_ = c.AwaitReady(c.t.Context(), turn.Name) // the redeploy fails if it does not come back
+			c.redeploying.Delete(endpoint)
+		}()
+		return nil
 	}})
 	must(c.t, err)
 	c.logf("redeployed %d servers to build %q in %.0f s", len(done.Restarted), build, done.Seconds)

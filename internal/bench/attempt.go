@@ -10,7 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"baton.example/baton/internal/history"
@@ -77,17 +79,21 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 	if routed && !o.conditional {
 		timeout *= plainAttempts
 	}
-	for n := 0; ; n++ {
+	for n, counted := 0, 0; ; n++ {
 		c.attempt = attempt{caller: c, ctx: c.ctx, deadline: time.Now().Add(timeout + o.extraTime), number: n, routed: routed, endpoint: endpoints[(first+n)%len(endpoints)]}
 		err := c.attempt.run(try)
 		if err == nil {
 			return nil
 		}
 		c.tally.attempts.note("", err)
-		if routed && (c.connection.impatient || errorCode(err) != slowDown) || c.once || n+1 == plainAttempts || rejected(err) || errors.Is(err, errWrong) {
+		if !c.attempt.excused(err) {
+			counted++
+		}
+		spent := c.once || counted == plainAttempts || n+1 == 1<<attemptBits
+		if routed && (c.connection.impatient || errorCode(err) != slowDown) || spent || rejected(err) || errors.Is(err, errWrong) {
 			return err
 		}
-		pause := time.Duration(c.rng.Int64N(int64(firstBackoff << (2 * n))))
+		pause := time.Duration(c.rng.Int64N(int64(firstBackoff << (2 * max(counted-1, 0)))))
 		if neverSent(err) {
 			pause = 0
 		} else if routed {
@@ -98,6 +104,13 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 		}
 		c.tally.retries.Add(1)
 	}
+}
+
+// excused reports whether a plain attempt lost its connection to a server that is known to have been killed just then.
+func (a *attempt) excused(err error) bool {
+	broken := slices.ContainsFunc([]error{syscall.ECONNRESET, syscall.ECONNREFUSED, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF},
+		func(target error) bool { return errors.Is(err, target) })
+	return broken && !a.routed && a.caller.connection.killed != nil && a.caller.connection.killed(a.endpoint.url.String())
 }
 
 func (a *attempt) run(try func(*attempt) error) error {

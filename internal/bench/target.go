@@ -42,6 +42,9 @@ type Target struct {
 	Timeout time.Duration
 	// Impatient makes a SlowDown from the routing client fail its call, which would otherwise be tried again.
 	Impatient bool
+	// Killed, which may be nil, reports whether an endpoint's server has been killed on purpose and is not yet back.
+	// A plain call may lose up to four more attempts to such servers: no store can help a client that meets one kill after another.
+	Killed func(endpoint string) bool
 	// PIDs, which may be nil, returns the store's processes on this machine.
 	PIDs func() []int
 }
@@ -86,6 +89,7 @@ type connection struct {
 	client    Client
 	timeout   time.Duration
 	impatient bool
+	killed    func(string) bool
 	pids      func() []int
 	keyring   *sigv4.Keyring
 	routing   *client.Client
@@ -98,7 +102,7 @@ func connect(t Target) (*connection, error) {
 	if err := t.Client.Validate(); err != nil {
 		return nil, err
 	}
-	c := &connection{client: t.Client, timeout: t.Timeout, impatient: t.Impatient, pids: t.PIDs}
+	c := &connection{client: t.Client, timeout: t.Timeout, impatient: t.Impatient, killed: t.Killed, pids: t.PIDs}
 	if c.timeout == 0 {
 		c.timeout = DefaultTimeout
 	}
