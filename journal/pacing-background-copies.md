@@ -41,3 +41,5 @@ more crowded, so some of the gain below it is the machine's.
 The guess was that requests in flight starve the pulls and set off hedges, so that a queue in front of the queries would help. It made the
 waits far worse. The likely reason is that each server has its own queue while all share the cores, so the busiest queue gets no more CPU than the rest;
 that was not confirmed. It was removed. Nothing sheds load yet, and compaction and the scrubber are not paced by waits.
+
+Later work on the tail changed the pacer's steps and paced the pulls too: see [the tail of a storm](the-tail-of-a-storm.md).

@@ -44,3 +44,6 @@ download straight after the upload fell from over 2,000 MB/s to about 600. That 
 ## What to take from it
 Two runs on a shared disk decided nothing, and a profile of a fresh VM showed the VM. The fix that mattered was visible in the code, by
 counting the syncs for each group, and in no CPU profile.
+
+Staging two chunks at a time was tried for large uploads, and not committed. With `baton bench calls`, a 1 GB upload ran at 572, 544 and 541 MB/s against
+518, 563 and 491. One goroutine reads the socket and takes the MD5, which alone allows 800.
