@@ -137,3 +137,21 @@ func TestAnyKeyRoundTripsAndLists(t *testing.T) {
 		}
 	}
 }
+
+// A page reads on past deleted files to learn whether more follow. The next must still start right after its last file.
+func TestTheNextPageShowsAFileWrittenInBetween(t *testing.T) {
+	f := start(t)
+	for _, key := range []string{"a", "b", "c"} {
+		f.put(key, "text")
+	}
+	f.do(http.MethodDelete, "/"+bucket+"/b", "")
+	pages := sdk.NewListObjectsV2Paginator(f.sdk, &sdk.ListObjectsV2Input{Bucket: new(bucket), MaxKeys: aws.Int32(1)})
+	for _, want := range []string{"a", "b", "c"} {
+		page, err := pages.NextPage(t.Context())
+		f.must(err)
+		if len(page.Contents) != 1 || *page.Contents[0].Key != want {
+			t.Fatalf("the page does not hold just %s: %+v", want, page.Contents)
+		}
+		f.put("b", "again")
+	}
+}

@@ -40,7 +40,10 @@ func (w *walk) run(list func(coord.Selection) (coord.Page, error)) error {
 		if err != nil {
 			return err
 		}
-		if w.collect(page.Files); w.truncated || page.Last {
+		if w.collect(page.Files); w.truncated && w.last != "" {
+			w.skip(w.last) // back over any deleted files: one may be written again before the next page is asked for
+		}
+		if w.truncated || page.Last {
 			return nil
 		}
 		w.from = max(w.from, page.Next)
