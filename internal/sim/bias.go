@@ -104,7 +104,10 @@ func (s *sim) shun(among config.Owners) {
 // stall sometimes keeps a server's task from running for a long time.
 func (s *sim) stall(p *world.Process) time.Duration {
 	if s.storming && p != s.outside && s.Chance(s.pStall) {
-		return s.UpTo(s.long)
+		d := s.UpTo(s.long)
+		s.stallsEnd = max(s.stallsEnd, s.Elapsed()+d)
+		s.Logf("a task stalls for %v", d)
+		return d
 	}
 	return 0
 }
