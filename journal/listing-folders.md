@@ -22,3 +22,9 @@ went to 9,500 to 26,600 a second. A flat listing of a million files did not meas
 
 Tombstones are still read and sent one by one until the sweep removes them. Owners could send a hash of each run of tombstones, but they would still have to read them,
 so that would gain a factor of two at most. It was not built.
+
+## A token that skipped too far
+An independent checker, with its own client, found one page among 900,000 calls that left out a file whose PUT had been acknowledged 3 ms before the page was asked for.
+The page before it had read on past that key's tombstone to learn whether more files follow, and its token began where the reading had stopped.
+The listing as a whole was still right, since the key was absent when the first page read it. But S3 resumes after the last key shown, and so does Baton now.
+Neither the simulator nor `baton bench` could have seen it: neither follows an S3 continuation token while files change.

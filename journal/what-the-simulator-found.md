@@ -58,3 +58,8 @@ which restarts never ends its pull, and that one rotten inline body with no othe
   history is a failure, so clients now keep to 10 open writes on such a key. The stalls above were fixed first, under the full load.
 - The `synced` check compared a higher record with a later ballot of the same value, not with the acknowledged version.
 - In the first 100,000 seeds, four failed because the copy of a disk that the `synced` check opens had kept the original's stall.
+
+## A stall that outlived its storm
+Seed 1021912 at commit d6df1ee failed the 5 s limit: one coordinator stayed on an old config. The simulator had stalled that server's config
+task for 5.9 s, 21 ms before the storm ended, and nothing mends a stall. So it was a second fault during the phase that allows one.
+The 5 s limit now starts once the last stalled task runs, and reads in between are held to 15 s.
