@@ -62,4 +62,5 @@ which restarts never ends its pull, and that one rotten inline body with no othe
 ## A stall that outlived its storm
 Seed 1021912 at commit d6df1ee failed the 5 s limit: one coordinator stayed on an old config. The simulator had stalled that server's config
 task for 5.9 s, 21 ms before the storm ended, and nothing mends a stall. So it was a second fault during the phase that allows one.
-The 5 s limit now starts once the last stalled task runs, and reads in between are held to 15 s.
+The first fix waited for the last stall to end before the limit applied. An independent review called that weaker, since it gave every key more time to recover.
+Now stalls are mended with the other faults, and the limits are as they were.

@@ -108,7 +108,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 
 // excused reports whether a plain attempt lost its connection to a server that is known to have been killed just then.
 func (a *attempt) excused(err error) bool {
-	broken := slices.ContainsFunc([]error{syscall.ECONNRESET, syscall.ECONNREFUSED, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF},
+	broken := slices.ContainsFunc([]error{syscall.ECONNRESET, syscall.EPIPE, io.EOF, io.ErrUnexpectedEOF},
 		func(target error) bool { return errors.Is(err, target) })
 	return broken && !a.routed && a.caller.connection.killed != nil && a.caller.connection.killed(a.endpoint.url.String())
 }

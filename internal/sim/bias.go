@@ -104,10 +104,7 @@ func (s *sim) shun(among config.Owners) {
 // stall sometimes keeps a server's task from running for a long time.
 func (s *sim) stall(p *world.Process) time.Duration {
 	if s.storming && p != s.outside && s.Chance(s.pStall) {
-		d := s.UpTo(s.long)
-		s.stallsEnd = max(s.stallsEnd, s.Elapsed()+d)
-		s.Logf("a task stalls for %v", d)
-		return d
+		return s.UpTo(s.long)
 	}
 	return 0
 }

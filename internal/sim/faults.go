@@ -82,6 +82,7 @@ func (s *sim) mendAll(spare *node) {
 		mend()
 	}
 	s.mends = nil
+	s.EndStalls()
 	for _, n := range s.nodes {
 		if n != spare {
 			s.boot(n)

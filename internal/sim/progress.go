@@ -113,11 +113,6 @@ func (s *sim) outlastOneFault() {
 	})
 	p.everyKey(p.read)
 	p.awaitSettled()
-	// So is a server with a task that the storm has stalled, until that runs again.
-	if s.Elapsed() < s.stallsEnd {
-		p.everyKey(p.read)
-		s.Run(max(s.stallsEnd-s.Elapsed(), 0))
-	}
 	p.limit = refusalLimit
 	p.everyKey(p.read)
 	if s.Chance(0.5) { // or else the storm's last writes stay, to be checked after the floor has risen

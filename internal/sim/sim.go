@@ -38,8 +38,7 @@ type sim struct {
 	// outside is the process of the operator. No fault touches it.
 	outside *world.Process
 	// storming is set while faults of every kind are being drawn.
-	storming  bool
-	stallsEnd time.Duration // when the last stalled task runs again
+	storming bool
 	// mends undo the faults that are in force. Each does so at most once.
 	mends []func()
 	biases

@@ -11,10 +11,11 @@ import (
 
 // task is a coroutine. It runs one job after another, so that its stack is grown only once.
 type task struct {
-	wake  event // when it runs next, and for which process
-	job   func()
-	yield func(struct{}) bool
-	stop  func()
+	wake         event // when it runs next, and for which process
+	job          func()
+	yield        func(struct{}) bool
+	stop         func()
+	stalledUntil time.Duration
 }
 
 // unwind is the panic that ends a task when its world is closed.
@@ -57,6 +58,17 @@ func (w *World) ready(t *task) {
 		stall = w.Stall(t.wake.process)
 	}
 	w.schedule(&t.wake, stall)
+	t.stalledUntil = w.now + stall
+}
+
+// EndStalls lets every task that is waiting out a Stall run now.
+func (w *World) EndStalls() {
+	for _, t := range w.tasks {
+		if t.stalledUntil > w.now && t.wake.at == t.stalledUntil {
+			t.stalledUntil = 0
+			w.schedule(&t.wake, 0)
+		}
+	}
 }
 
 func (t *task) suspend() {
