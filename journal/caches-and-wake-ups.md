@@ -6,10 +6,10 @@ Unless it says otherwise, a figure is from six servers of `baton up` on 16 cores
 ## Kept
 | What `perf record -g` showed | Change | Commit |
 |---|---|---|
-| Pebble's point reads were 9% of a 4 KiB mix, nearly all of it cache misses in the memtables' skip lists | A cache of rows in front of the index | 9ea0c19 |
-| Decoding the change log was 9% of the whole machine during a boundary: each peer reads the same look-back span | Its end stays decoded in memory | 9ea0c19 |
-| A 4 KiB GET left in two system calls, since net/http's buffer is 4,096 bytes and the header takes some | The socket is corked for the response, under TLS too | 4dd4e2b |
-| A 300 KB GET read, checked, encrypted and decrypted the same chunk again and again | Each coordinator caches chunks by blob id | e3a7197 |
+| Pebble's point reads were 9% of a 4 KiB mix, nearly all of it cache misses in the memtables' skip lists | A cache of rows in front of the index | 4ae61a2 |
+| Decoding the change log was 9% of the whole machine during a boundary: each peer reads the same look-back span | Its end stays decoded in memory | 4ae61a2 |
+| A 4 KiB GET left in two system calls, since net/http's buffer is 4,096 bytes and the header takes some | The socket is corked for the response, under TLS too | a90112e |
+| A 300 KB GET read, checked, encrypted and decrypted the same chunk again and again | Each coordinator caches chunks by blob id | eac2215 |
 
 One run before and after all four:
 
@@ -33,7 +33,7 @@ changes, and a reader fills a slot only if its turn number has not moved. The ch
 The same mix costs 170 µs an operation at full load and 330 µs at 30,000 a second. On a VM with idle cores, every wake-up of a thread is an
 interrupt between virtual CPUs. A remote query passes through six goroutines, so the guess was that removing hand-offs would save a quarter.
 
-Commit c1392fd removes four of them. Callers write to the socket themselves, without blocking. The reading goroutine answers queries whose row is
+Commit 9f9dc5a removes four of them. Callers write to the socket themselves, without blocking. The reading goroutine answers queries whose row is
 cached and whose body `preadv2(RWF_NOWAIT)` finds, and queues commits with a callback. On a quiet 32-vCPU VM, in turns with its parent,
 `compare throughput --duration 4s --sizes 4KiB --loads mix,put baton=bench/baton.sh`:
 
@@ -43,7 +43,7 @@ cached and whose body `preadv2(RWF_NOWAIT)` finds, and queues commits with a cal
 | On the reading goroutine | 52,964; 54,634; 57,596 | 406; 394; 373 | 26,553; 28,374; 29,642 | 797; 748; 727 |
 
 Both rose from run to run as the host calmed down, and the last pair differs by 1 to 2%. At 30,000 a second on 16 cores it was 325 µs against 336.
-Commit 28ea828 removes it: it was a second way to do the two most important things that an owner does.
+Commit 31a2393 removes it: it was a second way to do the two most important things that an owner does.
 
 The guess was wrong because a hand-off between goroutines usually stays on its thread. What costs is the wake-up of a process that had nothing to
 do, and there is one of those for each message however few goroutines it passes. The [same conclusion](cheap-cpu-gains.md) had been reached

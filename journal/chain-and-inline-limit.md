@@ -6,7 +6,7 @@ the builds taking turns. Every run is shown. The load is
 
 ## Staging a chunk: fan-out stays
 A coordinator sends each chunk to all three owners, so it sends two or three copies. In a chain it sends one, and each owner passes it on while it syncs.
-Commit 1c80396 builds the chain, against its parent; both wrote with O_DIRECT.
+Commit 7cdd3d2 builds the chain, against its parent; both wrote with O_DIRECT.
 
 | | Fan-out | Chain |
 |---|---|---|
@@ -25,7 +25,7 @@ that it spreads the sending over three network cards. But every server coordinat
 
 ## The inline limit stays at 16 KiB
 An inline body is written with its record, in one round and one sync, and comes back with the query. A blob takes a round and a sync of its own
-first. Commit 43d558a sets the limit to 1 KiB, and 2dfc949 to 64 KiB. All loads are 22% PUT, for 4 s.
+first. Commit 7941437 sets the limit to 1 KiB, and c59e5a9 to 64 KiB. All loads are 22% PUT, for 4 s.
 
 | Size | Limit | A second | CPU µs |
 |---|---|---|---|
@@ -38,4 +38,4 @@ Inline saves 25% of the CPU at 4 KiB, and still 13% at 48 KB, which was more tha
 record: pulls carry it, and so does every loan, which otherwise moves no old bytes. Four times the limit is up to four times the bytes
 that must move before a window settles. That cost was reasoned, not measured.
 
-The first try at 64 KiB (f0f8980) failed every 48 KB write: the codec's limit on arrays also bounds byte strings.
+The first try at 64 KiB (3337f12) failed every 48 KB write: the codec's limit on arrays also bounds byte strings.

@@ -28,7 +28,7 @@ were never built: cutting snapshots into pieces, and spreading changes down a tr
 that brought news, so the members give at most about 5,000 answers a second. A request that waits for a version ends the rest. A lone change is not delayed.
 
 **Lockstep.** A server tried the members in turn after each empty watch. On 1,000 machines they fell into step, and during the creation of
-buckets one member sent 100 MB/s while the other two sent 11 to 15. The next member is now drawn at random (`109c8c8`, not measured again at that size).
+buckets one member sent 100 MB/s while the other two sent 11 to 15. The next member is now drawn at random (`15bdd3b`, not measured again at that size).
 
 **Snapshots.** All servers crossed the threshold for rewriting their snapshot at the same version, before they applied it. They now do so afterwards,
 at thresholds that differ by up to a factor of two. A member encodes a snapshot once, however many ask for it, and a watch that times out

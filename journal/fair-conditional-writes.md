@@ -16,7 +16,7 @@ the one under way. And a writer that had sent its value and then slept found mor
   now poll for that moment about every millisecond, and run a round themselves only if one promise stands for 20 ms. A writer that lost a round
   goes back to a plain query, and takes its outcome from any confirmed winner at or above its own ballot. Only a round that was really lost backs off.
 
-**Measured** with `go run ./bench/uploads` on six servers, alternating before and after commit `f9d7ef9`, on 16 cores of a 32-vCPU AMD EPYC VM that
+**Measured** with `go run ./bench/uploads` on six servers, alternating before and after commit `f16827c`, on 16 cores of a 32-vCPU AMD EPYC VM that
 other work kept overloaded. Each cell has the three runs.
 
 | Clients | | Before | After |

@@ -5,15 +5,15 @@ At 300 KB, a PUT cost 3 to 5 ms of server CPU, of which MD5 is 0.4. In `perf rec
 second only to MD5, and `pwritev` took a tenth of all. An [earlier look](one-write-ahead-log.md) had found O_DIRECT a third cheaper for one append.
 
 ## What was built
-Commit 563837c writes the whole blocks of any group with a chunk of 128 KiB or more through a second, O_DIRECT descriptor and an aligned
+Commit cdbddb0 writes the whole blocks of any group with a chunk of 128 KiB or more through a second, O_DIRECT descriptor and an aligned
 bounce buffer. The partial blocks at both ends stay in the page cache, so no block is written both ways and the format is unchanged.
-Commit df911a8 removes it.
+Commit 0c9d585 removes it.
 
 The first two runs said that it was a clear win: 3,258 and 2,447 PUTs a second at 2.4 ms of CPU, against 2,204 and 1,920 at 3.8 and 4.4 ms.
 That was believed for an hour.
 
 ## On a quiet machine
-A 32-vCPU AMD EPYC VM with one virtio disk and ext4, running nothing else. The builds took turns: c1392fd, and its parent with `directBytes`
+A 32-vCPU AMD EPYC VM with one virtio disk and ext4, running nothing else. The builds took turns: 9f9dc5a, and its parent with `directBytes`
 raised out of reach. `compare throughput --duration 4s --sizes 300KB --loads mix,put baton=bench/baton.sh`:
 
 | | 22% PUT, a second | CPU µs | PUT, a second | CPU µs |
@@ -26,7 +26,7 @@ guest has never touched; that was not confirmed. Once memory has been used, the 
 
 ## The real cost was elsewhere
 A small store had segments of 8 MiB, and a group of 300 KB chunks is up to 8 MiB. So nearly every group began a segment: a new file, three
-syncs and a directory sync. Commit 827bffc lets a segment that fills within half a second grow to 128 MiB.
+syncs and a directory sync. Commit 3037abf lets a segment that fills within half a second grow to 128 MiB.
 
 On 16 cores of the same kind of VM, with other work on the disk, two runs of each in turn, with
 `baton bench --buckets 8 --keys 250 --zipf 0 --size 300000 --new-keys 1 --puts 0.22` (or `1`) `--deletes 0 --heads 0 --lists 0 --duration 4s` on `baton up`:

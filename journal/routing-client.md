@@ -59,7 +59,7 @@ It adds 0.3 ms to a PUT of 0.75 ms, and 40% to the servers' CPU for it. Every wa
   with different counters can have a third client's write between them, so one call takes effect twice.
 - **Reserve while the body is being sent.** It hides the round trip only behind bodies so large that it does not matter.
 
-What can go is the *second query*: a reserved write asks the owners again, though its reservation just has. Commit 13a2070 skips that when the
+What can go is the *second query*: a reserved write asks the owners again, though its reservation just has. Commit 7c4102c skips that when the
 window is the same and the first query saw no promise, manifest or full disk. It passed 1,500 seeds of the simulation. With
 `compare throughput --sizes 4KiB --loads put`, three runs each, on a crowded 32-vCPU AMD EPYC VM:
 

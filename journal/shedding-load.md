@@ -27,8 +27,8 @@ its two system calls cost. We did not work this out in full until the gate had l
 |---|---|---|
 | No gate: the excess waits, and holds the client's connections | 100% | 82%, with a p99 of 3 s |
 | Refuse all of the excess at once | 82% | 46% |
-| The same, but delay refusals past 500 a second for each core by 0.5 s (commit 3461d8b) | 81%; 85% | 32%; 34% |
-| Refuse within a budget, and let the rest wait (commit 9cfb506) | 92% | 73%, with a p99 of 1.6 s |
+| The same, but delay refusals past 500 a second for each core by 0.5 s (commit 6919cb0) | 81%; 85% | 32%; 34% |
+| Refuse within a budget, and let the rest wait (commit 61fbae0) | 92% | 73%, with a p99 of 1.6 s |
 
 The last row is one good run: three more gave 81 to 84% and 66 to 78%, level with no gate at a third of its p99 with 16,384 connections. The goal of 90% is missed at 4 KiB.
 

@@ -11,8 +11,8 @@ and it had not shown.
 | At 115,000 requests a second | p99.9 in the worst second after the order | Seconds with a p99 over 100 ms |
 |---|---|---|
 | At first (5.2 GB to copy) | 991 ms | 3 |
-| With small batches and a slow start, `e3a7197` (1.7 GB) | 277 ms | 1 |
-| With each source's first page at a random time within 50 ms for each source, `109c8c8` | 44, 69 and 42 ms in three runs (2 GB) | 0 |
+| With small batches and a slow start, `eac2215` (1.7 GB) | 277 ms | 1 |
+| With each source's first page at a random time within 50 ms for each source, `15bdd3b` | 44, 69 and 42 ms in three runs (2 GB) | 0 |
 
 A limit on the pages in progress was the other option. One silent source would have held its place for a whole timeout.
 

@@ -60,7 +60,7 @@ which restarts never ends its pull, and that one rotten inline body with no othe
 - In the first 100,000 seeds, four failed because the copy of a disk that the `synced` check opens had kept the original's stall.
 
 ## A stall that outlived its storm
-Seed 1021912 at commit d6df1ee failed the 5 s limit: one coordinator stayed on an old config. The simulator had stalled that server's config
+Seed 1021912 at commit 055ca94 failed the 5 s limit: one coordinator stayed on an old config. The simulator had stalled that server's config
 task for 5.9 s, 21 ms before the storm ended, and nothing mends a stall. So it was a second fault during the phase that allows one.
 The first fix waited for the last stall to end before the limit applied. An independent review called that weaker, since it gave every key more time to recover.
 Now stalls are mended with the other faults, and the limits are as they were.
