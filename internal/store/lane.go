@@ -172,6 +172,10 @@ func (l *lane) count(bytes int64) {
 func (l *lane) commit(group []*write) {
 	err := l.append(group)
 	for errors.Is(err, seglog.ErrNoRoom) {
+		if l.s.space.closing.Load() {
+			l.giveUp(group)
+			return
+		}
 		l.s.space.measure()
 		if group = l.shed(group); len(group) > 0 {
 			awaitRoom(l.s.rt, l.s.disk, l.s.log)
@@ -185,11 +189,18 @@ func (l *lane) commit(group []*write) {
 	l.s.synced.Put(syncedGroup{l, group})
 }
 
-// shed turns away the writes that need not wait for room, which at Close is all of them.
+// giveUp fails a group, and every write after it: one that succeeded would vouch for those before it.
+func (l *lane) giveUp(group []*write) {
+	l.mu.Lock()
+	group, l.queue, l.stopping = append(group, l.queue...), nil, true
+	l.mu.Unlock()
+	l.finish(ErrFull, group...)
+}
+
+// shed turns away the writes that need not wait for room.
 func (l *lane) shed(group []*write) (rest []*write) {
-	closing := l.s.space.closing.Load()
 	for _, w := range group {
-		if w.optional || closing {
+		if w.optional {
 			l.finish(ErrFull, w)
 		} else {
 			rest = append(rest, w)

@@ -81,6 +81,21 @@ func TestADiskThatSomethingElseFillsLosesNothing(t *testing.T) {
 	}
 }
 
+// An owner that waits for a batch takes the fences before it to be synced too.
+func TestNothingOvertakesABatchThatCloseGivesUp(t *testing.T) {
+	for name, behind := range map[string]Batch{"a barrier": {}, "a promise": {Merge: []record.Entry{{Key: key(1), Promise: version(1)}}}} {
+		r := started(t, 1)
+		r.mem.SetCapacity(0)
+		fence := r.Submit(Batch{Values: []Value{{"fence", make([]byte, 5000)}}})
+		r.idle(time.Minute)
+		later := r.Submit(behind)
+		r.must(r.do(r.Close))
+		if fenceErr, laterErr := r.wait(fence), r.wait(later); fenceErr == nil || laterErr == nil {
+			t.Errorf("a fence with no room gives %v, and %s behind it gives %v", fenceErr, name, laterErr)
+		}
+	}
+}
+
 // TestOverwritesStayWithinBounds overwrites the live data ten times. Write amplification is the bytes appended to all
 // lanes over those appended to the two that take new data.
 func TestOverwritesStayWithinBounds(t *testing.T) {

@@ -144,7 +144,7 @@ func (s *Store) failed() error {
 	return nil
 }
 
-// Close finishes the queued writes and releases the disk.
+// Close finishes the queued writes, as far as the device has room for them, and releases the disk.
 func (s *Store) Close() error {
 	if s.space.closing.Swap(true) {
 		return ErrClosed
