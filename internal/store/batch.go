@@ -7,7 +7,7 @@ import (
 	"baton.example/baton/internal/store/seglog"
 )
 
-// maxListLen is the longest list of blobs or headers that package record decodes.
+// maxListLen is the longest list that package record decodes. A longer one could be stored, and never read again.
 const maxListLen = 16384
 
 // Batch is a set of changes. They take effect in the order of the fields. An empty batch is a barrier.
@@ -62,10 +62,14 @@ func (s *Store) Submit(b Batch) *Ticket {
 
 func (w *write) addEntry(e record.Entry) error {
 	r, body := &e.Record, place{}
-	if len(r.Blobs) > maxListLen || len(r.Meta.Headers) > maxListLen || len(r.Inline) > record.InlineLimit ||
-		len(r.Inline) > 0 && (len(r.Blobs) > 0 || r.LacksInline()) {
-		return fmt.Errorf("the record of %q is malformed: size %d, %d inline bytes, %d blobs, %d headers",
-			e.Key.Name, r.Size, len(r.Inline), len(r.Blobs), len(r.Meta.Headers))
+	longest := max(len(r.Blobs), len(r.Meta.Headers), len(r.Lineage))
+	if r.Manifest != nil {
+		longest = max(longest, len(r.Manifest.Parts))
+	}
+	if longest > maxListLen || len(r.Inline) > record.InlineLimit ||
+		len(r.Inline) > 0 && (len(r.Blobs) > 0 || r.Manifest != nil || r.LacksInline()) {
+		return fmt.Errorf("the record of %q is malformed: size %d, %d inline bytes, %d blobs, and a longest list of %d",
+			e.Key.Name, r.Size, len(r.Inline), len(r.Blobs), longest)
 	}
 	if f := &w.frame; len(r.Inline) > 0 {
 		body = place{journalLane, seglog.Pos(f.DataLen), uint32(len(r.Inline)), seglog.Sum(0, r.Inline)}

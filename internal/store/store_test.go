@@ -228,7 +228,14 @@ func TestMalformedWritesAreRefused(t *testing.T) {
 	r := started(t, 1)
 	long, bare := inlineEntry(key(1), version(1), record.InlineLimit+1), inlineEntry(key(1), version(1), 5)
 	bare.Record.Inline = nil
+	with := func(r record.Record) Batch {
+		r.Version = version(1)
+		return Batch{Commit: &record.Entry{Key: key(2), Record: r}}
+	}
 	for name, ticket := range map[string]*Ticket{
+		"too many parts": r.Submit(with(record.Record{Manifest: &record.Manifest{Parts: make([]record.Part, maxListLen+1)}})),
+		"long lineage":   r.Submit(with(record.Record{Lineage: make([]record.Version, maxListLen+1)})),
+		"body and parts": r.Submit(with(record.Record{Size: 1, Inline: []byte{1}, Manifest: &record.Manifest{}})),
 		"long body":      r.Submit(Batch{Merge: []record.Entry{long}}),
 		"no body":        r.Submit(Batch{Commit: &bare}),
 		"no healing":     r.Heal(bare),
