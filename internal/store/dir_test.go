@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,6 +61,40 @@ func TestReadsRaceWritesAndCompaction(t *testing.T) {
 		must(t, file{n, 1, 500}.check(s))
 	}
 	must(t, s.Close())
+}
+
+// TestTheCachesKeepUpWithAWriter reads on one thread what another is changing, through the row cache and the log's tail.
+func TestTheCachesKeepUpWithAWriter(t *testing.T) {
+	s, err := openReal(t.TempDir(), Tuning{SegmentSize: 4 << 10, Checkpoint: 20 * time.Millisecond})
+	must(t, err)
+	const last, size = 120, 600 // the tail keeps 32 to 64 changes, and the table at least 128
+	var acknowledged atomic.Int64
+	var writer sync.WaitGroup
+	defer func() { writer.Wait(); must(t, s.Close()) }()
+	from := s.Head().Seq
+	writer.Go(func() {
+		for v := 1; v <= last; v++ {
+			if err := (file{0, v, size}).put(s); err != nil {
+				t.Error(err)
+			}
+			acknowledged.Store(int64(v))
+		}
+	})
+	for logged := uint64(0); logged < last && !t.Failed(); {
+		least := uint64(acknowledged.Load())
+		must(t, s.Changes(from, s.Head().Seq, func(seq record.Seq, d record.Digest) bool {
+			if from, logged = seq, logged+1; d.Version.Counter != logged {
+				t.Errorf("change %d is to version %d", logged, d.Version.Counter)
+			}
+			return true
+		}))
+		e, err := s.Get(key(0), true)
+		must(t, err)
+		v := e.Record.Version.Counter
+		if logged < least || v < logged || v > 0 && !bytes.Equal(e.Record.Inline, file{0, int(v), size}.inline().Record.Inline) {
+			t.Errorf("after version %d was acknowledged, the log reached %d and a read gave %d, or the wrong bytes", least, logged, v)
+		}
+	}
 }
 
 func TestADirectoryHasOneStore(t *testing.T) {
