@@ -174,6 +174,13 @@ func TestBodies(t *testing.T) {
 	if identify(content) != value || identify(swapped) != history.Garbled || identify(content[:len(content)-1]) != history.Garbled {
 		t.Fatal("a whole body must be known, and a reordered or short one must not")
 	}
+	if _, err := b.identify(bytes.NewReader(content[:100]), int64(len(content))); err == nil {
+		t.Fatal("a transfer that broke off must be an error")
+	}
+	wrong := slices.Concat(content[:99], []byte{^content[99]})
+	if got, err := b.identify(bytes.NewReader(wrong), int64(len(content))); got != history.Garbled || err != nil {
+		t.Fatalf("a wrong byte in a transfer that broke off gives %v, %v", got, err)
+	}
 	var packed bytes.Buffer
 	packer, _ := flate.NewWriter(&packed, flate.DefaultCompression)
 	_, _ = packer.Write(content[:1<<20])

@@ -92,7 +92,7 @@ func (r *body) Read(p []byte) (int, error) {
 
 func (r *body) Close() error { return nil }
 
-// identify reads a whole body, and returns its value or Garbled. An error means that the transfer broke off.
+// identify reads a whole body, and returns its value or Garbled. An error means that it broke off, and was right so far.
 func (b *bodies) identify(r io.Reader, size int64) (history.Value, error) {
 	if size < headerSize {
 		return history.Garbled, nil
@@ -114,13 +114,15 @@ func (b *bodies) identify(r io.Reader, size int64) (history.Value, error) {
 	return value, nil
 }
 
-// matches reports whether r goes on with what is left of want.
+// matches reports whether r goes on with what is left of want. A wrong byte counts even if r then breaks off.
 func (b *bodies) matches(r io.Reader, want *body) (bool, error) {
 	buffer := b.buffers.Get().(*readBuffer)
 	defer b.buffers.Put(buffer)
 	for want.offset < want.size {
 		run := want.next(len(buffer))
-		if _, err := io.ReadFull(r, buffer[:len(run)]); err != nil || !bytes.Equal(run, buffer[:len(run)]) {
+		if n, err := io.ReadFull(r, buffer[:len(run)]); !bytes.Equal(run[:n], buffer[:n]) {
+			return false, nil
+		} else if err != nil {
 			return false, err
 		}
 	}
