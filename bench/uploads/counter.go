@@ -88,10 +88,10 @@ func (c *counter) contend(clients int) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	name, all := fmt.Sprintf("Counter, %d clients: ", clients), slices.Concat(took...)
+	name, all := fmt.Sprintf("Counter, %d clients: ", clients), slices.Concat(took...).summary()
 	report(name+"increments", float64(c.added.Load())/time.Since(began).Seconds(), "a second")
-	report(name+"p99 of a call", all.milliseconds(0.99), "ms")
-	report(name+"longest call", all.milliseconds(1), "ms")
+	report(name+"p99 of a call", all.P99, "ms")
+	report(name+"longest call", all.Max, "ms")
 	report(name+"answered with 5xx", float64(c.unsure.Load()), "calls")
 	value, _, err := c.read()
 	if err == nil && (value < c.added.Load() || value > c.added.Load()+c.unsure.Load()) {

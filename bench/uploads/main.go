@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +44,9 @@ func run(args []string) error {
 	target, err := bench.LoadTarget(args[0])
 	if err != nil {
 		return err
+	}
+	if len(target.Endpoints) == 0 {
+		return fmt.Errorf("%s names no endpoint", args[0])
 	}
 	trust, err := certs.Trust(target.CAFile)
 	if err != nil {
@@ -83,7 +85,4 @@ func (w *waits) time(call func() error) error {
 	return err
 }
 
-func (w waits) milliseconds(quantile float64) float64 {
-	slices.Sort(w)
-	return w[int(quantile*float64(len(w)-1))].Seconds() * 1000
-}
+func (w waits) summary() bench.Waits { return bench.SummarizeWaits(w) }

@@ -138,7 +138,7 @@ func (s *store) largeFile() error {
 		if err := took.time(step.do); err != nil {
 			return err
 		}
-		report("256 MiB: "+step.name, took.milliseconds(1), "ms")
+		report("256 MiB: "+step.name, took.summary().Max, "ms")
 	}
 	return errors.Join(copied.complete(), s.expect(*copied.key, body), s.expect("copied", body))
 }
@@ -161,7 +161,7 @@ func (s *store) smallUploads() error {
 		}
 	}
 	for i, took := range []waits{creates, parts, completes, aborts, copies} {
-		report("100 KB, median: "+[]string{"create", "send a part", "complete", "abort", "copy"}[i], took.milliseconds(0.5), "ms")
+		report("100 KB, median: "+[]string{"create", "send a part", "complete", "abort", "copy"}[i], took.summary().P50, "ms")
 	}
 	return nil
 }

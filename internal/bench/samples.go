@@ -105,12 +105,3 @@ func Merge(paths ...string) (*Result, error) {
 	r.summarize()
 	return r, nil
 }
-
-// SummarizeWaits sums up the waits of calls that all succeeded.
-func SummarizeWaits(waits []time.Duration) Waits {
-	samples := make([]sample, len(waits))
-	for i, wait := range waits {
-		samples[i].wait = wait
-	}
-	return summarize(samples, func(*sample) bool { return true })
-}

@@ -69,6 +69,15 @@ func summarize(samples []sample, include func(*sample) bool) Waits {
 	return w
 }
 
+// SummarizeWaits sums up the waits of calls that all succeeded.
+func SummarizeWaits(waits []time.Duration) Waits {
+	samples := make([]sample, len(waits))
+	for i, wait := range waits {
+		samples[i].wait = wait
+	}
+	return summarize(samples, func(*sample) bool { return true })
+}
+
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 func getOrPut(s *sample) bool { return s.class <= classHotPut }
