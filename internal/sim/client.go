@@ -123,9 +123,12 @@ func (s *sim) request() {
 }
 
 func (s *sim) mayWrite(k *key) bool {
-	undecided := count(s.calls, func(c *call) bool {
-		return c.key == k && c.Outcome == history.Unknown && (c.Kind == history.Put || c.Kind == history.Delete)
-	})
+	undecided := 0
+	for _, c := range s.calls {
+		if c.key == k && c.Outcome == history.Unknown && (c.Kind == history.Put || c.Kind == history.Delete) {
+			undecided++
+		}
+	}
 	return s.writes > 0 && (s.pConditional == 0 || undecided < maxUndecided)
 }
 
@@ -142,6 +145,13 @@ func (s *sim) answer(c *call, outcome history.Outcome, version record.Version) {
 		if c.key.lastSeen = c.Value; !version.IsZero() && c.Key.Bucket == filesBucket {
 			c.Version = version.String()
 		}
+	}
+}
+
+// checkBucketKept holds that the bucket which nobody deletes is never missed. The history would take that for a refusal.
+func (s *sim) checkBucketKept(k *key, err error) {
+	if k.Bucket == filesBucket && errors.Is(err, coord.ErrNoSuchBucket) {
+		s.failf(History, "a request for %v was told that there is no such bucket", k.Key)
 	}
 }
 
@@ -202,6 +212,7 @@ func (s *sim) get(n *node, k *key, done then) {
 			err = s.download(c, file, offset, length)
 		case errors.Is(err, coord.ErrNoSuchKey), errors.Is(err, coord.ErrNoSuchBucket):
 			s.Logf("%s: get %v: %v", n.name, k.Key, err)
+			s.checkBucketKept(k, err)
 			s.answer(c, history.OK, record.Version{})
 			err = nil
 		}
@@ -235,6 +246,9 @@ func (s *sim) list(n *node, bucket string, which coord.Selection) {
 				return
 			}
 			s.listed(bucket, which, page, began)
+			if len(page.Files) > which.Limit || !page.Last && page.Next <= which.From {
+				s.failf(History, "a page of up to %d files from %q has %d, and goes on from %q", which.Limit, which.From, len(page.Files), page.Next)
+			}
 			if which.From = page.Next; page.Last {
 				return
 			}

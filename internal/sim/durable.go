@@ -129,12 +129,3 @@ func intact(st *store.Store, k record.Key, r *record.Record, value history.Value
 	}
 	return !got.wrong && got.offset == r.Size
 }
-
-func count[T any](items []T, match func(T) bool) (n int) {
-	for _, item := range items {
-		if match(item) {
-			n++
-		}
-	}
-	return n
-}

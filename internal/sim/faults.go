@@ -76,17 +76,15 @@ func (s *sim) mend(undo func()) func() {
 	return once
 }
 
-// mendAll ends every fault, and starts every server but the one to spare, which may be nil.
-func (s *sim) mendAll(spare *node) {
+// mendAll ends every fault, and starts every server.
+func (s *sim) mendAll() {
 	for _, mend := range s.mends {
 		mend()
 	}
 	s.mends = nil
 	s.EndStalls()
 	for _, n := range s.nodes {
-		if n != spare {
-			s.boot(n)
-		}
+		s.boot(n)
 	}
 }
 

@@ -123,6 +123,7 @@ func restartMutants() []mutant {
 		{"serve-before-pull", safety, survives, one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
 		{"cursor-survives-rollback", safety, survives, one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
 		{"full-disk-stops-scans", liveness, usual, one("handover/collect.go", "errors.Is(err, store.ErrFull) &&", "false &&")},
+		{"full-disk-stops-the-server", "restart", usual, one("store/seglog/writer.go", `return fmt.Errorf("%w: %w", ErrNoRoom, err)`, `return fmt.Errorf("%w", err)`)},
 		{"rotten-lone-body-stays", liveness, survives, one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
 		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},

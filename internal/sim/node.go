@@ -142,9 +142,10 @@ func (s *sim) openStore(n *node) {
 	}
 }
 
-// exit is a server's own decision to stop. Only a failing disk excuses it. It does not return.
+// exit is a server's own decision to stop. Only a failing disk excuses it, or one too full to open. It does not return.
 func (s *sim) exit(n *node, err error) {
-	if !errors.Is(err, disk.ErrIO) && !errors.Is(err, disk.ErrNoSpace) && (!n.rotten || !errors.Is(err, store.ErrCorrupt)) {
+	tooFull := n.store == nil && errors.Is(err, disk.ErrNoSpace)
+	if !errors.Is(err, disk.ErrIO) && !tooFull && (!n.rotten || !errors.Is(err, store.ErrCorrupt)) {
 		s.failf(Restart, "%s stopped for no fault of its disk: %v", n.name, err)
 	}
 	s.Logf("%s exits: %v", n.name, err)

@@ -103,7 +103,7 @@ func (s *sim) outlastOneFault() {
 	} else if s.Chance(0.5) {
 		p.faulty = nil
 	}
-	if s.mendAll(nil); p.faulty != nil {
+	if s.mendAll(); p.faulty != nil {
 		s.disable(p.faulty)
 	}
 	p.everyKey(p.read)

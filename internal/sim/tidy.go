@@ -19,7 +19,7 @@ const (
 // recover ends the last fault. A window must complete, and the cluster must come to hold just what it should.
 func (s *sim) recover() {
 	s.Logf("every fault ends")
-	s.mendAll(nil)
+	s.mendAll()
 	healed := s.config.Version
 	s.await("completing a window", settleLimit, func() bool {
 		return s.everyRoute(func(r *config.Route) bool { return r.Windows[0].FixedAt > healed })

@@ -43,7 +43,7 @@ func (s *sim) write(n *node, c *call, done then) {
 }
 
 func (s *sim) answerWrite(c *call, version record.Version, err error) {
-	switch {
+	switch s.checkBucketKept(c.key, err); {
 	case err == nil:
 		s.answer(c, history.OK, version)
 	case errors.Is(err, coord.ErrIndeterminate):
