@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	maxAttempts = 5
 	// hearingSpan is how long a write's refusal waits for the answers to its other attempts.
 	hearingSpan = 2 * time.Second
+	// staleAfter is when a signature is renewed for a further attempt. Servers refuse one that is 15 minutes old.
+	staleAfter = 10 * time.Minute
 )
 
 var errNoServer = errors.New("baton: no other server is known")
@@ -25,6 +28,7 @@ var errNoServer = errors.New("baton: no other server is known")
 type call struct {
 	client      *Client
 	request     *http.Request // signed; its URL's host is a placeholder
+	signed      time.Time     // about when that was, by the client's clock
 	query       sigv4.Query
 	bucket, key string
 	owners      []*server
@@ -190,7 +194,7 @@ func (k *call) launch() bool {
 			return s == k.shunned || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
 		})
 	}
-	if a.server == nil {
+	if a.server == nil || k.freshen() != nil {
 		return false
 	}
 	if hasBody(k.request) {
@@ -208,6 +212,17 @@ func (k *call) launch() bool {
 	k.pending++
 	go a.send(k.request.WithContext(ctx), k.results)
 	return true
+}
+
+// freshen signs the request again if a long upload has let its signature go stale, unless another key made that.
+func (k *call) freshen() error {
+	c := k.client
+	now := c.options.Now()
+	if now.Sub(k.signed) < staleAfter || !strings.Contains(k.request.Header.Get("Authorization"), "Credential="+c.options.AccessKey+"/") {
+		return nil
+	}
+	k.request.Header, k.signed = k.request.Header.Clone(), now // attempts in flight are reading the old one
+	return c.keyring.Sign(k.request, now)
 }
 
 // credit marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:

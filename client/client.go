@@ -144,7 +144,7 @@ func (c *Client) newCall(r *http.Request) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &call{client: c, request: r.Clone(r.Context()), query: query}
+	k := &call{client: c, request: r.Clone(r.Context()), signed: c.options.Now(), query: query}
 	if r.Host == "" {
 		k.request.Host = r.URL.Host
 	}
@@ -155,12 +155,12 @@ func (c *Client) newCall(r *http.Request) (*call, error) {
 		if k.request.Host == "" {
 			k.request.Host = c.servers.seed.Host
 		}
-		if err := c.keyring.Sign(k.request, c.options.Now()); err != nil {
+		if err := c.keyring.Sign(k.request, k.signed); err != nil {
 			return nil, err
 		}
 	}
 	k.bucket, k.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	k.owners = c.routes.lookup(k.bucket).owners(k.key, c.options.Now())
+	k.owners = c.routes.lookup(k.bucket).owners(k.key, k.signed)
 	return k, nil
 }
 

@@ -44,6 +44,7 @@ type cluster struct {
 	fault    fault
 	arrivals []arrival
 	skew     time.Duration // of the client's clock
+	skipped  time.Duration // by all clocks but the SDK's
 }
 
 func start(t *testing.T) *cluster {
@@ -59,7 +60,7 @@ func start(t *testing.T) *cluster {
 	for i, s := range c.servers {
 		s.Config = frontend.NewServer(frontend.Options{
 			Backend: c.backend, Credentials: sigv4.Credentials{AccessKey: "access", SecretKey: "secret"},
-			ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
+			ReservationKey: []byte("key"), Now: c.now, Log: slog.New(slog.DiscardHandler),
 		})
 		s.Config.Handler = c.intercept(i+1, s.Config.Handler)
 		s.Start()
@@ -69,7 +70,7 @@ func start(t *testing.T) *cluster {
 	c.client, err = New(Options{Endpoints: endpoints[5:], AccessKey: "access", SecretKey: "secret", Now: func() time.Time {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return time.Now().Add(c.skew)
+		return time.Now().Add(c.skipped + c.skew)
 	}})
 	c.must(err)
 	t.Cleanup(c.client.Close)
@@ -78,6 +79,19 @@ func start(t *testing.T) *cluster {
 	c.must(c.put("k", strings.NewReader("old")))
 	c.eventually("routes are fetched", func() bool { return c.client.Stats().Fetches > 0 })
 	return c
+}
+
+// now is the servers' clock.
+func (c *cluster) now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Add(c.skipped)
+}
+
+func (c *cluster) skip(span time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.skipped += span
 }
 
 func (c *cluster) intercept(id int, front http.Handler) http.Handler {

@@ -80,12 +80,12 @@ func (k *call) write() (*http.Response, error) {
 		if !replayable(k.request) {
 			return nil, errExpired // for the SDK, which rewinds the body and retries
 		}
-		again := k.request.Clone(k.request.Context())
+		again, signed := k.request.Clone(k.request.Context()), k.signed
 		again.Header.Del(extension.ReservationHeader)
 		if k, err = k.client.newCall(again); err != nil {
 			return nil, err
 		}
-		if hasBody(again) {
+		if k.signed = signed; hasBody(again) {
 			if k.request.Body, err = again.GetBody(); err != nil {
 				return nil, err
 			}
@@ -112,6 +112,8 @@ func (k *call) writeOnce(state *writeState, reserved bool) (*http.Response, erro
 		mayPass := response.StatusCode == http.StatusServiceUnavailable
 		return nil, &indeterminateError{fmt.Errorf("the last attempt got %s", response.Status), reserved && mayPass}
 	}
+	// The write has taken effect, and the SDK's call can still fail, if the response's body breaks off.
+	state.uncertain = state.uncertain || err == nil && k.winner.succeeded()
 	return response, state.qualify(err)
 }
 

@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -193,4 +195,51 @@ func TestACopyIsSentWithoutAReservation(t *testing.T) {
 	_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
 	c.must(err)
 	c.holds("copy", "first")
+}
+
+// The copy has been made when its answer breaks off. A second one would undo whatever was written in between.
+func TestAWriteWhoseAnswerBreaksOffIsIndeterminate(t *testing.T) {
+	c := start(t)
+	c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		front.ServeHTTP(interrupted{w, func() {
+			_ = c.put("copy", strings.NewReader("later"))
+			if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+				_ = conn.(*net.TCPConn).SetLinger(0) // a reset, which the SDK takes as a reason to retry
+				_ = conn.Close()
+			}
+		}}, r)
+	})
+	_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
+	if !errors.Is(err, ErrIndeterminate) {
+		t.Errorf("got %v", err)
+	}
+	c.holds("copy", "later")
+}
+
+// A server refuses a signature that is over 15 minutes old, and an upload can take longer.
+func TestALongUploadIsSentAgainWithAFreshSignature(t *testing.T) {
+	open := func() io.Reader { return strings.NewReader("new") }
+	for name, write := range map[string]func(*cluster) error{
+		"SDK":       func(c *cluster) error { return c.put("k", open()) },
+		"RoundTrip": func(c *cluster) error { _, err := c.plainPut(3, open(), open); return err },
+	} {
+		for event, status := range map[string]int{"fails": http.StatusServiceUnavailable, "finds its reservation expired": 0} {
+			t.Run(name+"/the server "+event, func(t *testing.T) {
+				c := start(t)
+				c.neverHedge()
+				c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+					refusal := &httptest.ResponseRecorder{Code: status}
+					if status == 0 {
+						c.backend.RaiseFloor()
+						front.ServeHTTP(refusal, r)
+					}
+					c.skip(20 * time.Minute)
+					w.WriteHeader(refusal.Code)
+				})
+				c.must(write(c))
+				c.skip(-20 * time.Minute)
+				c.holds("k", "new")
+			})
+		}
+	}
 }
