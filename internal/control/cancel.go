@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,17 +21,22 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 		return nil, fmt.Errorf("plan %v has drained %s, which is now down: start it first", plan.ID, d.config.Server(plan.Server).Name)
 	}
 	outcome := config.Cancellation{Start: d.now + config.Time(fixAhead)}
+	leaves, later := d.otherDrains(plan)
+	// A server that has been drained since may be destroyed by now.
+	gone := func(id config.ServerID) bool { return d.leaving(id) && (id != plan.Server || later != 0) }
 	for _, h := range plan.Handovers {
 		for _, r := range d.config.RoutesIn(h.Span) {
-			d.undo(r, plan, h, &outcome)
+			d.undo(r, plan, h, gone, &outcome)
 		}
 	}
 	if plan.Bucket != 0 {
 		outcome.Unplanned = plan.Splits
 	}
 	switch id := plan.ID; {
+	case later != 0 && outcome.Unplanned+outcome.HandedBack == 0:
+		return nil, fmt.Errorf("plan %v drains %s too: cancel that first", later, d.config.Server(plan.Server).Name)
 	case plan.Server != 0:
-		d.delta.Leave = append(d.delta.Leave, config.Leaving{Server: plan.Server})
+		d.delta.Leave = append(d.delta.Leave, config.Leaving{Server: plan.Server, At: leaves})
 	case outcome.Unplanned+outcome.HandedBack > 0:
 	case plan.Kind == config.Split:
 		return nil, fmt.Errorf("plan %v has split its routes, which cannot be merged again", id)
@@ -43,7 +49,26 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 	return describeCancelled(&cancelled), nil
 }
 
-func (d *draft) undo(r *config.Route, plan *config.Plan, h config.Handover, outcome *config.Cancellation) {
+// otherDrains returns when the server of a drain would leave without it, and the last drain that was ordered after it.
+// Each is 0 if there is none.
+func (d *draft) otherDrains(plan *config.Plan) (leaves config.Time, later config.PlanID) {
+	if plan.Server == 0 || !d.leaving(plan.Server) {
+		return 0, 0
+	}
+	for p := range d.config.Plans() {
+		// An earlier one that has run may have been undone since.
+		if p.Server != plan.Server || p.Cancelled != nil || p.ID == plan.ID || p.ID < plan.ID && d.term.pending[p.ID] == 0 {
+			continue
+		}
+		if leaves = min(cmp.Or(leaves, p.Start), p.Start); p.ID > plan.ID {
+			later = p.ID
+		}
+	}
+	return leaves, later
+}
+
+// undo hands nothing back to a server that is gone.
+func (d *draft) undo(r *config.Route, plan *config.Plan, h config.Handover, gone func(config.ServerID) bool, outcome *config.Cancellation) {
 	steps := stepsOf(r)
 	ours := func(s step) bool { return s.Plan == plan.ID }
 	switch i := slices.IndexFunc(steps, ours); {
@@ -56,7 +81,7 @@ func (d *draft) undo(r *config.Route, plan *config.Plan, h config.Handover, outc
 	default:
 		owners := ownersAt(r, outcome.Start)
 		for place, id := range h.From {
-			if id != plan.Server && d.leaving(id) { // it has been drained since, and may be destroyed by now
+			if gone(id) {
 				h.From[place] = h.To[place]
 			}
 		}

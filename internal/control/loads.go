@@ -69,7 +69,6 @@ func hasOutgrown(c *config.Config, r *config.Route, l load) bool {
 		s.SplitOps > 0 && l.ops > float64(s.SplitOps) && r.Span.Share()*float64(c.ServerCount()) > 1)
 }
 
-// width is the share of its bucket's hashes that a route has.
 // combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
 // copying. It takes the middle size: an owner's estimate is off while it gains or drops another route of the bucket.
 func (l *loads) combine(r *config.Route) (sum load) {

@@ -118,7 +118,7 @@ func (t *timeline) causeOf(w *config.Window, before config.Owners) cause {
 	case w.Owners == before:
 		return cause{name: admin.CauseRestart}
 	}
-	// A drain plans no windows of its own: the controller replaces the server as it would a dead one.
+	// What reaches a draining server after its plan was made, the controller evicts without a plan.
 	for _, id := range before {
 		if plan, ok := t.drains[id]; ok && !w.Owners.Has(id) {
 			return cause{plan, string(config.Drain)}

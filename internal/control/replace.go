@@ -80,7 +80,7 @@ func (d *draft) replace() {
 	for _, id := range affected.sorted() {
 		switch r := d.config.Route(id); {
 		case !serves(d.config, r, alive) || len(r.Planned) > 2*maxPlanned:
-		case willOwn(r, start, isDead) || willOwn(r, start, isDrained):
+		case retains(r, start, isDead) || retains(r, start, isDrained):
 			waiting = append(waiting, d.parcelOf(r, start))
 		case slices.ContainsFunc(config.OwnersOf(r.Windows), isDead):
 			room--
@@ -91,7 +91,7 @@ func (d *draft) replace() {
 	})
 	var e *evictor
 	for _, p := range waiting {
-		capped := !willOwn(p.route, start, isDrained)
+		capped := !retains(p.route, start, isDrained)
 		if capped && room <= 0 {
 			continue
 		}
@@ -104,11 +104,16 @@ func (d *draft) replace() {
 	}
 }
 
-// willOwn reports whether any such server owns the route at a time to come, or after it.
-func willOwn(r *config.Route, at config.Time, such func(config.ServerID) bool) bool {
-	owners := ownersAt(r, at)
-	return slices.ContainsFunc(owners[:], such) ||
-		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Start > at && slices.ContainsFunc(p.Owners[:], such) })
+// retains reports whether the route's plans keep any such server past a time to come: as an owner, or by a loan that
+// stops the floor from rising above the windows that it has owned.
+func retains(r *config.Route, at config.Time, such func(config.ServerID) bool) bool {
+	owners, steps := ownersAt(r, at), stepsOf(r)
+	for i, s := range steps {
+		if s.Start > at && (slices.ContainsFunc(s.Owners[:], such) || endsLoan(steps, i) && slices.ContainsFunc(config.OwnersOf(r.Windows), such)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(owners[:], such)
 }
 
 // evictor takes servers out of routes from one start on.
@@ -127,7 +132,7 @@ func (e *evictor) evict(p *parcel) bool {
 	for i := range steps {
 		s := &steps[i]
 		// A loan that is out ends now, since no third copy is made while it lasts.
-		if s.Back && !slices.ContainsFunc(steps[:i], func(lend step) bool { return lend.Plan == s.Plan }) {
+		if endsLoan(steps, i) {
 			s.Start = min(s.Start, e.start)
 		}
 		// Whoever would have made way for a server that is gone stays. So a borrower takes a lost lender's place.

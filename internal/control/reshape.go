@@ -112,10 +112,18 @@ func (d *draft) undrain(order *admin.Undrain) (*admin.Undrain, error) {
 	return order, nil
 }
 
-// names reports whether a server is in any of the route's windows, from the floor to the last one planned.
-func names(r *config.Route, id config.ServerID) bool {
+// Names reports whether a server is in any of the route's windows, from the floor to the last one planned.
+func Names(r *config.Route, id config.ServerID) bool {
 	return slices.ContainsFunc(r.Windows, func(w config.Window) bool { return w.Owners.Has(id) }) ||
 		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Owners.Has(id) })
+}
+
+// awaits reports whether a route has yet to complete a plan's window, or a later one. The floor's start alone does
+// not tell, since a window can be fixed late.
+func awaits(r *config.Route, plan *config.Plan) bool {
+	return r.Windows[0].Start < plan.Start ||
+		slices.ContainsFunc(r.Windows[1:], func(w config.Window) bool { return w.Plan == plan.ID }) ||
+		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Plan == plan.ID })
 }
 
 // planProgress says how much of a plan is left. A drain is over once no route names its server, however that came about.
@@ -135,14 +143,14 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 	case plan.Server != 0:
 		progress.Cancelled = progress.Cancelled || c.Server(plan.Server).Leaves == 0
 		for r := range c.Routes() {
-			if names(r, plan.Server) {
+			if Names(r, plan.Server) {
 				left(r)
 			}
 		}
 	default:
 		for _, h := range plan.Handovers {
 			for _, r := range c.RoutesIn(h.Span) {
-				if r.Windows[0].Start < plan.Start || slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Plan == plan.ID }) {
+				if awaits(r, plan) {
 					left(r)
 				}
 			}

@@ -42,7 +42,7 @@ func (c *cluster) routes() []*config.Route {
 // naming counts the routes that name a server in any window.
 func (c *cluster) naming(id config.ServerID) (n int) {
 	for r := range c.config().Routes() {
-		if names(r, id) {
+		if Names(r, id) {
 			n++
 		}
 	}
@@ -213,4 +213,75 @@ func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
 		}
 		c.complete()
 	})
+}
+
+func TestCancellingOneOfTwoDrainsLeavesTheOther(t *testing.T) {
+	drain := func(c *cluster, in time.Duration) *admin.Moved {
+		return must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{In: in}}))(c)
+	}
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(10)
+		superseded := drain(c, time.Hour)
+		c.follow(drain(c, 0)) // s1 may now be destroyed
+		c.cancel(superseded)
+		c.change(wire.BucketChange{Name: "late"})
+		equal(c, "routes that name s1", c.naming(1), 0)
+	})
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(10)
+		before, first, repeat := c.naming(1), drain(c, 0), drain(c, 0)
+		c.follow(repeat)
+		_, err := c.admin.Cancel(first.Plan)
+		c.refused(err, "cancel that first")
+		c.cancel(repeat)
+		equal(c, "routes handed back", c.cancel(first).HandedBack, before)
+	})
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(10)
+		before, scheduled := c.naming(1), drain(c, time.Hour)
+		c.cancel(drain(c, time.Minute))
+		c.work(true)
+		time.Sleep(59 * time.Minute)
+		equal(c, "routes that name s1 before the scheduled drain", c.naming(1), before)
+		c.follow(scheduled)
+	})
+}
+
+// The plan is overdue, and meanwhile a restart gives the route a floor that starts after the plan should have.
+func TestALatePlanIsNotCompleteOnceItIsFixed(t *testing.T) {
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(1)
+		c.work(true)
+		plan := c.move(admin.Move{Bucket: "b0", Replace: 3, In: 10 * time.Second})
+		old, next := c.route().Last().Owners, ownersAt(c.route(), endOfTime)
+		c.kill(next[0], next[1])
+		time.Sleep(20 * time.Second)
+		c.boot(old[0], true)
+		time.Sleep(5 * time.Second)
+		equal(c, "the floor", c.route().Floor(), 2)
+
+		c.work(false)
+		c.silence(false, next[0], next[1])
+		_, err := c.admin.Follow(c.Context(), plan.Plan, time.Minute, nil)
+		c.refused(err, "1 routes left")
+		c.follow(plan)
+	})
+}
+
+// No window completes during a loan, so the route would name the server until the loan's end.
+func TestADrainEndsALoanThatInvolvesItsServer(t *testing.T) {
+	for _, party := range []string{"lender", "borrower", "bystander"} {
+		t.Run(party, func(t *testing.T) {
+			withCluster(t, 9, Options{}, func(c *cluster) {
+				c.create(1)
+				c.work(true)
+				old := c.route().Last().Owners
+				c.move(admin.Move{From: name(old[0]), For: time.Hour})
+				time.Sleep(5 * time.Second)
+				id := map[string]config.ServerID{"lender": old[0], "borrower": c.route().Last().Owners[0], "bystander": old[1]}[party]
+				c.follow(must(c.admin.Drain(admin.Drain{Server: name(id), Order: admin.Order{In: 5 * time.Second}}))(c))
+				equal(c, "routes that name it", c.naming(id), 0)
+			})
+		})
+	}
 }

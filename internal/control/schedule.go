@@ -50,10 +50,14 @@ func (s step) on(owners config.Owners, sets *copysets) config.Owners {
 	return owners
 }
 
-// onLoan reports whether the steps to come hand back something that has been moved already.
+// endsLoan reports whether step i of those to come hands back something that has been moved already.
+func endsLoan(toCome []step, i int) bool {
+	return toCome[i].Back && !slices.ContainsFunc(toCome[:i], func(lend step) bool { return lend.Plan == toCome[i].Plan })
+}
+
 func onLoan(toCome []step) bool {
-	for i, s := range toCome {
-		if s.Back && !slices.ContainsFunc(toCome[:i], func(lend step) bool { return lend.Plan == s.Plan }) {
+	for i := range toCome {
+		if endsLoan(toCome, i) {
 			return true
 		}
 	}
