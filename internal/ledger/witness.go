@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // inquiry asks the servers whether a history may begin the next epoch.
 //
-// If a majority of members still have archives and no server contradicts the best one, half of the servers suffice.
+// If a majority of members still have archives and no server contradicts the best one, half of the servers that have not left suffice.
 // Otherwise disks have been lost or rolled back, or the members are new. Then the best copy anywhere is taken, and
 // only hearing from everyone proves that there is no better one.
 type inquiry struct {
@@ -66,7 +67,7 @@ func (q *inquiry) confirm(h history) (history, error) {
 			}
 			continue
 		}
-		if err := q.enough(h, rebuilding, len(answered), silent); err != nil {
+		if err := q.enough(c, rebuilding, len(answered), silent); err != nil {
 			return h, err
 		}
 		if heard > h.version() {
@@ -92,14 +93,17 @@ func (q *inquiry) checkDeparted(former []string) error {
 	return nil
 }
 
-func (q *inquiry) enough(h history, rebuilding bool, answered int, silent []answer[config.Version]) error {
+func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent []answer[config.Version]) error {
 	if !rebuilding {
+		// The config keeps the servers that have left for ever, and in time they outnumber the others.
+		left := leftServers(c)
+		silent = slices.DeleteFunc(silent, func(a answer[config.Version]) bool { return left[a.address] })
 		if len(silent) > answered {
 			return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
 		}
 		return nil
 	}
-	if h.version() == 0 {
+	if c.Version == 0 {
 		if len(q.absent) > 0 {
 			return fmt.Errorf("a new cluster needs every control member; missing: %s", describe(q.absent))
 		}
@@ -120,6 +124,23 @@ func (q *inquiry) enough(h history, rebuilding bool, answered int, silent []answ
 		return fmt.Errorf(problem, "every server", describe(silent))
 	}
 	return nil
+}
+
+// leftServers returns the labels of the servers that have been drained, and that no route names any more.
+func leftServers(c *config.Config) map[string]bool {
+	routes, left := slices.Collect(c.Routes()), map[string]bool{}
+	for s := range c.Servers() {
+		left[label(s.Name, s.Address)] = s.Leaves != 0 && !slices.ContainsFunc(routes, func(r *config.Route) bool { return control.Names(r, s.ID) })
+	}
+	return left
+}
+
+// label is what messages call a server. A witness that the config does not know has no name.
+func label(name, address string) string {
+	if name == "" {
+		return address
+	}
+	return name + " at " + address
 }
 
 func (q *inquiry) lost(name string) bool {
@@ -148,9 +169,7 @@ func (q *inquiry) askServers(c *config.Config) (answered, silent []answer[config
 			answered = append(answered, a)
 		case c.Version > 0 && (q.lost(a.address) || name != "" && q.lost(name)):
 		default:
-			if name != "" {
-				a.address = name + " at " + a.address
-			}
+			a.address = label(name, a.address)
 			silent = append(silent, a)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
 
@@ -195,4 +197,26 @@ func TestNoNewHistoryUnderARunningServer(t *testing.T) {
 	}
 	p.start(2)
 	p.expectRefusal("a server has config version 7")
+}
+
+// Of four servers, three have been drained and destroyed, as happens to a fleet that is replaced a few times.
+func TestServersThatHaveLeftDoNotHoldUpARestart(t *testing.T) {
+	p := runningPlane(t, 3)
+	p.appendDelta((&config.Delta{
+		CreateBuckets: []config.NewBucket{{Name: "b", Owners: config.Owners{2, 3, 4}}},
+		Leave:         []config.Leaving{{Server: 2, At: 1}, {Server: 3, At: 1}, {Server: 4, At: 1}},
+	}).Encode())
+	p.stop(0, 1, 2)
+	for _, s := range p.servers[1:] {
+		s.stop()
+	}
+	p.start(0, 1, 2)
+	p.expectRefusal("half of the servers") // they still have a route
+
+	p.startServer(1)
+	p.appendDelta((&config.Delta{DeleteBuckets: []record.BucketID{1}}).Encode())
+	p.stop(0, 1, 2)
+	p.servers[1].stop()
+	p.start(0, 1, 2)
+	p.expectConfig(0, 1, 2)
 }
