@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -35,9 +37,10 @@ func operate[Result any](
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 		}
-		columns := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		out := bufio.NewWriter(cmd.OutOrStdout()) // or every cell and its padding would be a system call
+		columns := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 		show(columns, result)
-		return columns.Flush()
+		return cmp.Or(columns.Flush(), out.Flush())
 	}
 	return cmd
 }
