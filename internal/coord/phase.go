@@ -15,6 +15,9 @@ const (
 	firstTimeout = time.Second
 	// reconsider is how often a phase that is held up asks its failed servers again, or gives way to a newer config.
 	reconsider = 50 * time.Millisecond
+	// firstRest doubles with each chunk that a server turns away. Sending a chunk costs both ends nearly as much as storing
+	// it, so prompt repeats would keep a busy cluster busy.
+	firstRest = 200 * time.Millisecond
 )
 
 // verdict is what a phase makes of an answer of status OK.
@@ -44,6 +47,8 @@ type call struct {
 	waiting bool
 	heard   bool
 	status  wire.Status // of its last answer
+	// rest is how long to leave the server alone if it refuses the last call, and restUntil is when that is over.
+	rest, restUntil time.Duration
 }
 
 // start asks the first eager servers.
@@ -63,17 +68,20 @@ func (o *op) broadcast(req wire.Request) *phase {
 }
 
 func (p *phase) ask(i int) {
-	c := &p.calls[i]
+	c, req := &p.calls[i], p.request(i)
 	timeout := firstTimeout << min(c.tries, 4)
+	if req.Stage != nil {
+		c.rest = firstRest << min(c.tries, 3)
+	}
 	c.tries++
 	c.waiting = true
-	p.op.Peers.Post(p.box, c.server, p.request(i), timeout)
+	p.op.Peers.Post(p.box, c.server, req, timeout)
 }
 
-// askIdle asks those that have not been heard, are not being waited for, and have been asked at most tries times.
+// askIdle asks those that have not been heard, are neither being waited for nor resting, and have been asked at most tries times.
 func (p *phase) askIdle(tries int) {
 	for i, c := range p.calls {
-		if !c.waiting && !c.heard && c.tries <= tries {
+		if !c.waiting && !c.heard && c.tries <= tries && p.op.Runtime.Elapsed() >= c.restUntil {
 			p.ask(i)
 		}
 	}
@@ -128,7 +136,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 		}
 		c := p.callTo(a.From)
 		if c.waiting, c.status = false, wire.Failed; a.Err == nil {
-			c.status = a.Reply.Status
+			c.status, c.restUntil = a.Reply.Status, o.Runtime.Elapsed()+c.rest
 		}
 		v := useless
 		if err := a.Problem(); err == nil {

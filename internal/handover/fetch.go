@@ -119,6 +119,9 @@ func (h *Handover) fetchKey(k record.Key) error {
 			return err
 		}
 		for _, index := range missing {
+			if h.Owner.Staging(wire.Chunk{Key: k, Blob: b.ID, Index: index}) {
+				continue // the disk is behind, and a second copy would put it further behind
+			}
 			began := h.Runtime.Elapsed()
 			if err := h.copyChunk(k, b, index, holders, r.Keepers(e.Record.Stamp)); err != nil {
 				return err

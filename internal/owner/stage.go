@@ -21,6 +21,13 @@ func (o *Owner) Stage(s *wire.Stage, data []byte) *wire.Reply {
 	}
 }
 
+// Staging reports whether a chunk is waiting for the disk.
+func (o *Owner) Staging(c wire.Chunk) bool {
+	o.stagingMu.Lock()
+	defer o.stagingMu.Unlock()
+	return o.staging[c] != nil
+}
+
 // retag raises the tag of a chunk that is here. It reports false if it is not, or if a sweep took it in between.
 func (o *Owner) retag(s *wire.Stage) (bool, error) {
 	c := s.Chunk

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sim/world"
 	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/wire"
 )
 
 // scripted returns a calm cluster, for cases that random seeds reach too rarely to be relied on.
@@ -205,5 +206,25 @@ func TestRepairDoesNotWaitForAPreCopy(t *testing.T) {
 	}
 	if took := s.Elapsed() - began; took > 5*time.Second {
 		t.Errorf("the third copy took %v of fake time", took)
+	}
+}
+
+func TestBusyOwnersAreNotFloodedWithTheSameChunk(t *testing.T) {
+	s := scripted(t, 3, time.Hour, "b")
+	busyUntil, sent := s.outside.Elapsed()+4*time.Second, map[string]int{}
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Request.Stage != nil && p.Reply != nil && s.outside.Elapsed() < busyUntil {
+			*p.Reply = wire.Reply{Status: wire.NotReady}
+			sent[p.From]++
+		}
+	}
+	s.do(t, s.nodes[0], putOf("b", "k", 50<<10))
+	if late := s.outside.Elapsed() - busyUntil; late < 0 || late > 2*time.Second {
+		t.Errorf("the write ended %v after the owners had room", late)
+	}
+	for name, n := range sent {
+		if n > 5 {
+			t.Errorf("%s refused the chunk %d times in 4 s", name, n)
+		}
 	}
 }
