@@ -54,7 +54,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// This also covers what net/http does by itself: sending 100 Continue, and draining a refused body.
 		_ = q.conn.SetDeadline(time.Now().Add(h.limits.idle))
 	}
-	if err := q.serve(); err != nil {
+	if err := q.serve(); err != nil && q.stillSending() {
+		q.failAndLinger(err)
+	} else if err != nil {
 		q.fail(err)
 	}
 }

@@ -1,0 +1,22 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/record"
+)
+
+func TestARefusedUploadGetsItsErrorWheneverItLooks(t *testing.T) {
+	f := start(t, func(f *fixture) {
+		f.backend.write = func(coord.Write) (record.Version, error) { return record.Version{}, coord.ErrOverQuota }
+	})
+	large := strings.Repeat("x", 64<<20) // more than the sockets hold
+	for when, withheld := range map[string]int{"after its last byte": 0, "before its first": len(large)} {
+		if got := f.open(f.signed(http.MethodPut, "/files/k", large), withheld).reply(); got.code != "QuotaExceeded" {
+			t.Errorf("%s: got %+v", when, got)
+		}
+	}
+}
