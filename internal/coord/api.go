@@ -4,6 +4,7 @@ package coord
 
 import (
 	"errors"
+	"hash"
 	"io"
 
 	"baton.example/baton/internal/config"
@@ -38,7 +39,9 @@ type Write struct {
 	// Body is nil for a delete. Otherwise it holds exactly Size bytes. Its errors are returned wrapped.
 	Body io.Reader
 	Size int64
-	// Describe is called once, after the body's last byte has been read. If it fails, nothing is stored.
+	// Digest, when set, is written the body in order, by other tasks while more is read. Only Describe may look at it.
+	Digest hash.Hash
+	// Describe is called once, after the body's last byte has been read and digested. If it fails, nothing is stored.
 	Describe func() (record.Meta, error)
 	// If, when set, must accept the present record (which is not Live if there is no file) for the write to happen.
 	// It may be called several times. The error that it returns is the write's.

@@ -83,7 +83,7 @@ func (c *Coordinator) CreateUpload(bucket, key string, headers []record.Header) 
 	return u.ID, err
 }
 
-// WritePart stores a part. prepare is given the upload's headers, and returns the part's Body, Size, Describe and Abandoned.
+// WritePart stores a part. prepare is given the upload's headers, and returns the part's Body, Size, Digest, Describe and Abandoned.
 func (c *Coordinator) WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (Write, error)) error {
 	m, state, err := c.findUpload(bucket, u)
 	if err != nil {

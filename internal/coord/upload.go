@@ -3,29 +3,41 @@ package coord
 import (
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"io"
 	"slices"
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
+
+// heldChunks is how many chunks an upload has in memory, the one being read included. The front end budgets for as many.
+const heldChunks = 4
 
 // upload makes a new blob durable on two owners of whichever window its record will be committed under.
 type upload struct {
 	*op
 	blob record.Blob // Size counts the bytes read so far
-	// last is the last chunk read. All before it are durable on two owners of window durableIn.
-	last      []byte
+	// held are the last chunks read, in order. All before them are digested, and durable on two owners of window durableIn.
+	held      []*heldChunk
 	durableIn place
-	// lastIn is where last is durable too. If sending is not nil, last is on its way to sendingTo.
-	lastIn, sendingTo place
-	sending           *phase
 	// wholeIn is where two owners are known to have every chunk. Each chunk's own two may be a different pair.
 	wholeIn place
 	// visited are the servers that were sent chunks. After a floor rise, the config no longer names them all.
 	visited []config.ServerID
+}
+
+// heldChunk is a chunk that can still be sent again. Its data never changes, and is not reused: calls outlive the upload.
+type heldChunk struct {
+	index uint32
+	data  []byte
+	// durableIn is where two owners have it. If sending is not nil, it is on its way to sendingTo.
+	durableIn, sendingTo place
+	sending              *phase
+	digested             env.Latch
 }
 
 // place is a window of a route.
@@ -44,80 +56,122 @@ func readBody(body io.Reader, size int64) ([]byte, error) {
 	return data, nil
 }
 
-// upload reads the body, staging each chunk while it reads the next. The last chunk is left to begin and finish.
-func (o *op) upload(body io.Reader, size int64) (*upload, error) {
+// upload reads the body. Each chunk is staged and digested while later ones are read, so the slowest of the three sets the pace.
+// It returns with only the last chunk held, and leaves that to begin and seal. digest may be nil.
+func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (*upload, error) {
 	u := &upload{op: o}
 	binary.LittleEndian.PutUint64(u.blob.ID[:8], o.Runtime.Uint64())
 	binary.LittleEndian.PutUint64(u.blob.ID[8:], o.Runtime.Uint64())
 	for u.blob.Size < size {
-		chunk, err := u.readChunk(body, min(record.ChunkSize, size-u.blob.Size))
+		data, err := u.readChunk(body, min(record.ChunkSize, size-u.blob.Size))
 		if err != nil {
 			return nil, err
 		}
 		o.progressed()
-		if u.last != nil {
-			if err := o.run(u.finish); err != nil {
-				return nil, err
-			}
-			u.durableIn = u.lastIn
+		u.add(data, digest)
+		if size > record.ChunkSize {
+			u.begin() // a lone chunk waits until it has been checked
 		}
-		u.last, u.lastIn = chunk, place{}
-		u.blob.Size += int64(len(chunk))
+		if err := u.letGo(heldChunks - 1); err != nil {
+			return nil, err
+		}
 	}
+	if err := u.letGo(1); err != nil {
+		return nil, err
+	}
+	u.held[0].digested.Wait(o.Runtime, env.Forever)
 	return u, nil
 }
 
 // tendEvery is how often an upload that is waiting for its client looks for a new window.
 const tendEvery = 250 * time.Millisecond
 
-// readChunk reads on while the last chunk is staged. However long the client takes, what it has sent follows the route.
-func (u *upload) readChunk(body io.Reader, size int64) (chunk []byte, err error) {
-	if u.last == nil {
+// readChunk reads on while the held chunks are staged. However long the client takes, what it has sent follows the route.
+func (u *upload) readChunk(body io.Reader, size int64) (data []byte, err error) {
+	if len(u.held) == 0 {
 		return readBody(body, size)
 	}
-	u.begin()
 	read := u.Runtime.NewSignal()
 	u.Runtime.Go(func() {
-		chunk, err = readBody(body, size)
+		data, err = readBody(body, size)
 		read.Notify()
 	})
 	for !read.Wait(tendEvery) {
 		u.progressed()
-		_ = u.run(u.finish) // it is run again once the chunk is here, and only then does a failure count
+		_ = u.run(func() error { return u.finish(u.held) }) // each chunk is finished again later, and only then does a failure count
 	}
-	return chunk, err
+	return data, err
 }
 
-// begin sends the last chunk to the window's owners, unless they have been sent it already.
-func (u *upload) begin() {
-	here := u.place()
-	if u.lastIn == here || u.sending != nil && u.sendingTo == here {
+// add holds the next chunk, and has it digested once the one before has been.
+func (u *upload) add(data []byte, digest hash.Hash) {
+	c := &heldChunk{index: u.blob.Chunks(), data: data}
+	var previous *heldChunk
+	if len(u.held) > 0 {
+		previous = u.held[len(u.held)-1]
+	}
+	u.held, u.blob.Size = append(u.held, c), u.blob.Size+int64(len(data))
+	if digest == nil {
+		c.digested.Open()
 		return
 	}
-	chunk := wire.Chunk{Key: u.key, Blob: u.blob.ID, Index: u.blob.Chunks() - 1}
-	u.sendingTo = here
-	u.sending = u.broadcast(wire.Request{Stage: &wire.Stage{Chunk: chunk, Tag: here.window}, Payload: u.last})
-	for _, id := range u.window.Owners {
-		if !slices.Contains(u.visited, id) {
-			u.visited = append(u.visited, id)
+	u.Runtime.Go(func() {
+		if previous != nil {
+			previous.digested.Wait(u.Runtime, env.Forever)
+		}
+		digest.Write(data)
+		c.digested.Open()
+	})
+}
+
+// letGo drops the oldest chunks, each once it is durable and digested, until no more than keep are held.
+func (u *upload) letGo(keep int) error {
+	for len(u.held) > keep {
+		if err := u.run(func() error { return u.finish(u.held[:1]) }); err != nil {
+			return err
+		}
+		u.held[0].digested.Wait(u.Runtime, env.Forever)
+		u.durableIn = u.held[0].durableIn
+		u.held = slices.Delete(u.held, 0, 1)
+		u.progressed()
+	}
+	return nil
+}
+
+// begin sends each held chunk to the window's owners, unless they have been sent it already.
+func (u *upload) begin() {
+	here := u.place()
+	for _, c := range u.held {
+		if c.durableIn == here || c.sending != nil && c.sendingTo == here {
+			continue
+		}
+		chunk := wire.Chunk{Key: u.key, Blob: u.blob.ID, Index: c.index}
+		c.sendingTo = here
+		c.sending = u.broadcast(wire.Request{Stage: &wire.Stage{Chunk: chunk, Tag: here.window}, Payload: c.data})
+		for _, id := range u.window.Owners {
+			if !slices.Contains(u.visited, id) {
+				u.visited = append(u.visited, id)
+			}
 		}
 	}
 }
 
-// finish returns once every chunk read so far is durable on two owners of the window, and tagged with it.
+// finish returns once the oldest held chunks, and all before them, are durable on two owners of the window and tagged with it.
 // A long upload that crosses a boundary takes its earlier chunks along at once, before a sweep can reach them.
-func (u *upload) finish() error {
+func (u *upload) finish(oldest []*heldChunk) error {
 	u.begin()
 	here := u.place()
-	if u.lastIn != here {
-		sending := u.sending
-		u.sending = nil
-		if err := sending.quorum(func(config.ServerID, *wire.Reply) bool { return true }); err != nil {
-			return err
+	for _, c := range oldest {
+		if c.durableIn != here {
+			sending := c.sending
+			c.sending = nil
+			if err := sending.quorum(func(config.ServerID, *wire.Reply) bool { return true }); err != nil {
+				return err
+			}
+			c.durableIn = here
 		}
-		u.lastIn = here
 	}
-	if earlier := u.blob.Size - int64(len(u.last)); earlier > 0 && u.durableIn != here {
+	if earlier := int64(u.held[0].index) * record.ChunkSize; earlier > 0 && u.durableIn != here {
 		if err := u.hold([]record.Blob{{ID: u.blob.ID, Size: earlier}}, u.visited); err != nil {
 			return err
 		}
@@ -128,7 +182,7 @@ func (u *upload) finish() error {
 
 // seal returns once two owners of the window each have the whole blob.
 func (u *upload) seal() error {
-	if err := u.finish(); err != nil || u.blob.Chunks() == 1 || u.wholeIn == u.place() {
+	if err := u.finish(u.held); err != nil || u.blob.Chunks() == 1 || u.wholeIn == u.place() {
 		return err
 	}
 	if err := u.hold([]record.Blob{u.blob}, u.visited); err != nil {
@@ -139,4 +193,4 @@ func (u *upload) seal() error {
 }
 
 // doubt makes the next seal stage the blob again.
-func (u *upload) doubt() { u.durableIn, u.lastIn, u.wholeIn = place{}, place{}, place{} }
+func (u *upload) doubt() { u.durableIn, u.held[0].durableIn, u.wholeIn = place{}, place{}, place{} }

@@ -25,9 +25,14 @@ type body struct {
 	source     io.Reader
 	chunks     *sigv4.ChunkReader // the source, if the body is aws-chunked
 	pipe       *io.PipeReader     // the source, if the body is that of a copy
+	reading    share              // what a copy's source holds
 	size, left int64
 
-	md5, sha256         hash.Hash // sha256 is nil unless the signature covers the body's hash
+	// Whoever reads the body feeds md5, which is so slow that it needs a core to itself. It is nil if etag is known.
+	md5  hash.Hash
+	etag string
+
+	sha256              hash.Hash // nil unless the signature covers the body's hash
 	wantMD5, wantSHA256 []byte
 	checksum            *checksum
 }
@@ -87,7 +92,8 @@ func (q *request) admit(b *body) (err error) {
 
 // close gives back all that the body holds.
 func (b *body) close() {
-	if b.release(); b.pipe != nil {
+	b.release()
+	if b.reading.release(); b.pipe != nil {
 		_ = b.pipe.Close()
 	}
 }
@@ -133,7 +139,6 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 	n, err := b.source.Read(p[:min(int64(len(p)), b.left)])
 	b.left -= int64(n)
-	b.md5.Write(p[:n])
 	if b.sha256 != nil {
 		b.sha256.Write(p[:n])
 	}
@@ -172,16 +177,19 @@ func (b *body) finish() (string, error) {
 	if b.sha256 != nil && !bytes.Equal(b.sha256.Sum(nil), b.wantSHA256) {
 		return "", badRequest("XAmzContentSHA256Mismatch", "The body does not match its x-amz-content-sha256.")
 	}
-	sum := b.md5.Sum(nil)
-	if b.wantMD5 != nil && !bytes.Equal(sum, b.wantMD5) {
-		return "", badRequest("BadDigest", "The body does not match its Content-MD5.")
+	if b.md5 != nil {
+		sum := b.md5.Sum(nil)
+		if b.wantMD5 != nil && !bytes.Equal(sum, b.wantMD5) {
+			return "", badRequest("BadDigest", "The body does not match its Content-MD5.")
+		}
+		b.etag = hex.EncodeToString(sum)
 	}
 	if b.checksum != nil {
 		if err := b.checksum.verify(); err != nil {
 			return "", err
 		}
 	}
-	return hex.EncodeToString(sum), nil
+	return b.etag, nil
 }
 
 // finishChunks reads what follows the last byte: the last signatures and the trailer.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/coord"
@@ -22,22 +23,22 @@ const (
 	directiveHeader = "X-Amz-Metadata-Directive"
 )
 
-// openSource returns the copy's source as a body, and its headers. span is nil for the whole file. The caller closes the body.
-func (q *request) openSource(span *byteRange) (*body, []record.Header, error) {
+// openSource returns the copy's source as a body, and its description. span is nil for the whole file. The caller closes the body.
+func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 	if q.r.ContentLength != 0 {
-		return nil, nil, badRequest("InvalidRequest", "A copy has no body.")
+		return nil, record.Meta{}, badRequest("InvalidRequest", "A copy has no body.")
 	}
 	conditions, err := q.parseReadConditions(sourceConditions())
 	if err != nil {
-		return nil, nil, err
+		return nil, record.Meta{}, err
 	}
-	b := &body{md5: md5.New()}
+	b := new(body)
 	var refusal error
 	file, err := q.Backend.Read(coord.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
-		if b.release(); conditions.failed(r) || conditions.unchanged(r) {
+		if b.close(); conditions.failed(r) || conditions.unchanged(r) {
 			refusal = coord.ErrPrecondition
 		} else if offset, b.size, refusal = copiedRange(span, r.Size); refusal == nil {
-			refusal = q.admit(b)
+			refusal = q.admitCopy(b)
 		}
 		if refusal != nil {
 			return 0, 0
@@ -48,8 +49,13 @@ func (q *request) openSource(span *byteRange) (*body, []record.Header, error) {
 		err = refusal
 	}
 	if err != nil {
-		b.release()
-		return nil, nil, err
+		b.close()
+		return nil, record.Meta{}, err
+	}
+	if b.size == file.Size && file.Manifest == nil {
+		b.etag = file.Meta.ETag
+	} else {
+		b.md5 = md5.New()
 	}
 	if b.left = b.size; file.Body != nil {
 		out, in := io.Pipe()
@@ -61,7 +67,15 @@ func (q *request) openSource(span *byteRange) (*body, []record.Header, error) {
 			_ = in.Close()
 		}()
 	}
-	return b, file.Meta.Headers, nil
+	return b, file.Meta, nil
+}
+
+// admitCopy waits for the memory of an upload and of a download, since a copy holds the chunks of both.
+func (q *request) admitCopy(b *body) (err error) {
+	if err = q.admit(b); err == nil {
+		b.reading, err = q.downloads.admit(q.r.Context(), q.source.bucket, b.size)
+	}
+	return err
 }
 
 func copiedRange(span *byteRange, size int64) (offset, length int64, err error) {
@@ -104,19 +118,21 @@ func (q *request) copyObject() error {
 	case *q.source == source{q.bucket, q.key} && algorithm == "":
 		return badRequest("InvalidRequest", "A copy of a file onto itself must replace its metadata or its checksum.")
 	}
-	b, headers, err := q.openSource(nil)
+	b, original, err := q.openSource(nil)
 	if err != nil {
 		return err
 	}
 	defer b.close()
-	sum := storedChecksum(headers)
+	sum := storedChecksum(original.Headers)
 	if directive != "REPLACE" {
-		meta.Headers = slices.DeleteFunc(slices.Clone(headers), func(h record.Header) bool { return h == sum })
+		meta.Headers = slices.DeleteFunc(slices.Clone(original.Headers), func(h record.Header) bool { return h == sum })
 	}
 	if algorithm == "" && sum.Name != "" {
 		algorithm = sum.Name[len(checksumPrefix):]
 	}
-	if algorithm != "" {
+	if checksumTypeOf(original) == fullObject && strings.EqualFold(checksumPrefix+algorithm, sum.Name) {
+		meta.Headers = append(meta.Headers, sum)
+	} else if algorithm != "" {
 		if err := b.needChecksum(algorithm); err != nil {
 			return err
 		}

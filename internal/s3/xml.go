@@ -20,7 +20,7 @@ const (
 // maxTags bounds its elements and its depth, and so the memory that decoding it takes.
 func decodeXML(b *body, maxTags int, into any) error {
 	text := make([]byte, b.size)
-	if _, err := io.ReadFull(b, text); err != nil {
+	if _, err := io.ReadFull(io.TeeReader(b, b.md5), text); err != nil {
 		return err
 	}
 	if _, err := b.finish(); err != nil || len(text) == 0 {

@@ -62,8 +62,8 @@ func requestMutants() []mutant {
 		{"acknowledge-unsynced", safety, usual, one("owner/admit.go", "return a, a.synced.Wait()", "return a, nil")},
 		{"record-before-bytes", safety, usual, one("coord/upload.go", "err := sending.quorum(", "err := func(...any) error { return nil }(sending, ")},
 		{"no-restage", safety, usual, slices.Concat(
-			one("coord/upload.go", "u.lastIn == here || u.sending != nil && u.sendingTo == here", "u.lastIn != (place{}) || u.sending != nil"),
-			one("coord/upload.go", "if u.lastIn != here {", "if u.lastIn == (place{}) {"))},
+			one("coord/upload.go", "c.durableIn == here || c.sending != nil && c.sendingTo == here", "c.durableIn != (place{}) || c.sending != nil"),
+			one("coord/upload.go", "if c.durableIn != here {", "if c.durableIn == (place{}) {"))},
 		{"no-write-back", safety, usual, one("coord/read.go", "if confirmed {", "if confirmed || q.ballot.IsZero() {")},
 		{"write-back-record-only", safety, survives, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
 		{"confirmed-by-any-window", safety, survives, one("coord/read.go", "confirmed = t.confirmed(r.window)",

@@ -79,6 +79,9 @@ func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
 		if _, err := io.ReadFull(w.Body, value.Inline); err != nil {
 			return record.Version{}, fmt.Errorf("reading the body: %w", err)
 		}
+		if w.Digest != nil {
+			w.Digest.Write(value.Inline)
+		}
 		if value.Meta, err = w.Describe(); err != nil {
 			return record.Version{}, err
 		}
