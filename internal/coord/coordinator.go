@@ -43,13 +43,14 @@ type Coordinator struct {
 	recency *recency
 	meters  *meters
 	tidying *atomic.Int32
+	heldUp  *atomic.Int32 // uploads that are waiting for a chunk to be staged
 	cache   *chunkCache
 }
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
 	c := &Coordinator{Options: o, writes: new(atomic.Uint32), tidying: new(atomic.Int32), recency: new(recency), meters: new(meters)}
-	c.cache = newChunkCache(o.CacheBytes)
+	c.cache, c.heldUp = newChunkCache(o.CacheBytes), new(atomic.Int32)
 	c.writes.Store(uint32(o.Runtime.Uint64()))
 	return c
 }

@@ -14,8 +14,13 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-// heldChunks is how many chunks an upload has in memory, the one being read included. The front end budgets for as many.
-const heldChunks = 4
+const (
+	// heldChunks is the most that an upload has in memory, the one being read included. The front end budgets for as many.
+	heldChunks = 4
+	// sharedChunks is how many may be on their way from all of a server's uploads that wait for owners, though each gets one.
+	// If many wait, the disks are busy as it is, and more chunks would only lengthen the queues in which smaller files wait.
+	sharedChunks = 8
+)
 
 // upload makes a new blob durable on two owners of whichever window its record will be committed under.
 type upload struct {
@@ -68,9 +73,11 @@ func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (*upload, erro
 			return nil, err
 		}
 		o.progressed()
-		u.add(data, digest)
-		if size > record.ChunkSize {
-			u.begin() // a lone chunk waits until it has been checked
+		if err := u.letGo(u.share() - 1); err != nil {
+			return nil, err
+		}
+		if u.add(data, digest); size > record.ChunkSize {
+			u.begin() // a lone chunk is not sent until it has been checked
 		}
 		if err := u.letGo(heldChunks - 1); err != nil {
 			return nil, err
@@ -82,6 +89,9 @@ func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (*upload, erro
 	u.held[0].digested.Wait(o.Runtime, env.Forever)
 	return u, nil
 }
+
+// share returns how many chunks the upload may be staging at once.
+func (u *upload) share() int { return max(1, sharedChunks/(1+int(u.heldUp.Load()))) }
 
 // tendEvery is how often an upload that is waiting for its client looks for a new window.
 const tendEvery = 250 * time.Millisecond
@@ -127,7 +137,9 @@ func (u *upload) add(data []byte, digest hash.Hash) {
 // letGo drops the oldest chunks, each once it is durable and digested, until no more than keep are held.
 func (u *upload) letGo(keep int) error {
 	for len(u.held) > keep {
-		if err := u.run(func() error { return u.finish(u.held[:1]) }); err != nil {
+		u.heldUp.Add(1)
+		err := u.run(func() error { return u.finish(u.held[:1]) })
+		if u.heldUp.Add(-1); err != nil {
 			return err
 		}
 		u.held[0].digested.Wait(u.Runtime, env.Forever)
