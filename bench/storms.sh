@@ -5,7 +5,7 @@ set -uo pipefail
 results=${RESULTS:-compare-results}
 mkdir -p "$results"
 for flags; do
-  json=$results/storm${flags// /}.json
+  json=$results/storm${flags//[ \/]/}.json
   # shellcheck disable=SC2086
   "${BATON:-./baton}" demo --share 0.7 --size 12KB --tail 1.2 --second-move=false --avoid-victim --json $flags >"$json" 2>"${json%.json}.log" ||
     tail -n 1 "${json%.json}.log"
