@@ -243,3 +243,146 @@ func BenchmarkCalm(b *testing.B) {
 		g.Leave(&t)
 	}
 }
+
+func TestTheOnsetOfNoiseDoesNotDoubleTheOthersWaits(t *testing.T) {
+	for name, noise := range map[string]team{"closed": {clients: 200}, "open": {rate: 2 * capacity}, "a pool": {rate: 2 * capacity, pool: 4000}} {
+		noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.1)
+		m := newModel(noisy, quiet)
+		m.run(3 * second)
+		alone := quiet.p99()
+		noisy.clients, noisy.rate, noisy.pool = noise.clients, noise.rate, noise.pool
+		if m.run(2 * second); quiet.p99() > 2*alone {
+			t.Errorf("%s: the others' p99 went from %v to %v", name, alone, quiet.p99())
+		}
+	}
+}
+
+// The server takes the flood for a load that fits, and lets it run. It must learn better from that.
+func TestAFloodOfCostlyRequestsIsRestrainedThoughCheapOnesSetAHigherPeak(t *testing.T) {
+	noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.1)
+	m := newModel(noisy, quiet)
+	m.run(3 * second)
+	alone := quiet.p99()
+	m.speed, quiet.rate = 4, 3.5*capacity
+	m.run(second)
+	m.speed, quiet.rate = 1, 0.1*capacity
+	m.run(second)
+	noisy.rate = 1.5 * capacity
+	m.run(15 * second)
+	if m.run(5 * second); quiet.p99() > 2*alone {
+		t.Errorf("the others' p99 went from %v to %v", alone, quiet.p99())
+	}
+}
+
+// Every request slows the others here, so only the least allowance is harmless, though the server could serve the flood.
+func TestAFloodThatWouldFitIsStillRestrained(t *testing.T) {
+	for _, pool := range []int{0, 4000} {
+		noisy, quiet := &team{first: 1, buckets: 1, pool: pool}, everyone(0.02)
+		m := newModel(noisy, quiet)
+		m.drag = transit / 2
+		m.run(3 * second)
+		alone := quiet.p99()
+		quiet.clients = 100 // this shows the server its peak
+		m.run(second / 4)
+		quiet.clients = 0
+		m.run(second)
+		noisy.rate = 0.14 * capacity
+		if m.run(30 * second); quiet.refused > 0 || quiet.p99() > 2*alone {
+			t.Errorf("pool %d: the others' p99 went from %v to %v, and %d were refused", pool, alone, quiet.p99(), quiet.refused)
+		}
+	}
+}
+
+func TestABucketIsNotRestrainedWithAnotherInItsSlot(t *testing.T) {
+	for _, before := range []int{0, 2} { // a surge, and a bucket that was large already
+		noisy, twin := &team{first: 1, buckets: 1, clients: before}, &team{first: 1 + slots, buckets: 1, rate: 0.01 * capacity}
+		m := newModel(noisy, twin, everyone(0.1))
+		m.run(3 * second)
+		noisy.clients = 200
+		m.run(second)
+		if m.run(3 * second); m.noise.restrained != 1 || twin.p99() > 3*transit {
+			t.Errorf("flow %d is restrained, and the p99 was %v", m.noise.restrained, twin.p99())
+		}
+	}
+}
+
+func TestNoiseThatFlickersIsRestrained(t *testing.T) {
+	noisy, quiet := &team{first: 1, buckets: 1, clients: 1}, everyone(0.05)
+	m := newModel(noisy, quiet)
+	m.run(3 * second)
+	for range 10 {
+		noisy.clients = 30
+		m.run(tick)
+		noisy.clients = 1
+		m.run(2 * tick)
+	}
+	if m.noise.restrained != 1 {
+		t.Fatal("it was not")
+	}
+}
+
+func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
+	for name, run := range map[string]func(m *model, job, rest *team, run func(time.Duration)){
+		"a job that begins alone": func(m *model, job, rest *team, run func(time.Duration)) {
+			rest.rate = 0
+			m.run(second)
+			job.clients = 100
+			run(second)
+		},
+		"a job that goes from bucket to bucket": func(m *model, job, rest *team, run func(time.Duration)) {
+			rest.rate, job.clients = 0, 100
+			for m.run(second); job.first < 50; job.first++ {
+				run(tick)
+			}
+		},
+		"a bucket whose requests hang": func(m *model, job, rest *team, run func(time.Duration)) {
+			job.rate, rest.rate = 0.05*capacity, 0.2*capacity
+			m.run(5 * second)
+			job.hangs = 1
+			run(second)
+		},
+		"a large bucket after a short pause": func(m *model, job, _ *team, run func(time.Duration)) {
+			job.rate = 0.6 * capacity
+			m.run(5 * second)
+			m.paused = true
+			m.run(3 * tick)
+			m.paused = false
+			run(tick / 2)
+		},
+	} {
+		job, rest := &team{first: 1, buckets: 1}, everyone(0.05)
+		m := newModel(job, rest)
+		m.run(second)
+		run(m, job, rest, func(d time.Duration) {
+			for end := m.clock + d; m.clock < end && !t.Failed(); {
+				if m.run(tick / 5); m.noise.restrained == job.first {
+					t.Errorf("%s was restrained at %v", name, m.clock)
+				}
+			}
+		})
+	}
+}
+
+func TestAHarmlessSurgeIsNotRefusedWhileItsAllowanceGrows(t *testing.T) {
+	job, rest := &team{first: 1, buckets: 1}, everyone(0.004)
+	m := newModel(job, rest)
+	m.run(3 * second)
+	job.rate = 0.7 * capacity
+	if m.run(second / 10); !m.noise.suspected {
+		t.Fatal("it is not suspected")
+	}
+	if m.run(10 * second); job.refused > 0 || m.noise.restrained != 0 {
+		t.Fatalf("%d were refused, and flow %d is restrained", job.refused, m.noise.restrained)
+	}
+}
+
+func TestASuspectGetsTheWholeServerOnceTheOthersHaveGone(t *testing.T) {
+	job, rest := &team{first: 1, buckets: 1}, everyone(0.1)
+	m := newModel(job, rest)
+	m.run(second)
+	job.clients, rest.rate = 200, 0
+	m.run(lonely + tick)
+	if m.run(second); len(job.waits) < capacity*99/100 {
+		t.Fatalf("it got only %d", len(job.waits))
+	}
+}

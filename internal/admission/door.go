@@ -40,7 +40,7 @@ type door struct {
 	ticked            time.Duration
 
 	ordinary, restrained lane
-	waitingOf            [flows]uint16
+	waitingOf, runningOf [slots]uint16
 	flowsWaiting         int
 	budget               float64 // the refusals that may be made now
 	meanRun              time.Duration
@@ -51,7 +51,7 @@ type door struct {
 
 func (d *door) init(cores int, decided func(*Ticket)) {
 	d.decided, d.cores, d.maxRunning = decided, cores, min(max(runningPerCore*cores, leastRunning), mostRunning)
-	d.noise.unrestrained = float64(d.maxRunning)
+	d.noise.first, d.noise.unrestrained = firstPerCore*float64(cores), float64(d.maxRunning)
 }
 
 func (d *door) waiting() int { return d.ordinary.waiting.len + d.restrained.waiting.len }
@@ -66,16 +66,20 @@ func (d *door) limit(l *lane) int {
 // wake does what the passing of time calls for.
 func (d *door) wake(now time.Duration) {
 	d.advance(now)
-	d.dispatch()
+	d.dispatch(&d.ordinary, &d.restrained)
 }
 
 // arrive leaves the ticket running, waiting, or outside if it is refused.
 func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
-	d.wake(now)
+	d.advance(now)
 	d.pressure.arrivals++
+	before := d.noise.restrained
+	d.noise.arrive(flow, int(d.runningOf[flow.slot()]), d.ordinary.running.len, d.now)
+	d.regroup(before)
 	if t.flow, t.arrived, t.lane = flow, d.now, &d.ordinary; flow == d.noise.restrained {
 		t.lane = &d.restrained
 	}
+	d.dispatch(t.lane) // not both: the worst time to start a restrained request is along with another's
 	switch {
 	case t.lane.running.len < d.limit(t.lane):
 		d.start(t)
@@ -88,7 +92,7 @@ func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
 	default:
 		t.state = waiting
 		t.lane.waiting.push(t)
-		if d.waitingOf[flow]++; d.waitingOf[flow] == 1 {
+		if d.waitingOf[flow.slot()]++; d.waitingOf[flow.slot()] == 1 {
 			d.flowsWaiting++
 		}
 	}
@@ -96,7 +100,7 @@ func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
 
 // exceedsShare reports whether the queue is long, and the flow has at least half an equal share of it.
 func (d *door) exceedsShare(flow flowID) bool {
-	return d.waiting() >= longQueue && int(d.waitingOf[flow]) >= d.waiting()/d.flowsWaiting/2
+	return d.waiting() >= longQueue && int(d.waitingOf[flow.slot()]) >= d.waiting()/d.flowsWaiting/2
 }
 
 func (d *door) full() bool {
@@ -106,6 +110,7 @@ func (d *door) full() bool {
 func (d *door) start(t *Ticket) {
 	t.state, t.started = running, d.now
 	t.lane.running.push(t)
+	d.runningOf[t.flow.slot()]++
 }
 
 // unlist takes a ticket out of whichever queue it is in.
@@ -113,9 +118,10 @@ func (d *door) unlist(t *Ticket) {
 	switch t.state {
 	case running:
 		t.lane.running.remove(t)
+		d.runningOf[t.flow.slot()]--
 	case waiting:
 		t.lane.waiting.remove(t)
-		if d.waitingOf[t.flow]--; d.waitingOf[t.flow] == 0 {
+		if d.waitingOf[t.flow.slot()]--; d.waitingOf[t.flow.slot()] == 0 {
 			d.flowsWaiting--
 		}
 	}
@@ -134,14 +140,14 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 		d.noise.observe(t.flow, d.now, min(ran, d.tenure()), d.now-t.arrived)
 	}
 	d.unlist(t)
-	d.dispatch()
+	d.dispatch(&d.ordinary, &d.restrained)
 }
 
 func (d *door) tenure() time.Duration { return min(max(tenureFactor*d.meanRun, minTenure), maxTenure) }
 
 // dispatch starts as many as may run. Afterwards, a lane with room has nobody waiting.
-func (d *door) dispatch() {
-	for _, l := range [...]*lane{&d.ordinary, &d.restrained} {
+func (d *door) dispatch(lanes ...*lane) {
+	for _, l := range lanes {
 		for t := l.running.first; t != nil && d.now-t.started > d.tenure(); t = l.running.first {
 			d.unlist(t)
 		}
@@ -167,12 +173,24 @@ func (d *door) advance(now time.Duration) {
 	rate := max(float64(refusalsPerCore*d.cores), refusalShare*d.pressure.served)
 	d.ticked, d.budget = d.now, min(d.budget+rate*span.Seconds(), rate)
 	before := d.noise.restrained
-	d.pressure.tick(span, d.waiting(), d.noise.gathered, before != 0)
+	queued := d.waiting()
+	if d.noise.suspected && d.noise.limiting() {
+		queued = d.ordinary.waiting.len // a suspect's backlog is the gate's own doing
+	}
+	d.pressure.tick(span, queued, d.noise.gathered, d.noise.limiting())
+	if d.pressure.catchingUp(d.waiting()) {
+		d.noise.streak, d.noise.dominant = 0, 0 // a restraint now could fill the queue, and no bucket is to blame
+	}
 	waited := time.Duration(0)
 	if t := d.restrained.waiting.first; t != nil {
 		waited = d.now - t.arrived
 	}
-	d.noise.tick(span, d.restrained.waiting.len, waited, d.pressure.withinCapacity())
+	d.noise.tick(d.now, span, d.restrained.waiting.len, waited, d.pressure.blameless())
+	d.regroup(before)
+}
+
+// regroup moves the waiting requests of a flow that has just been restrained to their own lane.
+func (d *door) regroup(before flowID) {
 	if noisy := d.noise.restrained; noisy != before {
 		var next *Ticket
 		for t := d.ordinary.waiting.first; t != nil; t = next {

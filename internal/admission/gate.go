@@ -31,7 +31,7 @@ func New(cores int) *Gate {
 
 // Enter waits for a request's turn, and reports whether it may run. If so, the caller must Leave. The ticket must be new.
 func (g *Gate) Enter(ctx context.Context, t *Ticket, bucket string) bool {
-	flow, now := flowID(1+maphash.String(g.seed, bucket)%(flows-1)), time.Since(g.epoch)
+	flow, now := flowID(maphash.String(g.seed, bucket)|1<<63), time.Since(g.epoch)
 	g.mu.Lock()
 	if g.door.arrive(t, flow, now); t.state != waiting {
 		admitted := t.state == running

@@ -19,8 +19,9 @@ type model struct {
 	rng     *rand.Rand
 	speed   float64 // the share of capacity that the server has
 	credit  float64
-	paused  bool   // requests pile up outside
-	outside []*job // those that have
+	drag    time.Duration // what each request at work adds to the transit of the others
+	paused  bool          // requests pile up outside
+	outside []*job        // those that have
 	working []*job
 	delayed []*job // refusals
 	jobs    map[*Ticket]*job
@@ -114,7 +115,7 @@ func (m *model) serve() {
 		m.delayed[0].team.busy--
 	}
 	m.credit = min(m.credit, 1) + m.speed*capacity*step.Seconds()
-	for ; m.credit >= 1 && len(m.working) > 0 && m.clock-m.working[0].started >= transit; m.credit-- {
+	for ; m.credit >= 1 && len(m.working) > 0 && m.clock-m.working[0].started >= transit+m.drag*time.Duration(len(m.working)-1); m.credit-- {
 		j := m.working[0]
 		m.working = m.working[1:]
 		j.team.busy--

@@ -18,6 +18,8 @@ const (
 	margin = 2 * time.Second
 
 	halfLife = 6 * time.Second // of the peak, and of what a silence excuses
+	// A load has risen if it is over riseFactor times its mean, which has a half-life of its own.
+	riseFactor, meanHalfLife = 2, 2 * time.Second
 	// A server that completes less than stalledBelow of its peak is stalled, and its queue says nothing of the load.
 	stalledBelow = 0.1
 	// silence is a span so long that the server may have been paused or cut off.
@@ -31,6 +33,7 @@ type pressure struct {
 
 	offered, served float64 // recent rates, a second
 	peak            float64 // of served
+	mean            float64 // of offered, before any restraint
 	excused         float64 // how many requests may have piled up outside during a silence
 	level           time.Duration
 }
@@ -43,16 +46,33 @@ func (p *pressure) withinCapacity() bool {
 	return p.offered <= 0.85*p.peak || p.offered <= 1.25*p.peak && !p.overloaded()
 }
 
+// blameless reports whether the load fits and has not risen. To fit is not enough: where servers share something,
+// one can serve a flood with what the others free by restraining it, at everyone's cost.
+func (p *pressure) blameless() bool { return p.withinCapacity() && p.offered <= riseFactor*p.mean }
+
+// catchingUp reports whether the queue is long with what piled up outside during a silence.
+func (p *pressure) catchingUp(waiting int) bool {
+	return waiting >= longQueue && float64(waiting) < 2*p.excused
+}
+
+// remains is the share that a span leaves of something that decays.
+func remains(span, halfLife time.Duration) float64 {
+	return math.Exp2(-float64(span) / float64(halfLife))
+}
+
 // tick ends a span. While a flow is restrained, the server serves less than it could, and what it has gathered is no overload.
 func (p *pressure) tick(span time.Duration, waiting, gathered int, restraining bool) {
-	decay := math.Exp2(-float64(span) / float64(halfLife))
+	decay := remains(span, halfLife)
 	if p.excused *= decay; span > silence {
 		p.excused = min(p.excused+p.offered*span.Seconds(), maxWaiting)
 	}
 	p.offered += (float64(p.arrivals)/span.Seconds() - p.offered) / 2
 	p.served += (float64(p.completions)/span.Seconds() - p.served) / 2
 	if !restraining {
-		p.peak *= decay
+		if waiting < longQueue { // or a hiccup would wear the peak down until the same load looked like a rise
+			p.peak *= decay
+		}
+		p.mean += (float64(p.arrivals)/span.Seconds() - p.mean) * (1 - remains(span, meanHalfLife))
 	}
 	if p.peak = max(p.peak, p.served); p.overloaded() && !restraining {
 		p.peak = p.served

@@ -2,10 +2,13 @@ package admission
 
 import "time"
 
-// flowID stands for the buckets whose names have one hash, which keeps the state constant in size. Zero is none.
-type flowID uint16
+// flowID is the hash of a bucket's name. Zero is none.
+type flowID uint64
 
-const flows = 4096
+// Flows share the slots in which they are counted, which keeps the state constant in size. They never share a restraint.
+const slots = 4096
+
+func (f flowID) slot() int { return int(f % slots) }
 
 type state uint8
 
