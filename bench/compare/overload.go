@@ -14,7 +14,7 @@ import (
 )
 
 // preparation is how long a run may take to create its buckets and files, when its load must begin with another's.
-const preparation = 6 * time.Second
+const preparation = 8 * time.Second
 
 // overload measures each store's peak, and then offers it loads in proportion to that.
 type overload struct {
@@ -134,6 +134,9 @@ func (t *trial) noisy(c *cluster, name, pace string) error {
 	quiet, err := t.checked(c, "quiet"+pace, t.arguments(2*t.duration, t.rate(0.1), at(0), fmt.Sprint("--split=", t.duration)))
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return err
+	}
+	if late := quiet.Began.Sub(begin); late > t.duration/4 {
+		return fmt.Errorf("%s, %s: writing the files made the others begin %v late, so their waits before the noise are unknown", c.name, name, late)
 	}
 	t.runs[c.name] = append(t.runs[c.name], noisy)
 	t.note(name+": the others' p99 before, ms", quiet.Before.P99)
