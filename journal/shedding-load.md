@@ -36,6 +36,9 @@ Delaying a refusal only adds connections: it is paid for all the same. Waiting i
 mostly held back and partly refused, which still tells a client to slow down. Large requests fit in the budget, and their excess is refused at once.
 The cheapest refusal is one that the client makes, so the Go client throttles itself.
 
+Refusals are not most of what is left. With none at all, a request took 83 to 96 µs with 384 clients, and 100 with 1,400 or 4,096. The largest difference in the profiles was
+the regrowing of goroutines' stacks, at under 4%. Serving the newest request first would keep fewer connections busy, but the oldest would wait seconds for their refusal. Not built.
+
 We also considered reading refused requests straight from the socket, below `net/http`. It would save about 12 µs, still miss the goal, and add a second
 HTTP parser whose disagreement with the first could cut bytes out of an upload.
 
@@ -53,7 +56,7 @@ less of the noisy bucket helps, and that leaves cores idle. It would also length
 arrival, and a second only for a bucket that is seen to do harm.
 
 Restraint pulls against "never refuse at 70%": a bucket with most of the load is also dominant during a handover, when the others' waits rise for another reason.
-The rule is that restraint may delay but yields before it would refuse, unless the load is above the server's peak. Four things went wrong on the way:
+The first rule was that restraint may delay but yields before it would refuse, unless the load is above the server's peak. Four things went wrong on the way:
 
 - A flood that had used up its client's connections looked like a modest load, and was let go. The others' p99 stayed 43 times higher. Now only a backlog
   that grows *while* the load is within capacity counts.
@@ -62,7 +65,38 @@ The rule is that restraint may delay but yields before it would refuse, unless t
 - The usual wait fell so slowly after a busy spell that, 7 s after the files were preloaded, the others' p99 at 300 KB settled at 3 to 4 times its level. It now falls four times as fast,
   and the median run gave 1.4.
 
-The first second is the weak point: the noisy bucket's first 128 requests are running before it is recognized.
+### Restraining before harm is seen
+The p99 of 8 s allows 80 ms of harm, and harm took 150 to 600 ms to see (commit 2f894a2). So a bucket that surges is now restrained at its eighth running request, and
+its allowance doubles until the others feel it. A fixed cap for every bucket would need no detection, but one 300 KB request at a time is already too many, and a bucket that is alone needs over 100.
+
+These runs and the rest of this section had their data in memory. The builds ran alternately, three times each; the figure is the others' p99 after the onset, as a multiple.
+
+| Size, noise | After harm is seen | On suspicion |
+|---|---|---|
+| 4 KiB, 256 clients | 4.5 (4.4 to 4.5) | 1.3 (1.2 to 1.3) |
+| 4 KiB, twice the peak | 38 (33 to 65) | 2.0 (1.4 to 3.0) |
+| 300 KB, 256 clients | 26 (5 to 29) | 1.3 (1.3 to 1.9) |
+| 300 KB, twice the peak | 72 (71 to 75) | 1.6 (1.5 to 2.7) |
+
+The 4 KiB rows are from before the last fix below. With `--duration 5s`, which weighs the onset more, the 4 KiB flood gave 3.4 and 4.9. We put what remains down to accepting 4,096 connections, and did not confirm it.
+A trace showed no restraint at all under the defaults of `baton bench`, or in `baton demo --share 0.7`, which refused nothing.
+
+### The runs that never recovered
+In one run of three at 300 KB the others' p99 never came down. We guessed that the usual wait had drifted up. Tracing each server's state at every tick showed that
+to be the mildest of three causes. The first runs left no trace, so we cannot say which they met.
+
+| Cause | The others' p99 | Fix |
+|---|---|---|
+| One server took the flood for a load that fits, and yielded. It could serve it with the cores that the other two had freed, and serving it raised its peak. | 20 to 66 times | Yield only to a load that has not doubled since before the restraint. Once the allowance is full, the peak is measured afresh. |
+| The bucket's running requests dipped under 4 every few ticks. That restarted the count of three ticks, and let its own waits raise the usual one. | 3.4 times | A tick that misses takes one off the count. |
+| A quiet bucket had the noisy one's 12-bit hash, and queued with it. We inferred this: 1 call in 24 had the noisy bucket's waits, which is one bucket of eight on one server of three. With 5,000 buckets, most restraints would have caught one. | 150 times | Restraint goes by 64 bits. |
+
+The first fix has a price: a bucket that jumps to a load which the server could carry, but only by slowing the others, is no longer served in full.
+We tried to keep that by also yielding when four fifths of the load was being served. In the model that latched in the same way, at 30 times. Dividing the allowance by
+the harm, and not always by two, serves such a bucket in full where that costs the others little.
+
+Other seeds of the model showed that half speed for 2 s at 70% could be refused: the peak decayed until the same load looked like a rise. It now stands still while the queue is long.
+Of 30 seeds, one still refuses 133 requests after a pause of 12 s, as it did before, and in one the others' p99 is 6 times higher under a flood that would fit.
 
 ## A hot key
 No change was needed. A key has no lock, writes to it share a sync like any others, and its bytes are cached. A read that races a write commits it first, so
