@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	// ErrNoSpace is the device's own refusal.
+	// ErrNoSpace is the device's own refusal, or that of a quota on it.
 	ErrNoSpace error = syscall.ENOSPC
 	// ErrIO is the device's report that it could not read or sync.
 	ErrIO error = syscall.EIO

@@ -72,7 +72,7 @@ func (d osDir) Close() error                     { return d.dir.Close() }
 func (d osDir) open(name string, flags int) (File, error) {
 	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, quotaAsFull(err)
 	}
 	return osFile{f}, nil
 }
@@ -144,7 +144,15 @@ func call(op string, f *os.File, syscall func(fd int) error) error {
 		err = syscall(int(f.Fd()))
 	}
 	if err != nil {
-		return &fs.PathError{Op: op, Path: f.Name(), Err: err}
+		return &fs.PathError{Op: op, Path: f.Name(), Err: quotaAsFull(err)}
 	}
 	return nil
+}
+
+// quotaAsFull makes a file system's quota an ErrNoSpace, since it too ends when room is made.
+func quotaAsFull(err error) error {
+	if errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return err
 }
