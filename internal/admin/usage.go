@@ -60,10 +60,14 @@ func UsageOf(u wire.BucketUsage) Usage {
 }
 
 // SetQuota returns the limits as they now stand, once every server that can be reached has them.
+// An order that names no limit only shows them, and waits for no server.
 func (c *Client) SetQuota(s SetQuota) (*Quota, error) {
 	set, err := call[QuotaSet](c, CommandQuota, s, patience)
 	if err != nil {
 		return nil, err
+	}
+	if s.Bytes == nil && s.Files == nil {
+		return &set.Quota, nil
 	}
 	if _, err := c.awaitEverywhere(set.Version); err != nil {
 		return nil, fmt.Errorf("the quota is set, but %w", err)
