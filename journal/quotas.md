@@ -27,5 +27,11 @@ Their mean does: summed over the routes it is a third of all that the servers ho
 - Parts counted as bytes from the start, but an upload's own record counted as nothing, so a team at its limit of files could open uploads without end. It now counts as a file,
   which also means that completing never needs room.
 
+**What the simulation found** (`TestTeams`). A split bucket's count is a sum, so one owner that lags makes it wrong, and it was still called `counted`.
+The third owner had not yet synced a write that two had acknowledged, so a third of it was room again: 52,832 bytes under a quota of 49,526, through one server.
+Just after a handover, a former owner's count still covered the route that it had lost: 408 bytes for 208. Now an owner of a split bucket waits for its store before it answers,
+and a count that covers a route which its server does not own is only an estimate. That wait could outlast the 20 ms given to the last owner, and the estimate
+then refused a write that fitted, so split buckets give 100 ms.
+
 **A bug that it found.** One bucket's count stayed `estimated` for good. The store woke its eraser from inside the transaction that added a void, before the void could be seen,
 so the eraser sometimes went back to sleep, and a dropped route kept its space until the next one.

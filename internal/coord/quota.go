@@ -16,6 +16,8 @@ const (
 	// All servers together may admit one part in slack of a quota without measuring the bucket again.
 	slack      = 100
 	quotaGrace = 20 * time.Millisecond
+	// splitGrace is longer, since a split bucket's count needs every owner, and each may first wait for a sync or two.
+	splitGrace = 100 * time.Millisecond
 	// doubtFor is how long a write whose fate depends on which owner is right waits for them to agree.
 	doubtFor  = 2 * time.Second
 	maxMeters = 1 << 17
@@ -129,7 +131,11 @@ func (c *Coordinator) measureFor(m *meter, id record.BucketID) measurement {
 		seen := measurement{ended: m.ended, servers: int64(cfg.ServerCount())}
 		m.mu.Unlock()
 		if b := cfg.Bucket(id); b != nil {
-			seen.usage = c.measure(cfg, []*config.Bucket{b}, quotaGrace)[0]
+			grace := quotaGrace
+			if len(b.Routes) > 1 {
+				grace = splitGrace
+			}
+			seen.usage = c.measure(cfg, []*config.Bucket{b}, grace)[0]
 		}
 		return seen
 	})

@@ -61,6 +61,8 @@ type reading struct {
 	amount
 	server config.ServerID
 	window record.WindowNum
+	// mixed is set if the server's count also covers a route that it does not own, as just after a handover.
+	mixed bool
 }
 
 // measure asks each owner of the buckets once. Once two have answered for every route, it gives the others only grace.
@@ -110,6 +112,7 @@ func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grac
 // credit notes one server's answer, and returns for how many routes it is the second.
 func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer peers.Answer) (second int) {
 	for _, held := range answer.Reply.Held {
+		mixed := ownedShare(cfg, held, answer.From) != held.Share
 		for _, reach := range held.Routes {
 			others, asked := readings[reach.Route]
 			if !asked {
@@ -117,12 +120,21 @@ func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer pe
 			}
 			share := cfg.Route(reach.Route).Span.Share() / held.Share
 			a := amount{float64(held.Files) * share, float64(held.Bytes) * share}
-			if readings[reach.Route] = append(others, reading{a, answer.From, reach.Window}); len(others) == 1 {
+			if readings[reach.Route] = append(others, reading{a, answer.From, reach.Window, mixed}); len(others) == 1 {
 				second++
 			}
 		}
 	}
 	return second
+}
+
+func ownedShare(cfg *config.Config, held wire.Held, server config.ServerID) (share float64) {
+	for _, reach := range held.Routes {
+		if r := cfg.Route(reach.Route); r != nil && r.Last().Owners.Has(server) {
+			share += r.Span.Share()
+		}
+	}
+	return share
 }
 
 // current keeps the amounts of those who own the latest window that any has caught up with. Earlier owners get no more writes.
@@ -151,6 +163,7 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][
 			continue
 		}
 		a, sure := mean(all), len(all) == len(config.Owners{}) && len(r.Planned) == 0 && len(config.OwnersOf(r.Windows)) == len(all)
+		sure = sure && !slices.ContainsFunc(readings[r.ID], func(x reading) bool { return x.mixed })
 		if len(b.Routes) == 1 {
 			if a, sure = agreed(all); !sure {
 				u.doubt = furthest(all, a)

@@ -2,14 +2,30 @@ package owner
 
 import (
 	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
 )
 
 // Measure answers from the store's running counts, so it reads nothing.
+//
+// The counts of a split bucket are summed, not compared, so none may lag. Then it first waits for what the store has been
+// given: a write that the other two owners have acknowledged, or the drop of a route that no longer counts in the share.
 func (o *Owner) Measure(m *wire.Measure) *wire.Reply {
+	shares := map[record.BucketID]float64{}
+	for _, id := range m.Buckets {
+		if b := o.Feed.Current().Bucket(id); b != nil && len(b.Routes) > 1 {
+			shares[id] = o.measure(id).Share
+		}
+	}
+	if len(shares) > 0 {
+		if err := o.Store.Submit(store.Batch{}).Wait(); err != nil {
+			return wire.Fail(err)
+		}
+	}
 	reply := &wire.Reply{}
 	for _, id := range m.Buckets {
-		if held := o.measure(id); len(held.Routes) > 0 {
+		held := o.measure(id)
+		if before, split := shares[id]; len(held.Routes) > 0 && (!split || before == held.Share) {
 			reply.Held = append(reply.Held, held)
 		}
 	}
