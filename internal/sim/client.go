@@ -37,7 +37,8 @@ type key struct {
 // call is one operation in the history. Its outcome is unknown until a coordinator answers.
 type call struct {
 	history.Op
-	key *key
+	key  *key
+	team *team // nil for the root
 
 	// content says which bytes a put has. A copy or a Complete has those of another value.
 	content history.Value
@@ -47,6 +48,8 @@ type call struct {
 	writers   []*node
 	origins   []record.Version
 	abandoned bool
+	bucket    record.BucketID // to which it was sent
+	uploaded  time.Duration   // when its body ended
 }
 
 // then is told whether a request got an answer. It is not called if the coordinator dies.
@@ -184,8 +187,10 @@ func (s *sim) valueOf(r *record.Record) history.Value {
 func etag(v history.Value) string { return strconv.FormatUint(uint64(v), 10) }
 
 // get reads a key: its record, its bytes or a range of them.
-func (s *sim) get(n *node, k *key, done then) {
-	c, read := s.newCall(k, history.Get), coord.Read{Bucket: k.Bucket, Key: k.Name}
+func (s *sim) get(n *node, k *key, done then) { s.runGet(n, s.newCall(k, history.Get), done) }
+
+func (s *sim) runGet(n *node, c *call, done then) {
+	k, read := c.key, coord.Read{Bucket: c.Key.Bucket, Key: c.Key.Name}
 	var offset, length int64
 	process := n.process
 	if whole := s.Chance(0.7); whole || s.Chance(0.5) {
@@ -198,7 +203,7 @@ func (s *sim) get(n *node, k *key, done then) {
 			return offset, length
 		}
 	}
-	s.on(n, func(co *coord.Coordinator) {
+	s.serve(n, c, func(co *coord.Coordinator) error {
 		s.Logf("%s: get %v", n.name, k.Key)
 		bucket := s.bucketID(k)
 		file, err := co.Read(read)
@@ -220,6 +225,7 @@ func (s *sim) get(n *node, k *key, done then) {
 			s.Logf("%s: get %v failed: %v", n.name, k.Key, err)
 		}
 		done(err == nil)
+		return err
 	})
 }
 

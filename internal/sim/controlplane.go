@@ -98,7 +98,7 @@ func (s *sim) appended(encoded []byte) {
 		return
 	}
 	before := s.config
-	s.config = next
+	s.config, s.configs[next.Version] = next, next
 	s.traceConfig(&d, changed)
 	s.countDelta(before, &d)
 	for _, b := range d.Boots {

@@ -84,15 +84,19 @@ func TestMutantsAreCaught(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
 			defer func() { <-slots }()
+			test, run := "^TestSeeds$", sim.Run
+			if m.checks == teams {
+				test, run = "^TestTeams$", sim.RunTeams
+			}
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.overlay(t), "-vet=off", "-timeout=0", "-v", ".",
-				"-run", "^TestSeeds$", "-first", fmt.Sprint(flags.first), "-seeds", fmt.Sprint(m.seeds), "-checks", m.checks).CombinedOutput()
+				"-run", test, "-first", fmt.Sprint(flags.first), "-seeds", fmt.Sprint(m.seeds), "-checks", m.checks).CombinedOutput()
 			match := caught.FindSubmatch(out)
 			if match == nil {
 				t.Fatalf("not caught in %d seeds:\n%.2000s", m.seeds, out)
 			}
 			seed, err := strconv.ParseUint(string(match[1]), 10, 64)
 			must(t, err)
-			if err := sim.Run(seed, nil).Err; err != nil {
+			if err := run(seed, nil).Err; err != nil {
 				t.Fatalf("seed %d fails without the mutant too: %v", seed, err)
 			}
 			t.Logf("%s: caught by seed %d, of a budget of %d: %s", m.name, seed, m.seeds, match[2])

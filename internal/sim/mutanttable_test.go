@@ -7,6 +7,7 @@ import "slices"
 const (
 	safety   = "history,synced,value,bytes,floor,uploads"
 	liveness = "stuck,untidy"
+	teams    = "access,usage,quota" // these are hunted by TestTeams
 
 	// Budgets, in seeds. A hunt ends at its first catch, so a large budget costs nothing unless the mutant gets away.
 	usual = 15_000
@@ -16,7 +17,7 @@ const (
 )
 
 func mutants() []mutant {
-	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants())
+	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }
@@ -141,5 +142,19 @@ func multipartMutants() []mutant {
 		{"resent-part-may-lose", safety, usual, one("coord/multipart.go", "w.counter = max(w.counter, p.Origin.Counter)", "")},
 		{"internal-names-listed", safety, usual, one("owner/list.go", " || record.Internal(name) != record.Internal(l.Prefix)", "")},
 		{"uploads-never-tidied", liveness, usual, one("reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
+	}
+}
+
+// teamMutants break the promises of docs/teams.md.
+func teamMutants() []mutant {
+	return []mutant{
+		{"teams-right-goes-by-name", teams, usual, one("coord/access.go", "c.access.RightOn(b) != config.NoRight",
+			"(c.access.RightOn(b) != config.NoRight || b != nil && b.ID > 2)")},
+		{"teams-key-checked-only-at-the-door", teams, usual, one("coord/access.go", "cfg.Key(c.access.ID) != nil &&", "")},
+		{"teams-configs-never-compared", teams, usual, one("coord/recency.go", "case left > recentFor/2:", "case true:")},
+		{"teams-parts-counted-twice", teams, usual, one("store/sizes.go", "sizeRow{1, 0}", "sizeRow{1, r.Size}")},
+		{"teams-writes-under-way-ignored", teams, usual, one("coord/quota.go", ".minus(m.admitted.minus(seen.ended))", "")},
+		{"teams-replacement-counts-in-full", teams, usual, one("coord/quota.go", "if present.Live {", "if present.Live && false {")},
+		{"teams-split-count-lags", teams, usual, one("owner/measure.go", "if len(shares) > 0 {", "if false {")},
 	}
 }

@@ -152,6 +152,7 @@ func (s *sim) observe(p *world.Packet) {
 		s.observeReply(from, p)
 	case req.Commit != nil:
 		s.checkAbandoned(req.Commit)
+		s.checkGranted(req.Commit)
 		put := s.putOf(&req.Commit.Record)
 		s.reachIf(writeBack, put != nil && !slices.Contains(put.writers, from))
 	case req.Scan != nil && from.serving():

@@ -45,7 +45,10 @@ type sim struct {
 
 	// config is the ledger's latest, which no process need have seen yet.
 	config   *config.Config
+	configs  map[config.Version]*config.Config // all that it has held
 	keys     []*key
+	teams    []*team
+	orders   int // the commands on keys and quotas that have not returned
 	calls    []*call
 	uploads  []*upload
 	prepared []*upload // before the storm
@@ -63,22 +66,28 @@ var errKnownLimit = errors.New("the controller vouched for a disk whose rollback
 
 // Run simulates one seed. If trace is not nil, every event is written to it.
 func Run(seed uint64, trace io.Writer) Result {
+	return run(seed, trace, drawProfile, func(s *sim) []func() {
+		if s.isDrill {
+			return []func(){s.begin, world.Pick(s.World, s.drill, s.drill, s.drill, s.restartWhileFull), s.recover}
+		}
+		return []func(){s.begin, s.storm, s.outlastOneFault, s.recover}
+	})
+}
+
+func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases func(*sim) []func()) Result {
 	w := world.New(seed)
 	defer w.Close()
 	w.Trace = trace
 	s := &sim{
-		World: w, profile: drawProfile(w), net: world.NewNetwork(w), outside: w.NewProcess("operator"),
-		config: &config.Config{}, puts: map[string]*call{}, facts: map[record.Key]*fact{}, reached: Reached{},
+		World: w, profile: draw(w), net: world.NewNetwork(w), outside: w.NewProcess("operator"),
+		config: &config.Config{}, configs: map[config.Version]*config.Config{},
+		puts: map[string]*call{}, facts: map[record.Key]*fact{}, reached: Reached{},
 		biases: biases{spreads: map[spreadID]*spread{}, starved: map[asker]time.Duration{}},
 	}
 	s.Logf("seed %d: %+v", seed, s.profile)
 	s.net.Meddle, s.Stall = s.meddle, s.stall
 
-	phases := []func(){s.begin, s.storm, s.outlastOneFault, s.recover}
-	if s.isDrill {
-		phases = []func(){s.begin, world.Pick(w, s.drill, s.drill, s.drill, s.restartWhileFull), s.recover}
-	}
-	for _, phase := range phases {
+	for _, phase := range phases(s) {
 		if s.Err() == nil {
 			phase()
 		}
@@ -133,6 +142,9 @@ const (
 	Abandoned Check = "abandoned" // no new version is sent for a client that has gone
 	Restart   Check = "restart"   // an intact disk opens with all that it showed, and a lost one is noticed
 	Drained   Check = "drained"   // no route needs a server whose drain has returned
+	Access    Check = "access"    // a key reaches its own buckets and no others, until it is revoked
+	Usage     Check = "usage"     // a calm bucket's count is exact
+	Quota     Check = "quota"     // a calm bucket takes what fits, and passes its quota by no more than the margin
 	Stuck     Check = "stuck"     // the cluster makes progress
 	Untidy    Check = "untidy"    // in the end there are three copies of each file, and nothing else
 )

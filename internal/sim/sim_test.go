@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -17,6 +18,9 @@ import (
 
 	"baton.example/baton/internal/sim"
 )
+
+// teamSeeds is how many seeds TestTeams runs unless -seeds is given.
+const teamSeeds = 100
 
 type options struct {
 	first, seeds, replay uint64
@@ -68,13 +72,28 @@ func (b *batch) add(seed uint64, r sim.Result) bool {
 	return len(b.failed) < flags.failures
 }
 
-func TestSeeds(t *testing.T) {
+// simulation is sim.Run or sim.RunTeams.
+type simulation func(seed uint64, trace io.Writer) sim.Result
+
+func TestSeeds(t *testing.T) { runSeeds(t, sim.Run, flags.seeds, sim.Expected(), "TestReplay") }
+
+func TestTeams(t *testing.T) {
+	seeds := uint64(teamSeeds)
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "seeds" {
+			seeds = flags.seeds
+		}
+	})
+	runSeeds(t, sim.RunTeams, seeds, sim.ExpectedOfTeams(), "TestTraceTeams")
+}
+
+func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, replay string) {
 	b, goroutines := batch{reached: sim.Reached{}}, runtime.NumGoroutine()
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := taken.Add(1) - 1; i < flags.seeds && b.add(flags.first+i, sim.Run(flags.first+i, nil)); {
+			for i := taken.Add(1) - 1; i < seeds && b.add(flags.first+i, run(flags.first+i, nil)); {
 				i = taken.Add(1) - 1
 			}
 		})
@@ -83,12 +102,12 @@ func TestSeeds(t *testing.T) {
 
 	t.Logf("%d seeds from %d: %d events, %v of fake time", b.seeds, flags.first, b.steps, b.elapsed.Round(time.Second))
 	if len(b.failed) > 0 {
-		t.Fatalf("%s\nreplay one with: go test ./internal/sim -run TestReplay -seed N", strings.Join(b.failed, "\n"))
+		t.Fatalf("%s\nreplay one with: go test ./internal/sim -run %s -seed N", strings.Join(b.failed, "\n"), replay)
 	}
 	for _, mark := range slices.Sorted(maps.Keys(b.reached)) {
 		t.Logf("%7d seeds: %s", b.reached[mark], mark)
 	}
-	for _, mark := range sim.Expected() {
+	for _, mark := range expected {
 		if b.reached[mark] == 0 {
 			t.Errorf("no seed reached: %s", mark)
 		}
@@ -98,11 +117,14 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-func TestReplay(t *testing.T) {
+func TestReplay(t *testing.T)     { trace(t, sim.Run) }
+func TestTraceTeams(t *testing.T) { trace(t, sim.RunTeams) }
+
+func trace(t *testing.T, run simulation) {
 	if flags.replay == 0 {
 		t.Skip("needs -seed")
 	}
-	if err := sim.Run(flags.replay, os.Stdout).Err; err != nil {
+	if err := run(flags.replay, os.Stdout).Err; err != nil {
 		t.Fatal(err)
 	}
 }
@@ -112,8 +134,12 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := flags.first; seed <= flags.first+flags.seeds/20; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
+			run := sim.Run
+			if seed%5 == 0 {
+				run = sim.RunTeams
+			}
 			var first, second strings.Builder
-			traced, _, plain := sim.Run(seed, &first), sim.Run(seed, &second), sim.Run(seed, nil)
+			traced, _, plain := run(seed, &first), run(seed, &second), run(seed, nil)
 			a, b := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
 			for i := range a {
 				if i >= len(b) || a[i] != b[i] {

@@ -82,10 +82,13 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 		if w.Body, w.Size = b, c.size; c.source != nil {
 			w.Body = c.source
 		}
-		w.Describe = func() (record.Meta, error) { return record.Meta{ETag: etag(c.Value)}, nil }
+		w.Describe = func() (record.Meta, error) {
+			c.uploaded = s.clock()
+			return record.Meta{ETag: etag(c.Value)}, nil
+		}
 	}
 	c.writers = append(c.writers, n)
-	s.on(n, func(co *coord.Coordinator) {
+	s.serve(n, c, func(co *coord.Coordinator) error {
 		s.Logf("%s: %v", n.name, writeText{c})
 		bucket, began := s.bucketID(c.key), s.Steps()
 		version, err := co.Write(w)
@@ -97,12 +100,15 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 			s.countWrite(c)
 		case errors.Is(err, coord.ErrAbandoned):
 			s.reach(abandonedWrite)
+		case errors.Is(err, coord.ErrOverQuota):
+			s.reachIf(refusedInStorm, s.storming)
 		case errors.Is(err, coord.ErrFull):
 			s.reach(refusedAsFull)
 		case errors.Is(err, coord.ErrReservationExpired):
 			s.reach(reservationExpired)
 		}
 		done(version, err)
+		return err
 	})
 }
 

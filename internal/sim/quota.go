@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/sim/world"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	quotaRounds = 12
+	// lull lets the last owner take a write that two have acknowledged.
+	lull = 100 * ms
+)
+
+// held returns what the bucket's files added up to when they were last read.
+func (s *sim) held(bucket string) (sum config.Quota) {
+	for _, k := range s.keys {
+		if put := s.puts[etag(k.lastSeen)]; k.Bucket == bucket && put != nil {
+			sum.Files, sum.Bytes = sum.Files+1, sum.Bytes+put.size
+			s.reachIf(partsCounted, !s.storming && put.content != put.Value && put.source == nil)
+		}
+	}
+	return sum
+}
+
+// drawQuota returns limits near what the bucket holds, and sometimes below it.
+func (s *sim) drawQuota() config.Quota {
+	held := s.held(filesBucket)
+	q := config.Quota{Files: 1 + s.Int64N(int64(s.files)), Bytes: max(1, held.Bytes+world.Pick[int64](s.World, -50, 20, 300, 3*record.InlineLimit))}
+	return world.Pick(s.World, q, config.Quota{Files: q.Files}, config.Quota{Bytes: q.Bytes}, config.Quota{Bytes: q.Bytes})
+}
+
+func (s *sim) setQuota(q config.Quota) {
+	s.command(func() {
+		_, err := s.operator().SetQuota(admin.SetQuota{Bucket: filesBucket, Bytes: &q.Bytes, Files: &q.Files})
+		s.Logf("operator: quota %+v: error %v", q, err)
+	})
+}
+
+// checkUsage holds that a calm cluster comes to count each bucket, and that the count is what reads have found.
+func (p *prober) checkUsage() {
+	for _, bucket := range p.buckets() {
+		p.insist("an exact count of "+bucket, func(n *node, done then) {
+			p.on(n, func(co *coord.Coordinator) {
+				u, err := co.Usage(bucket)
+				p.Logf("%s: usage of %s: %+v, error %v", n.name, bucket, u, err)
+				counted := err == nil && u.Certainty == wire.Counted
+				if held := p.held(bucket); counted && (u.Files != held.Files || u.Bytes != held.Bytes) {
+					p.failf(Usage, "%s counted %+v, and the files are %+v\n%s", n.name, u, held, p.describeRoutes())
+				}
+				p.reachIf(splitCounted, counted && len(p.config.BucketNamed(bucket).Routes) > 1)
+				done(counted || errors.Is(err, coord.ErrNoSuchBucket))
+			})
+		}, func() {})
+	}
+	p.finish()
+}
+
+// fillQuota writes to a calm bucket that is near its quota.
+func (s *sim) fillQuota() {
+	p := &prober{sim: s, limit: restartLimit}
+	if p.checkUsage(); s.config.BucketNamed(filesBucket).Quota == (config.Quota{}) || s.Chance(0.7) {
+		s.setQuota(s.drawQuota())
+		s.await("setting a quota", refusalLimit, func() bool { return s.orders == 0 })
+	}
+	base := s.held(filesBucket)
+	for range quotaRounds {
+		if s.Err() == nil {
+			p.writeTogether(world.Pick(s.World, 1, 1, 2, s.files), &base)
+			p.checkUsage()
+		}
+	}
+}
+
+// change is one write of a round.
+type change struct {
+	*call
+	adds config.Quota // negative if it frees room
+	err  error
+}
+
+// writeTogether begins writes to several files in one instant, through one server or through any.
+// Since servers may race past the quota, base is the most that the bucket held at first or after such a race.
+func (p *prober) writeTogether(writes int, base *config.Quota) {
+	quota, before := p.config.BucketNamed(filesBucket).Quota, p.held(filesBucket)
+	n, scattered := p.coordinator(nil), p.Chance(0.3)
+	var changes []*change
+	var servers []*node
+	for _, i := range p.Perm(p.files)[:writes] {
+		c := p.drawChange(p.keys[i], max(quota.Bytes-before.Bytes, 0))
+		if changes = append(changes, c); scattered {
+			n = p.coordinator(nil)
+		}
+		if !slices.Contains(servers, n) {
+			servers = append(servers, n)
+		}
+		p.waiting++
+		p.attempt(n, c.call, nil, func(version record.Version, err error) {
+			p.answerWrite(c.call, version, err)
+			c.err = err
+			p.waiting--
+		})
+	}
+	p.finish()
+	p.Run(lull)
+	for _, c := range changes {
+		p.read(c.key, func() {})
+	}
+	p.finish()
+	p.checkQuota(quota, *base, before, changes, int64(len(servers)))
+	if after := p.held(filesBucket); len(servers) > 1 {
+		*base = config.Quota{Files: max(base.Files, after.Files), Bytes: max(base.Bytes, after.Bytes)}
+	}
+}
+
+// drawChange favors the sizes that just fit, that just do not, and that a server may admit without a count.
+func (s *sim) drawChange(k *key, room int64) *change {
+	c := &change{call: s.newWrite(k, s.Chance(0.15), false)}
+	if old := s.puts[etag(k.lastSeen)]; old != nil {
+		c.adds = config.Quota{Files: -1, Bytes: -old.size}
+	}
+	if c.Kind == history.Put {
+		same := -c.adds.Bytes
+		c.size = world.Pick(s.World, c.size, s.Int64N(8), s.Int64N(8), same, same+room, same+room, same+room+1, same+room*2/3)
+		c.adds.Files, c.adds.Bytes = c.adds.Files+1, c.adds.Bytes+c.size
+	}
+	return c
+}
+
+// checkQuota holds a round to docs/teams.md. The history holds that a refused write changed nothing.
+func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, servers int64) {
+	after, fits := s.held(filesBucket), make([]int, len(changes))
+	limits := []func(config.Quota) int64{func(q config.Quota) int64 { return q.Files }, func(q config.Quota) int64 { return q.Bytes }}
+	for _, of := range limits {
+		limit, least, most := of(quota), of(before), of(before)
+		for _, c := range changes {
+			least, most = least+min(of(c.adds), 0), most+max(of(c.adds), 0)
+		}
+		for i, c := range changes {
+			if limit == 0 || of(c.adds) <= 0 || most <= limit {
+				fits[i]++
+			}
+		}
+		if limit == 0 {
+			continue
+		}
+		if margin := max(limit, min(of(base), of(before))) + limit/100 + (servers-1)*max(limit-least, 0); of(after) > margin {
+			s.failf(Quota, "writes through %d servers took a bucket from %+v to %+v, under a quota of %+v", servers, before, after, quota)
+		}
+		s.reachIf(withinMargin, of(after) > max(limit, of(before)))
+		s.reachIf(shrunkOverQuota, of(before) > limit && of(after) < of(before))
+	}
+	for i, c := range changes {
+		s.reachIf(refusedWhenCalm, errors.Is(c.err, coord.ErrOverQuota))
+		if c.err != nil && (fits[i] == len(limits) || !errors.Is(c.err, coord.ErrOverQuota)) {
+			s.failf(Quota, "%v adds %+v to %+v, under a quota of %+v, and got: %v", writeText{c.call}, c.adds, before, quota, c.err)
+		}
+	}
+}
