@@ -32,6 +32,7 @@ The third owner had not yet synced a write that two had acknowledged, so a third
 Just after a handover, a former owner's count still covered the route that it had lost: 408 bytes for 208. Now an owner of a split bucket waits for its store before it answers,
 and a count that covers a route which its server does not own is only an estimate. That wait could outlast the 20 ms given to the last owner, and the estimate
 then refused a write that fitted, so split buckets give 100 ms.
+It also showed that a replaced file's parts still count for a moment, which can refuse a write that would fit. That is documented and not fixed.
 
 **A bug that it found.** One bucket's count stayed `estimated` for good. The store woke its eraser from inside the transaction that added a void, before the void could be seen,
 so the eraser sometimes went back to sleep, and a dropped route kept its space until the next one.

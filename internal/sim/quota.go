@@ -19,12 +19,14 @@ const (
 	lull = 100 * ms
 )
 
+func (c *call) ofParts() bool { return c.content != c.Value && c.source == nil }
+
 // held returns what the bucket's files added up to when they were last read.
 func (s *sim) held(bucket string) (sum config.Quota) {
 	for _, k := range s.keys {
 		if put := s.puts[etag(k.lastSeen)]; k.Bucket == bucket && put != nil {
 			sum.Files, sum.Bytes = sum.Files+1, sum.Bytes+put.size
-			s.reachIf(partsCounted, !s.storming && put.content != put.Value && put.source == nil)
+			s.reachIf(partsCounted, !s.storming && put.ofParts())
 		}
 	}
 	return sum
@@ -83,7 +85,9 @@ func (s *sim) fillQuota() {
 type change struct {
 	*call
 	adds config.Quota // negative if it frees room
-	err  error
+	// lingers is the size of the file of parts that it replaces. They count until they are freed, just after the write.
+	lingers int64
+	err     error
 }
 
 // writeTogether begins writes to several files in one instant, through one server or through any.
@@ -109,7 +113,9 @@ func (p *prober) writeTogether(writes int, base *config.Quota) {
 		})
 	}
 	p.finish()
-	p.Run(lull)
+	if p.Run(lull); slices.ContainsFunc(changes, func(c *change) bool { return c.lingers > 0 }) {
+		p.await("freeing a replaced file's parts", refusalLimit, func() bool { return !slices.ContainsFunc(p.nodes, p.keepsStrayPart) })
+	}
 	for _, c := range changes {
 		p.read(c.key, func() {})
 	}
@@ -120,11 +126,24 @@ func (p *prober) writeTogether(writes int, base *config.Quota) {
 	}
 }
 
+func (s *sim) keepsStrayPart(n *node) (stray bool) {
+	if err := n.store.Entries(record.Key{Bucket: s.config.BucketNamed(filesBucket).ID}, func(e *record.Entry) bool {
+		stray = e.Record.Live && record.IsPart(e.Key.Name) && !s.isNamed(n.store, e.Key)
+		return !stray
+	}); err != nil {
+		s.Fail(err)
+	}
+	return stray
+}
+
 // drawChange favors the sizes that just fit, that just do not, and that a server may admit without a count.
 func (s *sim) drawChange(k *key, room int64) *change {
 	c := &change{call: s.newWrite(k, s.Chance(0.15), false)}
 	if old := s.puts[etag(k.lastSeen)]; old != nil {
 		c.adds = config.Quota{Files: -1, Bytes: -old.size}
+		if old.ofParts() {
+			c.lingers = old.size
+		}
 	}
 	if c.Kind == history.Put {
 		same := -c.adds.Bytes
@@ -141,7 +160,7 @@ func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, se
 	for _, of := range limits {
 		limit, least, most := of(quota), of(before), of(before)
 		for _, c := range changes {
-			least, most = least+min(of(c.adds), 0), most+max(of(c.adds), 0)
+			least, most = least+min(of(c.adds), 0), most+max(of(c.adds)+of(config.Quota{Bytes: c.lingers}), 0)
 		}
 		for i, c := range changes {
 			if limit == 0 || of(c.adds) <= 0 || most <= limit {
