@@ -11,8 +11,8 @@ import (
 
 const (
 	// queueBytes bounds the file bytes that a lane holds in memory. Other writes are small, and bounded by the
-	// tasks that wait for them.
-	queueBytes = 256 << 20
+	// tasks that wait for them. Third copies, which nobody waits for, fill whatever room there is, so more only adds delay.
+	queueBytes = 64 << 20
 	// groupBytes and groupFrames bound the wait of the first write in a group.
 	groupBytes  = 8 << 20
 	groupFrames = 512
