@@ -91,7 +91,12 @@ func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (*upload, erro
 }
 
 // share returns how many chunks the upload may be staging at once.
-func (u *upload) share() int { return max(1, sharedChunks/(1+int(u.heldUp.Load()))) }
+func (u *upload) share() int {
+	if record.Internal(u.key.Name) {
+		return 1 // clients send many parts at once, and spread them over servers that cannot see each other's
+	}
+	return max(1, sharedChunks/(1+int(u.heldUp.Load())))
+}
 
 // tendEvery is how often an upload that is waiting for its client looks for a new window.
 const tendEvery = 250 * time.Millisecond
