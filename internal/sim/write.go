@@ -24,7 +24,7 @@ func (s *sim) newWrite(k *key, remove, conditional bool) *call {
 	}
 	switch c.Value = history.Value(len(s.calls)); {
 	case s.storming && s.Chance(s.pLarge):
-		c.size = world.Pick[int64](s.World, 1, 1, 2)*record.ChunkSize + 1 + s.Int64N(100)
+		c.size = world.Pick[int64](s.World, 1, 1, 2, 6)*record.ChunkSize + 1 + s.Int64N(100) // 6 is more than an upload holds
 	case s.Chance(s.pBlob):
 		c.size = record.InlineLimit + 1 + s.Int64N(100)
 	default:
