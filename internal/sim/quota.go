@@ -163,7 +163,8 @@ func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, se
 			least, most = least+min(of(c.adds), 0), most+max(of(c.adds)+of(config.Quota{Bytes: c.lingers}), 0)
 		}
 		for i, c := range changes {
-			if limit == 0 || of(c.adds) <= 0 || most <= limit {
+			// A write takes its room before it replaces anything, so only the parts of other files can be in its way.
+			if limit == 0 || of(c.adds) <= 0 || most-of(config.Quota{Bytes: c.lingers}) <= limit {
 				fits[i]++
 			}
 		}

@@ -18,13 +18,14 @@ import (
 
 // scripted returns a calm cluster, for cases that random seeds reach too rarely to be relied on.
 func scripted(t *testing.T, servers int, renew time.Duration, buckets ...string) *sim {
+	return scriptedWith(t, servers, config.Settings{LookBack: time.Second, RenewEvery: renew, Grace: 2 * time.Second, ReplaceAfter: time.Hour}, buckets...)
+}
+
+func scriptedWith(t *testing.T, servers int, settings config.Settings, buckets ...string) *sim {
 	w := world.New(1)
 	t.Cleanup(w.Close)
-	s := &sim{World: w, net: world.NewNetwork(w), outside: w.NewProcess("operator"),
-		config: &config.Config{}, puts: map[string]*call{}, facts: map[record.Key]*fact{}, reached: Reached{}}
-	s.profile = profile{servers: servers, zones: 7, controls: 1, syncTime: ms,
-		settings: config.Settings{LookBack: time.Second, RenewEvery: renew, Grace: 2 * time.Second, ReplaceAfter: time.Hour},
-		tuning:   store.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}}
+	s := newSim(w, profile{servers: servers, zones: 7, controls: 1, syncTime: ms, settings: settings,
+		tuning: store.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()
 	s.startNodes()
 	for _, b := range buckets {
@@ -226,5 +227,32 @@ func TestBusyOwnersAreNotFloodedWithTheSameChunk(t *testing.T) {
 		if n > 5 {
 			t.Errorf("%s refused the chunk %d times in 4 s", name, n)
 		}
+	}
+}
+
+// With so long a grace, package reclaim cannot be what frees them.
+func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
+	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}, filesBucket)
+	n, u := s.nodes[0], record.Upload{File: "k"}
+	s.do(t, n, func(c *coord.Coordinator) (err error) {
+		if u.ID, err = c.CreateUpload(filesBucket, u.File, nil); err != nil {
+			return err
+		}
+		if err := c.WritePart(filesBucket, u, 1, func([]record.Header) (coord.Write, error) {
+			return coord.Write{Body: bytes.NewReader([]byte("part")), Size: 4, Describe: func() (record.Meta, error) { return record.Meta{}, nil }}, nil
+		}); err != nil {
+			return err
+		}
+		_, err = c.Complete(coord.Completion{Bucket: filesBucket, Upload: u, ETag: "whole",
+			Assemble: func(_ []record.Header, stored []coord.Part) ([]record.Part, record.Meta, error) {
+				return []record.Part{stored[0].Part}, record.Meta{ETag: "whole"}, nil
+			}})
+		return err
+	})
+	s.Run(time.Second)
+	s.do(t, n, putOf(filesBucket, u.File, -1))
+	s.Run(time.Second)
+	if s.keepsStrayPart(n) {
+		t.Error("a part is still live a second after its file was deleted")
 	}
 }

@@ -74,16 +74,20 @@ func Run(seed uint64, trace io.Writer) Result {
 	})
 }
 
-func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases func(*sim) []func()) Result {
-	w := world.New(seed)
-	defer w.Close()
-	w.Trace = trace
-	s := &sim{
-		World: w, profile: draw(w), net: world.NewNetwork(w), outside: w.NewProcess("operator"),
+func newSim(w *world.World, p profile) *sim {
+	return &sim{
+		World: w, profile: p, net: world.NewNetwork(w), outside: w.NewProcess("operator"),
 		config: &config.Config{}, configs: map[config.Version]*config.Config{},
 		puts: map[string]*call{}, facts: map[record.Key]*fact{}, reached: Reached{},
 		biases: biases{spreads: map[spreadID]*spread{}, starved: map[asker]time.Duration{}},
 	}
+}
+
+func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases func(*sim) []func()) Result {
+	w := world.New(seed)
+	defer w.Close()
+	w.Trace = trace
+	s := newSim(w, draw(w))
 	s.Logf("seed %d: %+v", seed, s.profile)
 	s.net.Meddle, s.Stall = s.meddle, s.stall
 
