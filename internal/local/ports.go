@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // FreePorts draws from below the ports that the kernel gives to outgoing connections, in whole blocks.
@@ -20,6 +21,9 @@ const (
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
 func checkFree(first, count int) error {
+	// A child that is forked meanwhile would inherit the listener, and keep its port until it calls exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for port := first; port < first+count; port++ {
 		l, err := net.Listen("tcp", loopback(port))
 		if err != nil {
