@@ -162,3 +162,19 @@ func TestRaftPortRefusesOtherClusters(t *testing.T) {
 		t.Error("etcd answered a client with another secret")
 	}
 }
+
+// A member joins as a learner, which never calls an election and so never forgets its leader.
+func TestAJoiningMemberLeavesAnEpochWhoseVotersHaveGone(t *testing.T) {
+	for delay := 300 * time.Millisecond; delay < 650*time.Millisecond; delay += 30 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			p := runningPlane(t, 3)
+			p.stop(2)
+			p.expectConfig(0, 1)
+			p.start(2)
+			time.Sleep(delay)
+			p.stop(0, 1)
+			p.start(0, 1)
+			p.expectConfig(0, 1, 2)
+		})
+	}
+}

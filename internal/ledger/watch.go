@@ -23,7 +23,9 @@ func (m *member) watchEpoch(s *stint) error {
 		if established && gone >= majority(m.Members) && len(present) >= majority(m.Members) {
 			return errors.New("a majority of members have restarted or stopped")
 		}
-		if s.etcd.Server.Lead() != 0 || len(present) < majority(m.Members) {
+		// A learner calls no elections, so it would never forget a leader that has gone.
+		led := s.etcd.Server.Lead() != 0 && len(present)-count(present, isWaiting) >= majority(m.Members)
+		if led || len(present) < majority(m.Members) {
 			hopeful = time.Now()
 		} else if time.Since(hopeful) > leaderlessLimit {
 			return errors.New("its quorum is lost")
