@@ -40,3 +40,13 @@ All on a 32-vCPU AMD EPYC VM shared with other work; the current times are in `d
 Eight rules were removed in turn, and `go test ./internal/ledger` failed for each: taking a server's better copy, needing all servers after a loss, needing half otherwise, comparing hashes,
 ranking by epoch, hiding a version until a majority has it, waiting for a member that may be running, and heeding a server that is no witness. `go test ./test -run Control` does the same faults
 on real processes.
+
+## A learner that never gave up
+`TestControlPlaneChaos` had passed many times before seed 6013846628952054990 left the control plane down for good. Two restarted members said that the others had no leader,
+and the third logged nothing at all. It had been admitted as a learner and had heard from its leader, but had not caught up when both voters were killed.
+
+A member left a dead epoch in two ways, and neither applied. One needs it to have seen a released version. The other needs etcd to report no leader, and a learner
+calls no elections, so it never does. Now a leader counts only while a majority of members are in an epoch.
+
+Stopping both voters at every 3 ms after a member's start hung 19 of about 98 runs before the change, and none of 98 after. Twelve of those moments are now
+`TestAJoiningMemberLeavesAnEpochWhoseVotersHaveGone`; since it depends on timing, it can miss the fault. The simulator replaces etcd, so it could not have found this.

@@ -45,3 +45,6 @@ closed loops of 300 KB (2,239 PUTs a second against 2,279) or 8 MB (70 against 6
 ## What is left
 This is better and not good. Waits still reach 20 s, and the writes that fail get `ServiceUnavailable` after 10 s, where `SlowDown` at once would be right. The 500s that were looked at
 came from the 2 s of `grace`. The next thing to try is to let a request keep its place at the gate until its third copy is answered.
+
+At e7c1b23, `compare overload --size 300KB` on an 8-vCPU VM kept 72% of the peak (70 to 132), where an earlier build on another machine had kept 101%. The peak itself ranged from 1,258 to 2,820,
+and the two did not take turns, so it is not known whether a change or the machine made the difference.
