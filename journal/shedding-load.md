@@ -101,3 +101,8 @@ Of 30 seeds, one still refuses 133 requests after a pause of 12 s, as it did bef
 ## A hot key
 No change was needed. A key has no lock, writes to it share a sync like any others, and its bytes are cached. A read that races a write commits it first, so
 the p99 of reads of a key written 1,000 times a second is that of a write.
+
+## With no admission at all
+A build that admits everything was measured with `compare overload`, on 2 cores of a crowded 32-vCPU AMD EPYC VM; medians of three runs. At twice the peak it kept 84% of its goodput at 4 KiB with 4,096
+connections, and 68% with 16,384 (p99 4.6 s). At 300 KB it kept 106%, but its p99 was 18 s, a server held 2.7 GB, and 277 calls failed. A noisy bucket raised the others' p99
+17 times (4 KiB, 256 clients), 143 times (4 KiB, a flood), 40 times and 829 times (the same at 300 KB).
