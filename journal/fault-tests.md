@@ -83,3 +83,6 @@ its connection broke while the redeploy had that very server down. The call must
 On separate machines it reported 13 keys short of three copies. Its last count had run during the last power cut, which came late, and every finding named that machine as
 unreachable. The check was changed to wait for the last fault to end, with the same limits, load and faults, and then passed. A second model read the records and agreed.
 It also noted that copies are counted over 10 s after the last move, so this check would miss a window that is called complete a little early. The simulator's would not.
+
+Its next round, at e0b8c11, passed seven runs of eight. In the eighth, a server that was cut off during a revocation let a request in, heard of the revocation when the cut healed, and refused
+the request with `AccessDenied`, where the manual promises `InvalidAccessKeyId`. Nothing was served. The product was changed, and so was `TestKeyCommands`, which had expected the wrong code.

@@ -15,3 +15,11 @@ func (c *Coordinator) As(key *config.Key) *Coordinator {
 func (c *Coordinator) allows(cfg *config.Config, b *config.Bucket) bool {
 	return c.access == nil || cfg.Key(c.access.ID) != nil && c.access.RightOn(b) != config.NoRight
 }
+
+// denial says why allows was false.
+func (c *Coordinator) denial(cfg *config.Config) error {
+	if cfg.Key(c.access.ID) == nil {
+		return ErrRevoked
+	}
+	return ErrDenied
+}

@@ -4,6 +4,7 @@ package coord
 
 import (
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 
@@ -25,6 +26,8 @@ var (
 	ErrNoSuchUpload = errors.New("no such upload")
 	// ErrDenied means that the access key has been revoked, or has no right on the bucket that now has the name.
 	ErrDenied = errors.New("the access key does not allow this")
+	// ErrRevoked is the ErrDenied of a key that has been revoked.
+	ErrRevoked = fmt.Errorf("%w: it has been revoked", ErrDenied)
 	// ErrOverQuota means that a write would take its bucket past its quota. The text around it is for the bucket's users.
 	ErrOverQuota = errors.New("the bucket is at its quota")
 	// ErrReservationExpired means that the floor, or a conditional write, has passed the reservation.

@@ -51,7 +51,7 @@ func (c *Coordinator) findBucket(name string) (*config.Config, *config.Bucket, e
 	}
 	switch {
 	case !c.allows(cfg, b):
-		return nil, nil, ErrDenied
+		return nil, nil, c.denial(cfg)
 	case b == nil:
 		return nil, nil, ErrNoSuchBucket
 	}

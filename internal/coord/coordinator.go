@@ -152,7 +152,7 @@ func (o *op) findChain() (err error) {
 			o.key.Bucket, o.opened = b.ID, 0
 		}
 	} else if !o.allows(o.config, o.config.Bucket(o.key.Bucket)) {
-		return ErrDenied
+		return o.denial(o.config)
 	}
 	if o.only != 0 {
 		if o.chain = o.config.Route(o.only); o.chain == nil {

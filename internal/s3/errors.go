@@ -44,6 +44,8 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusBadRequest, e.Code, e.Message}
 	}
 	switch {
+	case errors.Is(err, coord.ErrRevoked):
+		return q.explain(sigv4.UnknownKey())
 	case errors.Is(err, coord.ErrDenied):
 		return &apiError{http.StatusForbidden, "AccessDenied", "The access key does not allow this."}
 	case errors.Is(err, coord.ErrOverQuota):
