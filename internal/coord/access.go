@@ -11,15 +11,14 @@ func (c *Coordinator) As(key *config.Key) *Coordinator {
 	return &confined
 }
 
-// allows takes nil for a bucket that does not exist.
-func (c *Coordinator) allows(cfg *config.Config, b *config.Bucket) bool {
-	return c.access == nil || cfg.Key(c.access.ID) != nil && c.access.RightOn(b) != config.NoRight
-}
-
-// denial says why allows was false.
-func (c *Coordinator) denial(cfg *config.Config) error {
-	if cfg.Key(c.access.ID) == nil {
+// denial says why the key may not use a bucket, or is nil if it may. It takes nil for a bucket that does not exist.
+func (c *Coordinator) denial(cfg *config.Config, b *config.Bucket) error {
+	switch {
+	case c.access == nil:
+	case cfg.Key(c.access.ID) == nil:
 		return ErrRevoked
+	case c.access.RightOn(b) == config.NoRight:
+		return ErrDenied
 	}
-	return ErrDenied
+	return nil
 }

@@ -42,16 +42,16 @@ func (c *Coordinator) Latest() (*config.Config, error) {
 func (c *Coordinator) findBucket(name string) (*config.Config, *config.Bucket, error) {
 	cfg := c.Feed.Current()
 	b := cfg.BucketNamed(name)
-	if b == nil && c.allows(cfg, nil) {
+	if b == nil && c.denial(cfg, nil) == nil {
 		var err error
 		if cfg, err = c.Latest(); err != nil {
 			return nil, nil, err
 		}
 		b = cfg.BucketNamed(name)
 	}
-	switch {
-	case !c.allows(cfg, b):
-		return nil, nil, c.denial(cfg)
+	switch err := c.denial(cfg, b); {
+	case err != nil:
+		return nil, nil, err
 	case b == nil:
 		return nil, nil, ErrNoSuchBucket
 	}

@@ -151,8 +151,8 @@ func (o *op) findChain() (err error) {
 			}
 			o.key.Bucket, o.opened = b.ID, 0
 		}
-	} else if !o.allows(o.config, o.config.Bucket(o.key.Bucket)) {
-		return o.denial(o.config)
+	} else if err := o.denial(o.config, o.config.Bucket(o.key.Bucket)); err != nil {
+		return err
 	}
 	if o.only != 0 {
 		if o.chain = o.config.Route(o.only); o.chain == nil {

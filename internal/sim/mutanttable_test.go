@@ -148,9 +148,9 @@ func multipartMutants() []mutant {
 // teamMutants break the promises of docs/teams.md.
 func teamMutants() []mutant {
 	return []mutant{
-		{"teams-right-goes-by-name", teams, usual, one("coord/access.go", "c.access.RightOn(b) != config.NoRight",
-			"(c.access.RightOn(b) != config.NoRight || b != nil && b.ID > 2)")},
-		{"teams-key-checked-only-at-the-door", teams, usual, one("coord/access.go", "cfg.Key(c.access.ID) != nil &&", "")},
+		{"teams-right-goes-by-name", teams, usual, one("coord/access.go", "c.access.RightOn(b) == config.NoRight",
+			"c.access.RightOn(b) == config.NoRight && (b == nil || b.ID <= 2)")},
+		{"teams-key-checked-only-at-the-door", teams, usual, one("coord/access.go", "case cfg.Key(c.access.ID) == nil:", "case false:")},
 		{"teams-configs-never-compared", teams, usual, one("coord/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual, one("store/sizes.go", "sizeRow{1, 0}", "sizeRow{1, r.Size}")},
 		{"teams-writes-under-way-ignored", teams, usual, one("coord/quota.go", ".minus(m.admitted.minus(seen.ended))", "")},
