@@ -373,23 +373,34 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Routes", za0001)
 					return
 				}
-				if zb0004 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-					return
-				}
-				z.Routes[za0001].From, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Routes", za0001, "From")
-					return
-				}
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0004 > 0 {
+					z.Routes[za0001].From, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Routes", za0001, "ID")
+						err = msgp.WrapError(err, "Routes", za0001, "From")
 						return
 					}
-					z.Routes[za0001].ID = RouteID(zb0005)
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					{
+						var zb0005 uint64
+						zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Routes", za0001, "ID")
+							return
+						}
+						z.Routes[za0001].ID = RouteID(zb0005)
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Quota":
@@ -399,19 +410,30 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Quota")
 				return
 			}
-			if zb0006 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-				return
-			}
-			z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Quota", "Bytes")
-				return
-			}
-			z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Quota", "Files")
-				return
+			for zb0006 > 0 {
+				z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quota", "Bytes")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quota", "Files")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		case "CORS":
 			var zb0007 uint32
@@ -486,35 +508,46 @@ func (z *CORSChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Bucket.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rules")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Rules) >= int(zb0002) {
-		z.Rules = (z.Rules)[:zb0002]
-	} else {
-		z.Rules = make([]CORSRule, zb0002)
-	}
-	for za0001 := range z.Rules {
-		bts, err = z.Rules[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.Bucket.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0001)
+			err = msgp.WrapError(err, "Bucket")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Rules) >= int(zb0002) {
+			z.Rules = (z.Rules)[:zb0002]
+		} else {
+			z.Rules = make([]CORSRule, zb0002)
+		}
+		for za0001 := range z.Rules {
+			bts, err = z.Rules[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rules", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -568,117 +601,140 @@ func (z *CORSRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Origins")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Origins) >= int(zb0002) {
-		z.Origins = (z.Origins)[:zb0002]
-	} else {
-		z.Origins = make([]string, zb0002)
-	}
-	for za0001 := range z.Origins {
-		z.Origins[za0001], bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Origins", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Methods")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Methods) >= int(zb0003) {
-		z.Methods = (z.Methods)[:zb0003]
-	} else {
-		z.Methods = make([]string, zb0003)
-	}
-	for za0002 := range z.Methods {
-		z.Methods[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Methods", za0002)
+			err = msgp.WrapError(err, "Origins")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Headers")
-		return
-	}
-	if zb0004 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Headers) >= int(zb0004) {
-		z.Headers = (z.Headers)[:zb0004]
-	} else {
-		z.Headers = make([]string, zb0004)
-	}
-	for za0003 := range z.Headers {
-		z.Headers[za0003], bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Headers", za0003)
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ExposedHeaders")
-		return
-	}
-	if zb0005 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.ExposedHeaders) >= int(zb0005) {
-		z.ExposedHeaders = (z.ExposedHeaders)[:zb0005]
-	} else {
-		z.ExposedHeaders = make([]string, zb0005)
-	}
-	for za0004 := range z.ExposedHeaders {
-		z.ExposedHeaders[za0004], bts, err = msgp.ReadStringBytes(bts)
+		if cap(z.Origins) >= int(zb0002) {
+			z.Origins = (z.Origins)[:zb0002]
+		} else {
+			z.Origins = make([]string, zb0002)
+		}
+		for za0001 := range z.Origins {
+			z.Origins[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origins", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ExposedHeaders", za0004)
+			err = msgp.WrapError(err, "Methods")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		z.MaxAge = nil
-	} else {
-		if z.MaxAge == nil {
-			z.MaxAge = new(int32)
+		if cap(z.Methods) >= int(zb0003) {
+			z.Methods = (z.Methods)[:zb0003]
+		} else {
+			z.Methods = make([]string, zb0003)
 		}
-		*z.MaxAge, bts, err = msgp.ReadInt32Bytes(bts)
+		for za0002 := range z.Methods {
+			z.Methods[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Methods", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "MaxAge")
+			err = msgp.WrapError(err, "Headers")
 			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Headers) >= int(zb0004) {
+			z.Headers = (z.Headers)[:zb0004]
+		} else {
+			z.Headers = make([]string, zb0004)
+		}
+		for za0003 := range z.Headers {
+			z.Headers[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Headers", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExposedHeaders")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ExposedHeaders) >= int(zb0005) {
+			z.ExposedHeaders = (z.ExposedHeaders)[:zb0005]
+		} else {
+			z.ExposedHeaders = make([]string, zb0005)
+		}
+		for za0004 := range z.ExposedHeaders {
+			z.ExposedHeaders[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExposedHeaders", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MaxAge = nil
+		} else {
+			if z.MaxAge == nil {
+				z.MaxAge = new(int32)
+			}
+			*z.MaxAge, bts, err = msgp.ReadInt32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxAge")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1477,23 +1533,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "RevokeKeys", za0008)
 					return
 				}
-				if zb0014 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0014}
-					return
-				}
-				{
-					var zb0015 uint64
-					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0014 > 0 {
+					{
+						var zb0015 uint64
+						zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RevokeKeys", za0008, "Born")
+							return
+						}
+						z.RevokeKeys[za0008].Born = Version(zb0015)
+					}
+					if zb0014--; zb0014 == 0 {
+						break
+					}
+					z.RevokeKeys[za0008].Token, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RevokeKeys", za0008, "Born")
+						err = msgp.WrapError(err, "RevokeKeys", za0008, "Token")
 						return
 					}
-					z.RevokeKeys[za0008].Born = Version(zb0015)
-				}
-				z.RevokeKeys[za0008].Token, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RevokeKeys", za0008, "Token")
-					return
+					if zb0014--; zb0014 == 0 {
+						break
+					}
+					for ; zb0014 > 0; zb0014-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Quotas":
@@ -1542,35 +1609,46 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CORS", za0010)
 					return
 				}
-				if zb0018 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0018}
-					return
-				}
-				bts, err = z.CORS[za0010].Bucket.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0010, "Bucket")
-					return
-				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0010, "Rules")
-					return
-				}
-				if zb0019 > zf88ce922limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.CORS[za0010].Rules) >= int(zb0019) {
-					z.CORS[za0010].Rules = (z.CORS[za0010].Rules)[:zb0019]
-				} else {
-					z.CORS[za0010].Rules = make([]CORSRule, zb0019)
-				}
-				for za0011 := range z.CORS[za0010].Rules {
-					bts, err = z.CORS[za0010].Rules[za0011].UnmarshalMsg(bts)
+				for zb0018 > 0 {
+					bts, err = z.CORS[za0010].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0010, "Rules", za0011)
+						err = msgp.WrapError(err, "CORS", za0010, "Bucket")
 						return
+					}
+					if zb0018--; zb0018 == 0 {
+						break
+					}
+					var zb0019 uint32
+					zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0010, "Rules")
+						return
+					}
+					if zb0019 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.CORS[za0010].Rules) >= int(zb0019) {
+						z.CORS[za0010].Rules = (z.CORS[za0010].Rules)[:zb0019]
+					} else {
+						z.CORS[za0010].Rules = make([]CORSRule, zb0019)
+					}
+					for za0011 := range z.CORS[za0010].Rules {
+						bts, err = z.CORS[za0010].Rules[za0011].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CORS", za0010, "Rules", za0011)
+							return
+						}
+					}
+					if zb0018--; zb0018 == 0 {
+						break
+					}
+					for ; zb0018 > 0; zb0018-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
 					}
 				}
 			}
@@ -1597,23 +1675,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Settle", za0012)
 					return
 				}
-				if zb0021 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0021}
-					return
-				}
-				{
-					var zb0022 uint64
-					zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0021 > 0 {
+					{
+						var zb0022 uint64
+						zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settle", za0012, "Route")
+							return
+						}
+						z.Settle[za0012].Route = RouteID(zb0022)
+					}
+					if zb0021--; zb0021 == 0 {
+						break
+					}
+					bts, err = z.Settle[za0012].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0012, "Route")
+						err = msgp.WrapError(err, "Settle", za0012, "Window")
 						return
 					}
-					z.Settle[za0012].Route = RouteID(zb0022)
-				}
-				bts, err = z.Settle[za0012].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0012, "Window")
-					return
+					if zb0021--; zb0021 == 0 {
+						break
+					}
+					for ; zb0021 > 0; zb0021-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "AllPulled":
@@ -1639,23 +1728,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "AllPulled", za0013)
 					return
 				}
-				if zb0024 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0024}
-					return
-				}
-				{
-					var zb0025 uint64
-					zb0025, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0024 > 0 {
+					{
+						var zb0025 uint64
+						zb0025, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AllPulled", za0013, "Route")
+							return
+						}
+						z.AllPulled[za0013].Route = RouteID(zb0025)
+					}
+					if zb0024--; zb0024 == 0 {
+						break
+					}
+					bts, err = z.AllPulled[za0013].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0013, "Route")
+						err = msgp.WrapError(err, "AllPulled", za0013, "Window")
 						return
 					}
-					z.AllPulled[za0013].Route = RouteID(zb0025)
-				}
-				bts, err = z.AllPulled[za0013].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0013, "Window")
-					return
+					if zb0024--; zb0024 == 0 {
+						break
+					}
+					for ; zb0024 > 0; zb0024-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Complete":
@@ -1681,23 +1781,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Complete", za0014)
 					return
 				}
-				if zb0027 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0027}
-					return
-				}
-				{
-					var zb0028 uint64
-					zb0028, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0027 > 0 {
+					{
+						var zb0028 uint64
+						zb0028, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Complete", za0014, "Route")
+							return
+						}
+						z.Complete[za0014].Route = RouteID(zb0028)
+					}
+					if zb0027--; zb0027 == 0 {
+						break
+					}
+					bts, err = z.Complete[za0014].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0014, "Route")
+						err = msgp.WrapError(err, "Complete", za0014, "Window")
 						return
 					}
-					z.Complete[za0014].Route = RouteID(zb0028)
-				}
-				bts, err = z.Complete[za0014].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0014, "Window")
-					return
+					if zb0027--; zb0027 == 0 {
+						break
+					}
+					for ; zb0027 > 0; zb0027-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "ForgetPlans":
@@ -1796,23 +1907,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Plan", za0018)
 					return
 				}
-				if zb0034 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0034}
-					return
-				}
-				{
-					var zb0035 uint64
-					zb0035, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0034 > 0 {
+					{
+						var zb0035 uint64
+						zb0035, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Plan", za0018, "Route")
+							return
+						}
+						z.Plan[za0018].Route = RouteID(zb0035)
+					}
+					if zb0034--; zb0034 == 0 {
+						break
+					}
+					bts, err = z.Plan[za0018].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0018, "Route")
+						err = msgp.WrapError(err, "Plan", za0018, "Planned")
 						return
 					}
-					z.Plan[za0018].Route = RouteID(zb0035)
-				}
-				bts, err = z.Plan[za0018].Planned.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0018, "Planned")
-					return
+					if zb0034--; zb0034 == 0 {
+						break
+					}
+					for ; zb0034 > 0; zb0034-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Fix":
@@ -1861,23 +1983,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Open", za0020)
 					return
 				}
-				if zb0038 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0038}
-					return
-				}
-				{
-					var zb0039 uint64
-					zb0039, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0038 > 0 {
+					{
+						var zb0039 uint64
+						zb0039, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Open", za0020, "Route")
+							return
+						}
+						z.Open[za0020].Route = RouteID(zb0039)
+					}
+					if zb0038--; zb0038 == 0 {
+						break
+					}
+					bts, err = z.Open[za0020].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0020, "Route")
+						err = msgp.WrapError(err, "Open", za0020, "Window")
 						return
 					}
-					z.Open[za0020].Route = RouteID(zb0039)
-				}
-				bts, err = z.Open[za0020].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Open", za0020, "Window")
-					return
+					if zb0038--; zb0038 == 0 {
+						break
+					}
+					for ; zb0038 > 0; zb0038-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Vouch":
@@ -2097,77 +2230,106 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Route")
-			return
-		}
-		z.Route = RouteID(zb0002)
-	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
-		}
-		z.Start = Time(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Owners")
-		return
-	}
-	if zb0004 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
-		return
-	}
-	for za0001 := range z.Owners {
+	for zb0001 > 0 {
 		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Owners", za0001)
+				err = msgp.WrapError(err, "Route")
 				return
 			}
-			z.Owners[za0001] = ServerID(zb0005)
+			z.Route = RouteID(zb0002)
 		}
-	}
-	z.Loan, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loan")
-		return
-	}
-	z.Closed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Closed")
-		return
-	}
-	z.Periodic, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Periodic")
-		return
-	}
-	z.Back, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Back")
-		return
-	}
-	{
-		var zb0006 uint64
-		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = Time(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Plan")
+			err = msgp.WrapError(err, "Owners")
 			return
 		}
-		z.Plan = PlanID(zb0006)
+		if zb0004 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
+			return
+		}
+		for za0001 := range z.Owners {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owners", za0001)
+					return
+				}
+				z.Owners[za0001] = ServerID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Loan, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loan")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Closed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Closed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Periodic, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Periodic")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Back, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Back")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			z.Plan = PlanID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2201,23 +2363,34 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Bucket.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Bucket.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Right")
+			err = msgp.WrapError(err, "Bucket")
 			return
 		}
-		z.Right = Right(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Right")
+				return
+			}
+			z.Right = Right(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2258,55 +2431,69 @@ func (z *Handover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Span.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	if zb0002 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0002}
-		return
-	}
-	for za0001 := range z.From {
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From", za0001)
-				return
-			}
-			z.From[za0001] = ServerID(zb0003)
+	for zb0001 > 0 {
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	if zb0004 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
-		return
-	}
-	for za0002 := range z.To {
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0002 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0002}
+			return
+		}
+		for za0001 := range z.From {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From", za0001)
+					return
+				}
+				z.From[za0001] = ServerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0004 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
+			return
+		}
+		for za0002 := range z.To {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To", za0002)
+					return
+				}
+				z.To[za0002] = ServerID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "To", za0002)
+				err = msgp.WrapError(err)
 				return
 			}
-			z.To[za0002] = ServerID(zb0005)
 		}
 	}
 	o = bts
@@ -2377,92 +2564,134 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID", "Born")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.ID.Born = Version(zb0003)
-	}
-	z.ID.Token, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID", "Token")
-		return
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	{
-		var zb0004 int64
-		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Created")
-			return
-		}
-		z.Created = Time(zb0004)
-	}
-	z.Admin, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Admin")
-		return
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Grants")
-		return
-	}
-	if zb0005 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Grants) >= int(zb0005) {
-		z.Grants = (z.Grants)[:zb0005]
-	} else {
-		z.Grants = make([]Grant, zb0005)
-	}
-	for za0001 := range z.Grants {
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grants", za0001)
-			return
-		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-			return
-		}
-		bts, err = z.Grants[za0001].Bucket.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grants", za0001, "Bucket")
-			return
-		}
-		{
-			var zb0007 uint8
-			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+		for zb0002 > 0 {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID", "Born")
+					return
+				}
+				z.ID.Born = Version(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.ID.Token, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Grants", za0001, "Right")
+				err = msgp.WrapError(err, "ID", "Token")
 				return
 			}
-			z.Grants[za0001].Right = Right(zb0007)
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created")
+				return
+			}
+			z.Created = Time(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Admin, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Admin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Grants) >= int(zb0005) {
+			z.Grants = (z.Grants)[:zb0005]
+		} else {
+			z.Grants = make([]Grant, zb0005)
+		}
+		for za0001 := range z.Grants {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants", za0001)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Grants[za0001].Bucket.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants", za0001, "Bucket")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				{
+					var zb0007 uint8
+					zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Grants", za0001, "Right")
+						return
+					}
+					z.Grants[za0001].Right = Right(zb0007)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -2496,23 +2725,34 @@ func (z *KeyID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Born")
+				return
+			}
+			z.Born = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Token, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Born")
+			err = msgp.WrapError(err, "Token")
 			return
 		}
-		z.Born = Version(zb0002)
-	}
-	z.Token, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3058,58 +3298,78 @@ func (z *Planned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Plan")
-			return
-		}
-		z.Plan = PlanID(zb0002)
-	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
-		}
-		z.Start = Time(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Owners")
-		return
-	}
-	if zb0004 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
-		return
-	}
-	for za0001 := range z.Owners {
+	for zb0001 > 0 {
 		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Owners", za0001)
+				err = msgp.WrapError(err, "Plan")
 				return
 			}
-			z.Owners[za0001] = ServerID(zb0005)
+			z.Plan = PlanID(zb0002)
 		}
-	}
-	z.Loan, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loan")
-		return
-	}
-	z.Back, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Back")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = Time(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owners")
+			return
+		}
+		if zb0004 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
+			return
+		}
+		for za0001 := range z.Owners {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owners", za0001)
+					return
+				}
+				z.Owners[za0001] = ServerID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Loan, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loan")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Back, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Back")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3143,23 +3403,34 @@ func (z *Planning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+			z.Route = RouteID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Planned.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Route")
+			err = msgp.WrapError(err, "Planned")
 			return
 		}
-		z.Route = RouteID(zb0002)
-	}
-	bts, err = z.Planned.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Planned")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3193,23 +3464,34 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+			z.Route = RouteID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Window.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Route")
+			err = msgp.WrapError(err, "Window")
 			return
 		}
-		z.Route = RouteID(zb0002)
-	}
-	bts, err = z.Window.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Window")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3239,19 +3521,30 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
+	for zb0001 > 0 {
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3288,34 +3581,56 @@ func (z *QuotaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Bucket.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quota")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quota", "Bytes")
-		return
-	}
-	z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quota", "Files")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Bucket.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quota")
+			return
+		}
+		for zb0002 > 0 {
+			z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota", "Bytes")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota", "Files")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3747,23 +4062,34 @@ func (z *RouteRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.From, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "From")
 			return
 		}
-		z.ID = RouteID(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = RouteID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4750,36 +5076,50 @@ func (z *Unplanning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Route")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+			z.Route = RouteID(zb0002)
 		}
-		z.Route = RouteID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Plan")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Plan = PlanID(zb0003)
-	}
-	{
-		var zb0004 int64
-		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			z.Plan = PlanID(zb0003)
 		}
-		z.Start = Time(zb0004)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = Time(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4910,27 +5250,38 @@ func (z *Vouch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Server")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Server")
+				return
+			}
+			z.Server = ServerID(zb0002)
 		}
-		z.Server = ServerID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Boot")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Boot = Version(zb0003)
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Boot")
+				return
+			}
+			z.Boot = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4960,27 +5311,38 @@ func (z *Vouching) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Route")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+			z.Route = RouteID(zb0002)
 		}
-		z.Route = RouteID(zb0002)
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Server")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Server = ServerID(zb0003)
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Server")
+				return
+			}
+			z.Server = ServerID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -5028,99 +5390,134 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	bts, err = z.Num.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Num")
-		return
-	}
-	{
-		var zb0002 int64
-		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Num.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Start")
+			err = msgp.WrapError(err, "Num")
 			return
 		}
-		z.Start = Time(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Owners")
-		return
-	}
-	if zb0003 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0003}
-		return
-	}
-	for za0001 := range z.Owners {
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Owners", za0001)
+				err = msgp.WrapError(err, "Start")
 				return
 			}
-			z.Owners[za0001] = ServerID(zb0004)
+			z.Start = Time(zb0002)
 		}
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "FixedAt")
+			err = msgp.WrapError(err, "Owners")
 			return
 		}
-		z.FixedAt = Version(zb0005)
-	}
-	z.Loan, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loan")
-		return
-	}
-	z.Closed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Closed")
-		return
-	}
-	z.Periodic, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Periodic")
-		return
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WrittenOff")
-		return
-	}
-	if zb0006 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0006}
-		return
-	}
-	for za0002 := range z.WrittenOff {
-		z.WrittenOff[za0002], bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "WrittenOff", za0002)
+		if zb0003 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0003}
 			return
 		}
-	}
-	z.Back, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Back")
-		return
-	}
-	{
-		var zb0007 uint64
-		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		for za0001 := range z.Owners {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owners", za0001)
+					return
+				}
+				z.Owners[za0001] = ServerID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FixedAt")
+				return
+			}
+			z.FixedAt = Version(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Loan, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Plan")
+			err = msgp.WrapError(err, "Loan")
 			return
 		}
-		z.Plan = PlanID(zb0007)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Closed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Closed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Periodic, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Periodic")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WrittenOff")
+			return
+		}
+		if zb0006 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0006}
+			return
+		}
+		for za0002 := range z.WrittenOff {
+			z.WrittenOff[za0002], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WrittenOff", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Back, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Back")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			z.Plan = PlanID(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -4,7 +4,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple Fix Progress Vouching Planning Unplanning
+//msgp:vartuple Fix Progress Vouching Planning Unplanning
 
 // Delta is one config change, of any size. Apply takes its parts in the order of the fields.
 type Delta struct {

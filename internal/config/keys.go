@@ -11,7 +11,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple KeyID Key Grant
+//msgp:vartuple KeyID Key Grant
 
 // The bounds on access keys.
 const (

@@ -9,7 +9,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple Handover
+//msgp:vartuple Handover
 
 // PlanID names an operator's order, which plans windows for any number of routes.
 type PlanID uint64

@@ -6,7 +6,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple Quota QuotaChange CORSRule CORSChange
+//msgp:vartuple Quota QuotaChange CORSRule CORSChange
 
 // Quota limits what a bucket holds. Zero is no limit.
 type Quota struct{ Bytes, Files int64 }

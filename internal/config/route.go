@@ -6,7 +6,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple Window Planned Vouch RouteRef
+//msgp:vartuple Window Planned Vouch RouteRef
 
 // RouteID names a route. An id is never reused.
 type RouteID uint64

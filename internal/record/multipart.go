@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-//msgp:tuple Manifest Part
+//msgp:vartuple Manifest Part
 
 // UploadID names a multipart upload: the time of its creation, so that a key's uploads list in order, and 8 random bytes.
 type UploadID [16]byte

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:16384 maps:64"
-//msgp:tuple Key Version Header Blob Meta Record Entry Digest Position Span
+//msgp:vartuple Key Version Header Blob Meta Record Entry Digest Position Span
 
 // BucketID names a bucket. An id is never reused, so a new bucket never sees an old one's records.
 type BucketID uint64

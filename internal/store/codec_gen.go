@@ -41,34 +41,54 @@ func (z *blobRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Tag.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tag")
-		return
-	}
-	z.Chunks, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunks")
-		return
-	}
-	z.Loose, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loose")
-		return
-	}
-	bts, err = z.NamedBy.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NamedBy")
-		return
-	}
-	bts, err = z.Since.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Tag.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Chunks, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Loose, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loose")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.NamedBy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamedBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -101,14 +121,22 @@ func (z *changeRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	bts, err = z.Digest.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Digest")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Digest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -156,29 +184,46 @@ func (z *entryRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Record.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
-	}
-	bts, err = z.Promise.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Promise")
-		return
-	}
-	bts, err = z.Seq.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
-	}
-	bts, err = z.Body.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Body")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Promise.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Promise")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seq.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Body.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Body")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -216,19 +261,30 @@ func (z *epochEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Epoch.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	bts, err = z.End.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "End")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.End.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -281,19 +337,30 @@ func (z *epochsRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, zb0001)
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		bts, err = (*z)[zb0001].Epoch.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001, "Epoch")
-			return
-		}
-		bts, err = (*z)[zb0001].End.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001, "End")
-			return
+		for zb0003 > 0 {
+			bts, err = (*z)[zb0001].Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "Epoch")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = (*z)[zb0001].End.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "End")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 	}
 	o = bts
@@ -335,19 +402,30 @@ func (z *forgetOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Floor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -430,146 +508,200 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.Clock, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clock")
-		return
-	}
-	bts, err = z.Epoch.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Void")
-		return
-	}
-	if cap(z.Void) >= int(zb0002) {
-		z.Void = (z.Void)[:zb0002]
-	} else {
-		z.Void = make([]record.Span, zb0002)
-	}
-	for za0001 := range z.Void {
-		bts, err = z.Void[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Clock, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Void", za0001)
+			err = msgp.WrapError(err, "Clock")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Values")
-		return
-	}
-	if cap(z.Values) >= int(zb0003) {
-		z.Values = (z.Values)[:zb0003]
-	} else {
-		z.Values = make([]valueOp, zb0003)
-	}
-	for za0002 := range z.Values {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0002)
+			err = msgp.WrapError(err, "Epoch")
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Values[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0002, "Name")
+			err = msgp.WrapError(err, "Void")
 			return
 		}
-		z.Values[za0002].Data, bts, err = msgp.ReadBytesBytes(bts, z.Values[za0002].Data)
+		if cap(z.Void) >= int(zb0002) {
+			z.Void = (z.Void)[:zb0002]
+		} else {
+			z.Void = make([]record.Span, zb0002)
+		}
+		for za0001 := range z.Void {
+			bts, err = z.Void[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Void", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0002, "Data")
+			err = msgp.WrapError(err, "Values")
 			return
 		}
-		z.Values[za0002].Delete, bts, err = msgp.ReadBoolBytes(bts)
+		if cap(z.Values) >= int(zb0003) {
+			z.Values = (z.Values)[:zb0003]
+		} else {
+			z.Values = make([]valueOp, zb0003)
+		}
+		for za0002 := range z.Values {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Values", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Values[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0002, "Name")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Values[za0002].Data, bts, err = msgp.ReadBytesBytes(bts, z.Values[za0002].Data)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0002, "Data")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Values[za0002].Delete, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0002, "Delete")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0002, "Delete")
+			err = msgp.WrapError(err, "Entries")
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
-	if cap(z.Entries) >= int(zb0005) {
-		z.Entries = (z.Entries)[:zb0005]
-	} else {
-		z.Entries = make([]record.Entry, zb0005)
-	}
-	for za0003 := range z.Entries {
-		bts, err = z.Entries[za0003].UnmarshalMsg(bts)
+		if cap(z.Entries) >= int(zb0005) {
+			z.Entries = (z.Entries)[:zb0005]
+		} else {
+			z.Entries = make([]record.Entry, zb0005)
+		}
+		for za0003 := range z.Entries {
+			bts, err = z.Entries[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Commit, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0003)
+			err = msgp.WrapError(err, "Commit")
 			return
 		}
-	}
-	z.Commit, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Commit")
-		return
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bodies")
-		return
-	}
-	if cap(z.Bodies) >= int(zb0006) {
-		z.Bodies = (z.Bodies)[:zb0006]
-	} else {
-		z.Bodies = make([]place, zb0006)
-	}
-	for za0004 := range z.Bodies {
-		bts, err = z.Bodies[za0004].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0004)
+			err = msgp.WrapError(err, "Bodies")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if cap(z.Bodies) >= int(zb0006) {
+			z.Bodies = (z.Bodies)[:zb0006]
+		} else {
+			z.Bodies = make([]place, zb0006)
 		}
-		z.Forget = nil
-	} else {
-		if z.Forget == nil {
-			z.Forget = new(forgetOp)
+		for za0004 := range z.Bodies {
+			bts, err = z.Bodies[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bodies", za0004)
+				return
+			}
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Forget")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		if zb0007 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Forget = nil
+		} else {
+			if z.Forget == nil {
+				z.Forget = new(forgetOp)
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forget")
+				return
+			}
+			for zb0007 > 0 {
+				bts, err = z.Forget.Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forget", "Key")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				bts, err = z.Forget.Floor.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forget", "Floor")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		bts, err = z.Forget.Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Forget", "Key")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Forget.Floor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Forget", "Floor")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -656,19 +788,30 @@ func (z *litterRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Floor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	bts, err = z.Seq.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seq.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -702,19 +845,30 @@ func (z *markRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Head.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Head")
-		return
-	}
-	z.Changes, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Changes")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Head.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Changes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -793,48 +947,74 @@ func (z *pieceOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = pieceKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Kind")
+			err = msgp.WrapError(err, "Key")
 			return
 		}
-		z.Kind = pieceKind(zb0002)
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Blob.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	bts, err = z.Tag.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tag")
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sum")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Blob.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Tag.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -866,37 +1046,54 @@ func (z *place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lane")
+				return
+			}
+			z.Lane = laneID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pos")
+				return
+			}
+			z.Pos = seglog.Pos(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Len, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Lane")
+			err = msgp.WrapError(err, "Len")
 			return
 		}
-		z.Lane = laneID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pos")
+			err = msgp.WrapError(err, "Sum")
 			return
 		}
-		z.Pos = seglog.Pos(zb0003)
-	}
-	z.Len, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Len")
-		return
-	}
-	z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sum")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -927,24 +1124,38 @@ func (z *segmentRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
-	}
-	z.Live, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Live")
-		return
-	}
-	z.Written, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Written")
-		return
+	for zb0001 > 0 {
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Live, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Live")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Written, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Written")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -974,19 +1185,30 @@ func (z *sizeRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
+	for zb0001 > 0 {
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1031,55 +1253,78 @@ func (z *stateRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	if zb0002 != uint32(laneCount) {
-		err = msgp.ArrayError{Wanted: uint32(laneCount), Got: zb0002}
-		return
-	}
-	for za0001 := range z.Applied {
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0002 != uint32(laneCount) {
+			err = msgp.ArrayError{Wanted: uint32(laneCount), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Applied {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Applied", za0001)
+					return
+				}
+				z.Applied[za0001] = seglog.Pos(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Head.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Trimmed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trimmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Clock, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tick, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tick")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Changes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Applied", za0001)
+				err = msgp.WrapError(err)
 				return
 			}
-			z.Applied[za0001] = seglog.Pos(zb0003)
 		}
-	}
-	bts, err = z.Head.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Head")
-		return
-	}
-	bts, err = z.Trimmed.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Trimmed")
-		return
-	}
-	z.Clock, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clock")
-		return
-	}
-	z.Tick, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tick")
-		return
-	}
-	z.Changes, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Changes")
-		return
 	}
 	o = bts
 	return
@@ -1110,24 +1355,38 @@ func (z *valueOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	z.Delete, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Delete")
-		return
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Delete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1165,19 +1424,30 @@ func (z *voidRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Span.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	bts, err = z.Seq.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seq.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1210,14 +1480,22 @@ func (z *wantRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	bts, err = z.Since.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

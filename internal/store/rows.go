@@ -8,8 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:tuple journalOp valueOp forgetOp pieceOp stateRow epochEnd entryRow place blobRow changeRow markRow litterRow
-//msgp:tuple wantRow segmentRow voidRow sizeRow
+//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow epochEnd entryRow place blobRow changeRow markRow litterRow
+//msgp:vartuple wantRow segmentRow voidRow sizeRow
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
 
 // format is the version of everything in this file and in keys.go.

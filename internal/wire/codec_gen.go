@@ -279,38 +279,58 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	bts, err = z.Quota.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Quota")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Certainty")
+			err = msgp.WrapError(err, "Name")
 			return
 		}
-		z.Certainty = Certainty(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Quota.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quota")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Certainty")
+				return
+			}
+			z.Certainty = Certainty(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -377,24 +397,38 @@ func (z *Chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Blob.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Blob.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -557,24 +591,38 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Under.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Under")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Record.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Under.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Under")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -837,24 +885,38 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Log.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Log")
-		return
-	}
-	z.Partial, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Partial")
-		return
-	}
-	z.Rest, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rest")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Log.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Partial, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rest, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -897,44 +959,72 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Chunk.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Key")
-		return
-	}
-	bts, err = z.Chunk.Blob.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Blob")
-		return
-	}
-	z.Chunk.Index, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Index")
-		return
-	}
-	z.From, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.To, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Chunk.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chunk", "Key")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Chunk.Blob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chunk", "Blob")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Chunk.Index, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chunk", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.To, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -985,65 +1075,96 @@ func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Bucket.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Share")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Routes")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Routes) >= int(zb0002) {
-		z.Routes = (z.Routes)[:zb0002]
-	} else {
-		z.Routes = make([]Reach, zb0002)
-	}
-	for za0001 := range z.Routes {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Bucket.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Routes", za0001)
+			err = msgp.WrapError(err, "Bucket")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
 			return
 		}
-		bts, err = z.Routes[za0001].Route.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Routes", za0001, "Route")
+			err = msgp.WrapError(err, "Bytes")
 			return
 		}
-		bts, err = z.Routes[za0001].Window.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Routes", za0001, "Window")
+			err = msgp.WrapError(err, "Share")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Routes) >= int(zb0002) {
+			z.Routes = (z.Routes)[:zb0002]
+		} else {
+			z.Routes = make([]Reach, zb0002)
+		}
+		for za0001 := range z.Routes {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routes", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Routes[za0001].Route.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Routes", za0001, "Route")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Routes[za0001].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Routes", za0001, "Window")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1755,29 +1876,46 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Under.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Under")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.Inline, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Inline")
-		return
-	}
-	bts, err = z.Ballot.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ballot")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Under.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Under")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Inline, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1815,19 +1953,30 @@ func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Route.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Route")
-		return
-	}
-	bts, err = z.Window.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Window")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Window.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2839,24 +2988,38 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Progress", za0001)
 					return
 				}
-				if zb0003 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-					return
-				}
-				bts, err = z.Progress[za0001].Route.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Progress", za0001, "Route")
-					return
-				}
-				bts, err = z.Progress[za0001].Pulled.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Progress", za0001, "Pulled")
-					return
-				}
-				bts, err = z.Progress[za0001].Finished.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Progress", za0001, "Finished")
-					return
+				for zb0003 > 0 {
+					bts, err = z.Progress[za0001].Route.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Progress", za0001, "Route")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Progress[za0001].Pulled.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Progress", za0001, "Pulled")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Progress[za0001].Finished.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Progress", za0001, "Finished")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Clock":
@@ -3570,24 +3733,38 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Commit")
 					return
 				}
-				if zb0002 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-					return
-				}
-				bts, err = z.Commit.Under.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Commit", "Under")
-					return
-				}
-				bts, err = z.Commit.Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Commit", "Key")
-					return
-				}
-				bts, err = z.Commit.Record.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Commit", "Record")
-					return
+				for zb0002 > 0 {
+					bts, err = z.Commit.Under.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Commit", "Under")
+						return
+					}
+					if zb0002--; zb0002 == 0 {
+						break
+					}
+					bts, err = z.Commit.Key.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Commit", "Key")
+						return
+					}
+					if zb0002--; zb0002 == 0 {
+						break
+					}
+					bts, err = z.Commit.Record.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Commit", "Record")
+						return
+					}
+					if zb0002--; zb0002 == 0 {
+						break
+					}
+					for ; zb0002 > 0; zb0002-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "l":
@@ -4317,29 +4494,46 @@ func (z *RouteLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Route.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Route")
-		return
-	}
-	z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Ops, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ops")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Ops, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ops")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4382,24 +4576,38 @@ func (z *RouteProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Route.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Route")
-		return
-	}
-	bts, err = z.Pulled.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pulled")
-		return
-	}
-	bts, err = z.Finished.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Finished")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Pulled.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pulled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Finished.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4663,39 +4871,64 @@ func (z *ScanRoute) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Under.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Under")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Cursor.Log.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Log")
-		return
-	}
-	z.Cursor.Partial, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Partial")
-		return
-	}
-	z.Cursor.Rest, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Rest")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Under.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Under")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Cursor.Log.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Log")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Cursor.Partial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Partial")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Cursor.Rest, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Rest")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4744,58 +4977,92 @@ func (z *ScanVerdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fence.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Status")
+			err = msgp.WrapError(err, "Fence")
 			return
 		}
-		z.Status = Status(zb0002)
-	}
-	bts, err = z.Fence.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	bts, err = z.Since.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
-	}
-	if zb0003 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-		return
-	}
-	bts, err = z.Cursor.Log.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Log")
-		return
-	}
-	z.Cursor.Partial, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Partial")
-		return
-	}
-	z.Cursor.Rest, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Rest")
-		return
-	}
-	z.Done, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Done")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = z.Cursor.Log.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Log")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Cursor.Partial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Partial")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Cursor.Rest, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Rest")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Done, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Done")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4844,38 +5111,58 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Server.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Server")
-		return
-	}
-	bts, err = z.Boot.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Boot")
-		return
-	}
-	bts, err = z.Config.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Config")
-		return
-	}
-	bts, err = z.Log.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Log")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Server.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Strain")
+			err = msgp.WrapError(err, "Server")
 			return
 		}
-		z.Strain = pace.Strain(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Boot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Config.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Config")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Log.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strain")
+				return
+			}
+			z.Strain = pace.Strain(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4921,39 +5208,64 @@ func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Chunk.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Key")
-		return
-	}
-	bts, err = z.Chunk.Blob.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Blob")
-		return
-	}
-	z.Chunk.Index, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Index")
-		return
-	}
-	bts, err = z.Tag.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tag")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Chunk.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chunk", "Key")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Chunk.Blob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chunk", "Blob")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Chunk.Index, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chunk", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Tag.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -5179,34 +5491,54 @@ func (z *Under) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Route.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Route")
-		return
-	}
-	bts, err = z.Window.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Window")
-		return
-	}
-	bts, err = z.FixedAt.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FixedAt")
-		return
-	}
-	bts, err = z.Floor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	bts, err = z.Config.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Config")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Window.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.FixedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FixedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Config.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Config")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -7,7 +7,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple RouteProgress RouteLoad
+//msgp:vartuple RouteProgress RouteLoad
 
 // Watch asks for what follows the sender's config, waiting up to Wait for a change.
 // The answer is Conflict if the receiver's config does not extend the sender's.

@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple Under Query Commit Stage Fetch ScanRoute ScanVerdict
+//msgp:vartuple Under Query Commit Stage Fetch ScanRoute ScanVerdict
 
 // Under heads every query, commit and scan: the window that it runs under, and the floor that it knew when it began.
 type Under struct {
@@ -61,7 +61,7 @@ type Chunk struct {
 	Index uint32
 }
 
-//msgp:tuple Chunk
+//msgp:vartuple Chunk
 
 // Stage asks a server to sync the Payload as a chunk, and to raise its blob's tag.
 type Stage struct {
@@ -108,7 +108,7 @@ type Cursor struct {
 	Rest    string
 }
 
-//msgp:tuple Cursor
+//msgp:vartuple Cursor
 
 // ScanReply is one page of a scan.
 type ScanReply struct {

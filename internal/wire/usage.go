@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:tuple Held Reach BucketUsage
+//msgp:vartuple Held Reach BucketUsage
 
 // Measure asks a server what it holds of some buckets. The reply has a Held for each that it can speak for.
 type Measure struct{ Buckets []record.BucketID }

@@ -15,7 +15,7 @@ import (
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:134217728 maps:64"
 //msgp:ignore Handler Network
-//msgp:tuple Sender
+//msgp:vartuple Sender
 //msgp:replace pace.Strain with:uint8
 
 // Protocol is the version of these messages. Peers exchange it when they connect.
