@@ -34,7 +34,10 @@ func (m *Member) Handle(req *wire.Request) *wire.Reply {
 			return &wire.Reply{Version: c.Version, Witness: m.roster.witness(c.Server(req.Witness.Server))}
 		})
 	case req.Latest != nil:
-		return m.read(func(c *config.Config) *wire.Reply { return &wire.Reply{Version: c.Version} })
+		return m.read(func(c *config.Config) *wire.Reply {
+			now := t.time.read()
+			return &wire.Reply{Version: c.Version, Time: &now}
+		})
 	case req.Register != nil:
 		return t.requests.submit(func(d *draft) *wire.Reply { return d.register(req.Register) })
 	case req.Bucket != nil:
@@ -70,7 +73,12 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 	m.roster.hear(from, report)
 	t.progress.credit(c, from.Server, report.Progress)
 	t.loads.credit(c, from.Server, report.Loads, m.rt.Elapsed())
-	return &wire.Reply{Version: c.Version, Report: &wire.ReportReply{Term: t.id}}
+	// A server's first report may have been a long time in finding this member, and its clocks would look slow.
+	if report.Term == t.id {
+		t.time.hear(from.Server, report)
+	}
+	now := t.time.read()
+	return &wire.Reply{Version: c.Version, Report: &wire.ReportReply{Term: t.id}, Time: &now}
 }
 
 func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply {

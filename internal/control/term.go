@@ -21,7 +21,7 @@ const (
 
 type routeSet map[config.RouteID]struct{}
 
-// term is one member's spell as the controller. Handlers use id, requests, progress, loads and health.
+// term is one member's spell as the controller. Handlers use id, requests, progress, loads, time and health.
 // All else belongs to the member's task.
 type term struct {
 	member   *Member
@@ -29,6 +29,7 @@ type term struct {
 	requests *queue
 	progress *progress
 	loads    *loads
+	time     *timekeeper
 	health   atomic.Pointer[healths] // as of the last round
 
 	began, polled, chored time.Duration
@@ -72,6 +73,7 @@ func newTerm(m *Member) *term {
 		requests: &queue{rt: m.rt, wake: m.wake},
 		progress: &progress{tallies: map[config.RouteID][]tally{}, news: routeSet{}},
 		loads:    &loads{readings: map[config.RouteID][]reading{}, outgrown: map[config.RouteID]time.Duration{}},
+		time:     newTimekeeper(m.rt),
 		servers:  make([]serverState, 1), routes: map[config.RouteID]routeState{}, pending: map[config.PlanID]int{},
 		dirty: routeSet{}, byClock: newAgenda[config.Time](), byElapsed: newAgenda[time.Duration](),
 	}

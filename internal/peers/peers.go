@@ -38,6 +38,7 @@ type Options struct {
 	Head    func() record.Position
 	Local   wire.Handler
 	Pacer   *pace.Pacer
+	Clock   *ClusterClock
 	// Behind is told of a server whose config is newer. It must not block.
 	Behind func(config.Version, config.ServerID)
 }

@@ -76,10 +76,12 @@ func (s *Server) tryToRegister(boot config.Boot) (*config.Server, error) {
 
 // askController returns a config that shows what the controller did.
 func (s *Server) askController(req *wire.Request) (*config.Config, error) {
+	asked := s.Runtime.Elapsed()
 	reply, err := s.control.Call(req, controlAttempt, controlAttempt)
 	if err != nil {
 		return nil, err
 	}
+	s.clock.Hear(reply.Time, asked)
 	if reply.Status != wire.OK {
 		return nil, fmt.Errorf("the controller answered: %v %s", reply.Status, reply.Problem)
 	}

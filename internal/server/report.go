@@ -19,6 +19,7 @@ const (
 // report sends heartbeats and progress to the controller.
 func (s *Server) report(r *running, progressed env.Signal) {
 	var term uint64
+	var unanswered int
 	measured, allLoads := s.Runtime.Elapsed(), true
 	for all := true; s.tasks.Sleep(reportGap); {
 		progress, err := r.owner.Progress(all)
@@ -27,7 +28,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			all = true
 			continue
 		}
-		report := &wire.Report{Term: term, Progress: progress, Clock: config.TimeOf(s.Runtime.Now())}
+		report := &wire.Report{Term: term, Progress: progress}
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
 			report.Loads = r.owner.Loads(now-measured, allLoads)
@@ -37,12 +38,20 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		if s.Traffic != nil {
 			report.Traffic = s.Traffic()
 		}
+		asked := s.Runtime.Elapsed()
+		report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()
 		reply, err := s.control.Call(&wire.Request{From: r.peers.Sender(), Report: report}, reportTimeout, reportTimeout)
 		if err != nil || reply.Report == nil {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy
-		} else if all, term = reply.Report.Term != term, reply.Report.Term; all {
+			s.askTime(r.peers.Self, unanswered, func() {})
+			unanswered++
+			progressed.Wait(reportEvery - reportGap)
 			continue
 		}
-		progressed.Wait(reportEvery - reportGap)
+		s.clock.Hear(reply.Time, asked)
+		all, term = reply.Report.Term != term, reply.Report.Term
+		if !all {
+			progressed.Wait(reportEvery - reportGap)
+		}
 	}
 }

@@ -55,6 +55,7 @@ type Server struct {
 	tasks    *env.Group
 	control  *wire.ControlPlane
 	follower *follower
+	clock    *peers.ClusterClock
 	// loadErr is why the stored config could not be read. Boot reports it.
 	loadErr error
 	// running is nil until the boot is registered and applied. Until then the server answers only Watch (rule 8).
@@ -74,6 +75,7 @@ type running struct {
 func New(o Options) *Server {
 	o.ScanPage = cmp.Or(o.ScanPage, defaultScanPage)
 	s := &Server{Options: o, tasks: env.NewGroup(o.Runtime), control: wire.NewControlPlane(o.Runtime, o.Network, o.Controls)}
+	s.clock = peers.NewClusterClock(o.Runtime)
 	s.follower, s.loadErr = newFollower(o, s.tasks, s.configChanged)
 	return s
 }
@@ -89,11 +91,12 @@ func (s *Server) Boot() error {
 	if err != nil {
 		return err
 	}
+	s.learnTime(self.ID)
 	feed, reporter := s.follower.feed, s.tasks.NewSignal()
 	r := &running{changed: handover.NewChanges(s.tasks)}
 	r.peers = peers.New(peers.Options{
 		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
-		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Behind: s.follower.behind,
+		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
@@ -188,6 +191,9 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.coord.Tally(req.Tally)
 	case req.Ping != nil:
 		return r.handover.Pinged(req.From.Server, req.Ping)
+	case req.AskTime != nil:
+		now := r.peers.Clock.Read()
+		return &wire.Reply{Time: &now}
 	case req.Witness != nil:
 		seen := r.peers.Furthest(req.Witness.Server)
 		return &wire.Reply{Witness: &seen}

@@ -81,6 +81,55 @@ func (z Admin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z AskTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 0
+	_ = z
+	o = append(o, 0x80)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AskTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AskTime) Msgsize() (s int) {
+	s = 1
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z BucketAction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -437,6 +486,75 @@ func (z *Chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Chunk) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClusterTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Now"
+	o = append(o, 0x82, 0xa3, 0x4e, 0x6f, 0x77)
+	o, err = z.Now.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
+	}
+	// string "Era"
+	o = append(o, 0xa3, 0x45, 0x72, 0x61)
+	o = msgp.AppendUint64(o, z.Era)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClusterTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Now":
+			bts, err = z.Now.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Now")
+				return
+			}
+		case "Era":
+			z.Era, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Era")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClusterTime) Msgsize() (s int) {
+	s = 1 + 4 + z.Now.Msgsize() + 4 + msgp.Uint64Size
 	return
 }
 
@@ -2065,8 +2183,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -2127,6 +2245,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Time == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2329,6 +2451,25 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				for za0005 := range z.Cover.Routes {
 					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0005]))
 				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Time"
+			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+			if z.Time == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Now"
+				o = append(o, 0x82, 0xa3, 0x4e, 0x6f, 0x77)
+				o, err = z.Time.Now.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Time", "Now")
+					return
+				}
+				// string "Era"
+				o = append(o, 0xa3, 0x45, 0x72, 0x61)
+				o = msgp.AppendUint64(o, z.Time.Era)
 			}
 		}
 	}
@@ -2794,6 +2935,56 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Time":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Time = nil
+			} else {
+				if z.Time == nil {
+					z.Time = new(ClusterTime)
+				}
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Time")
+					return
+				}
+				if zb0015 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0015 > 0 {
+					zb0015--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Time")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Now":
+						bts, err = z.Time.Now.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Time", "Now")
+							return
+						}
+					case "Era":
+						z.Time.Era, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Time", "Era")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Time")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2860,15 +3051,21 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize + (len(z.Cover.Routes) * (msgp.Uint8Size))
 	}
+	s += 5
+	if z.Time == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 4 + z.Time.Now.Msgsize() + 4 + msgp.Uint64Size
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Term"
-	o = append(o, 0x86, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = append(o, 0x87, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 	o = msgp.AppendUint64(o, z.Term)
 	// string "Progress"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
@@ -2899,6 +3096,19 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clock")
 		return
 	}
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	// map header, size 2
+	// string "Now"
+	o = append(o, 0x82, 0xa3, 0x4e, 0x6f, 0x77)
+	o, err = z.Time.Now.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Time", "Now")
+		return
+	}
+	// string "Era"
+	o = append(o, 0xa3, 0x45, 0x72, 0x61)
+	o = msgp.AppendUint64(o, z.Time.Era)
 	// string "Usage"
 	o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 	// map header, size 2
@@ -3028,11 +3238,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Clock")
 				return
 			}
-		case "Usage":
+		case "Time":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Usage")
+				err = msgp.WrapError(err, "Time")
 				return
 			}
 			if zb0004 > zf88ce922limitMaps {
@@ -3041,6 +3251,45 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			for zb0004 > 0 {
 				zb0004--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Time")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Now":
+					bts, err = z.Time.Now.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Time", "Now")
+						return
+					}
+				case "Era":
+					z.Time.Era, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Time", "Era")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Time")
+						return
+					}
+				}
+			}
+		case "Usage":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Usage")
+				return
+			}
+			if zb0005 > zf88ce922limitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			for zb0005 > 0 {
+				zb0005--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Usage")
@@ -3078,18 +3327,18 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Traffic == nil {
 					z.Traffic = new(Traffic)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Traffic")
 					return
 				}
-				if zb0005 > zf88ce922limitMaps {
+				if zb0006 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Traffic")
@@ -3097,14 +3346,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Waits":
-						var zb0006 uint32
-						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Traffic", "Waits")
 							return
 						}
-						if zb0006 != uint32(waitClasses) {
-							err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0006}
+						if zb0007 != uint32(waitClasses) {
+							err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0007}
 							return
 						}
 						for za0002 := range z.Traffic.Waits {
@@ -3130,20 +3379,20 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Loads":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Loads")
 				return
 			}
-			if zb0007 > zf88ce922limitArrays {
+			if zb0008 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Loads) >= int(zb0007) {
-				z.Loads = (z.Loads)[:zb0007]
+			if cap(z.Loads) >= int(zb0008) {
+				z.Loads = (z.Loads)[:zb0008]
 			} else {
-				z.Loads = make([]RouteLoad, zb0007)
+				z.Loads = make([]RouteLoad, zb0008)
 			}
 			for za0003 := range z.Loads {
 				bts, err = z.Loads[za0003].UnmarshalMsg(bts)
@@ -3170,7 +3419,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Progress {
 		s += 1 + z.Progress[za0001].Route.Msgsize() + z.Progress[za0001].Pulled.Msgsize() + z.Progress[za0001].Finished.Msgsize()
 	}
-	s += 6 + z.Clock.Msgsize() + 6 + 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 8
+	s += 6 + z.Clock.Msgsize() + 5 + 1 + 4 + z.Time.Now.Msgsize() + 4 + msgp.Uint64Size + 6 + 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 8
 	if z.Traffic == nil {
 		s += msgp.NilSize
 	} else {
@@ -3243,8 +3492,8 @@ func (z ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -3298,33 +3547,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Watch == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Register == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Report == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Bucket == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Latest == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Admin == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3545,6 +3798,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "AskTime"
+			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
+			if z.AskTime == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 0
+				_ = z.AskTime
+				o = append(o, 0x80)
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -3570,7 +3834,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -3586,7 +3850,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -3609,7 +3873,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -3622,7 +3886,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -3635,7 +3899,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -3646,7 +3910,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -4058,6 +4322,44 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "AskTime":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.AskTime = nil
+			} else {
+				if z.AskTime == nil {
+					z.AskTime = new(AskTime)
+				}
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AskTime")
+					return
+				}
+				if zb0007 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AskTime")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AskTime")
+							return
+						}
+					}
+				}
+			}
 		case "Watch":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4069,18 +4371,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0007 > zf88ce922limitMaps {
+				if zb0008 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -4125,18 +4427,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0008 > zf88ce922limitMaps {
+				if zb0009 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -4169,18 +4471,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0009 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -4253,18 +4555,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -4291,18 +4593,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -4424,6 +4726,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Cover.Msgsize()
+	}
+	s += 8
+	if z.AskTime == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1
 	}
 	s += 6
 	if z.Watch == nil {

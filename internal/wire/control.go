@@ -37,7 +37,8 @@ type Register struct {
 type Report struct {
 	Term     uint64
 	Progress []RouteProgress
-	Clock    config.Time
+	Clock    config.Time // its wall clock
+	Time     ClusterTime
 	Usage    Usage
 	Traffic  *Traffic // nil while it serves no requests
 	// Loads has the routes whose size or traffic has changed noticeably, or in a new Term all of them.

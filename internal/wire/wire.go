@@ -73,6 +73,7 @@ type Request struct {
 	Measure *Measure `msg:",omitempty"`
 	Tally   *Tally   `msg:",omitempty"`
 	Cover   *Cover   `msg:",omitempty"`
+	AskTime *AskTime `msg:",omitempty"`
 
 	// To a server or a control member.
 	Watch   *Watch   `msg:",omitempty"`
@@ -139,6 +140,7 @@ type Reply struct {
 	Held    []Held        `msg:",omitempty"`
 	Usage   []BucketUsage `msg:",omitempty"`
 	Cover   *CoverReply   `msg:",omitempty"`
+	Time    *ClusterTime  `msg:",omitempty"` // answers AskTime, Report and Latest
 
 	Payload []byte `msg:"-"`
 }

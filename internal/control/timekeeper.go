@@ -1,0 +1,146 @@
+package control
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/wire"
+)
+
+const (
+	// leastClocks is the fewest clocks that outvote a wrong one.
+	leastClocks = 3
+	// The time moves toward the median by at most slew every steerEvery, so that dates keep their order.
+	steerEvery = 250 * time.Millisecond
+	slew       = time.Millisecond
+	// It jumps to a median that has been more than jumpOver away jumpAfter times in a row. Reports that have waited
+	// out a pause of the controller look like slow clocks, but fresh ones replace them before that.
+	jumpOver  = 3 * time.Second
+	jumpAfter = 8
+)
+
+// timekeeper keeps the cluster's time for one term. It takes the time over from the servers, runs it on the monotonic
+// clock, and steers it toward the median of the servers' wall clocks. Servers copy it from the answers to their reports.
+//
+// It holds each clock as an origin: what that clock read when this process's monotonic clock read zero.
+type timekeeper struct {
+	rt    env.Runtime
+	began time.Duration
+
+	mu      sync.Mutex
+	origin  config.Time
+	era     uint64 // 0 until the time is set
+	clocks  map[config.ServerID]serverClocks
+	steered time.Duration
+	farOff  int // how many times in a row the median has been more than jumpOver away
+}
+
+// serverClocks is what a server last reported.
+type serverClocks struct {
+	heard         time.Duration
+	wall, cluster config.Time // origins
+	era           uint64
+}
+
+func newTimekeeper(rt env.Runtime) *timekeeper {
+	return &timekeeper{rt: rt, began: rt.Elapsed(), clocks: map[config.ServerID]serverClocks{}}
+}
+
+// read returns the cluster's time, or the best guess at it.
+func (k *timekeeper) read() wire.ClusterTime {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := k.rt.Elapsed()
+	if k.era == 0 {
+		k.origin = k.guess(now)
+	}
+	return wire.ClusterTime{Now: k.origin + config.Time(now), Era: k.era}
+}
+
+// hear takes a server's clocks from its report.
+func (k *timekeeper) hear(from config.ServerID, report *wire.Report) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := k.rt.Elapsed()
+	k.clocks[from] = serverClocks{
+		heard: now, wall: report.Clock - config.Time(now), cluster: report.Time.Now - config.Time(now), era: report.Time.Era,
+	}
+	switch {
+	case k.era == 0:
+		k.setOnceKnown(now)
+	case report.Time.Era > k.era:
+		k.era = report.Time.Era + 1 // or that server would never listen
+	case now-k.steered >= steerEvery:
+		k.steer(now)
+	}
+}
+
+// setOnceKnown starts an era when enough servers have been heard. If few are left, those that have a time will do.
+func (k *timekeeper) setOnceKnown(now time.Duration) {
+	era := k.latestEra()
+	if len(k.clocks) >= leastClocks || era != 0 && now-k.began >= silence {
+		k.origin, k.era = k.guess(now), era+1
+	}
+}
+
+func (k *timekeeper) latestEra() (era uint64) {
+	for _, c := range k.clocks {
+		era = max(era, c.era)
+	}
+	return era
+}
+
+// guess returns the origin of the time that the servers carry over from earlier terms. After a start of the whole
+// cluster they have none, and it goes by the wall clocks. This member's own only breaks a tie.
+func (k *timekeeper) guess(now time.Duration) config.Time {
+	own := config.TimeOf(k.rt.Now()) - config.Time(now)
+	var carried, walls []config.Time
+	era := k.latestEra()
+	for _, c := range k.clocks {
+		walls = append(walls, c.wall)
+		if era != 0 && c.era == era {
+			carried = append(carried, c.cluster)
+		}
+	}
+	if len(carried) > 0 {
+		slices.Sort(carried)
+		return carried[len(carried)/2] // of two, the later: a report can be late, but not early
+	}
+	return median(walls, own)
+}
+
+func (k *timekeeper) steer(now time.Duration) {
+	k.steered = now
+	var walls []config.Time
+	for _, c := range k.clocks {
+		if now-c.heard < silence {
+			walls = append(walls, c.wall)
+		}
+	}
+	off := time.Duration(median(walls, k.origin) - k.origin)
+	if off.Abs() > jumpOver {
+		k.farOff++
+	} else {
+		k.farOff = 0
+	}
+	if k.farOff < jumpAfter {
+		k.origin += config.Time(min(max(off, -slew), slew))
+		return
+	}
+	k.origin += config.Time(off)
+	k.era++
+	k.farOff = 0
+}
+
+// median returns the median of the clocks, with the tie-breaker added as often as makes them an odd number,
+// and at least leastClocks. So one wrong clock cannot take the result outside the range of the others.
+func median(clocks []config.Time, tieBreaker config.Time) config.Time {
+	for len(clocks) < leastClocks || len(clocks)%2 == 0 {
+		clocks = append(clocks, tieBreaker)
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2]
+}
