@@ -55,7 +55,7 @@ func makeDir(path string) error {
 func (d osDir) path(name string) string { return filepath.Join(d.dir.Name(), name) }
 
 func (d osDir) List() ([]string, error) {
-	entries, err := os.ReadDir(d.dir.Name())
+	entries, err := withDescriptor(func() ([]os.DirEntry, error) { return os.ReadDir(d.dir.Name()) })
 	names := make([]string, len(entries))
 	for i, e := range entries {
 		names[i] = e.Name()
@@ -70,7 +70,7 @@ func (d osDir) SyncDir() error                   { return d.dir.Sync() }
 func (d osDir) Close() error                     { return d.dir.Close() }
 
 func (d osDir) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	f, err := withDescriptor(func() (*os.File, error) { return os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600) })
 	if err != nil {
 		return nil, quotaAsFull(err)
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -19,15 +18,24 @@ const (
 )
 
 type pebbleIndex struct {
-	db *pebble.DB
+	db    *pebble.DB
+	files *indexFiles
+	log   *slog.Logger
 	// open is read-locked by every call in progress, and locked for good by Close: Pebble panics on use after that.
 	open sync.RWMutex
 }
 
 // OpenPebble opens the real index in a directory of files. fatal is told of a failure that Pebble cannot survive.
+// The index deletes none of its files before the first Flush, by which its user shows that it has found the index sound.
 func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (Index, error) {
+	guarded := &indexFiles{FS: files}
+	// Peek reads only the names of files. It fails for a format that a later version wrote, which is not damage.
+	if _, err := pebble.Peek(dir, guarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("opening the index: %w", err)
+	}
 	o := &pebble.Options{
-		FS:                 files,
+		FS:                 guarded,
+		MaxOpenFiles:       CachedFiles(),
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
 		CacheSize:          cacheBytes,
@@ -40,12 +48,7 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		Logger:                     pebbleLogger{log, fatal},
 		EventListener: &pebble.EventListener{
-			// Flush never returns this error: Pebble tries again at once, for ever, while writes pile up and stall.
-			FlushEnd: func(info pebble.FlushInfo) {
-				if errno, ok := errors.AsType[syscall.Errno](info.Err); ok && !mayPass(errno) {
-					fatal(fmt.Errorf("flushing the index: %w", info.Err))
-				}
-			},
+			BackgroundError: onBackgroundError(log, fatal),
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fatal(fmt.Errorf("%w: index file %s: %w", ErrCorrupt, info.Path, info.Details))
 			},
@@ -56,19 +59,7 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 	if err != nil {
 		return nil, fmt.Errorf("opening the index: %w", classify(err))
 	}
-	return &pebbleIndex{db: db}, nil
-}
-
-// mayPass reports whether a failure is only a shortage.
-func mayPass(errno syscall.Errno) bool {
-	return errno.Temporary() || errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.ENOMEM
-}
-
-func classify(err error) error {
-	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrIO)) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
+	return &pebbleIndex{db: db, files: guarded, log: log}, nil
 }
 
 func (p *pebbleIndex) whileOpen(f func() error) error {
@@ -94,7 +85,14 @@ func (p *pebbleIndex) Range(from, to []byte) Range {
 	}
 }
 
-func (p *pebbleIndex) Flush() error { return p.whileOpen(p.db.Flush) }
+func (p *pebbleIndex) Flush() error {
+	return p.whileOpen(func() error {
+		if err := p.files.allowRemovals(); err != nil {
+			p.log.Warn("cannot delete files that the index no longer needs", "error", err)
+		}
+		return p.db.Flush()
+	})
+}
 
 func (p *pebbleIndex) Size() int64 {
 	if !p.open.TryRLock() {

@@ -27,18 +27,20 @@ const indexRoom = 1 << 20
 // OpenDir opens the store in dir on the real disk, and locks it against other processes.
 // If the disk fails later, the store logs why and ends the process.
 func OpenDir(rt env.Runtime, dir string, log *slog.Logger) (*Store, error) {
-	return openDir(rt, dir, log, Tuning{})
+	return openDir(rt, dir, log, Tuning{}, func(err error) {
+		log.Error("stopping, since the disk cannot be trusted", "error", err)
+		os.Exit(1)
+	})
 }
 
-func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Store, error) {
+func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit func(error)) (*Store, error) {
 	files, err := disk.OpenDir(filepath.Join(dir, storeDir))
 	if err != nil {
 		return nil, err
 	}
 	fatal := func(err error) {
 		condemn(files, err, log)
-		log.Error("stopping, since the disk cannot be trusted", "error", err)
-		os.Exit(1)
+		exit(err)
 	}
 	// Pebble retries a write once after this returns, and cannot survive some of its writes failing.
 	indexFiles := vfs.OnDiskFull(vfs.Default, func() {

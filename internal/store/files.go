@@ -8,11 +8,10 @@ import (
 	"baton.example/baton/internal/disk"
 )
 
-const maxOpenFiles = 1024
-
 // fileCache keeps the segments that were read last open. A file closes only when its last reader has finished.
 type fileCache struct {
-	disk disk.FS
+	disk  disk.FS
+	limit int
 
 	mu     sync.Mutex
 	open   map[segmentID]*openFile // nil after close
@@ -26,7 +25,7 @@ type openFile struct {
 }
 
 func newFileCache(d disk.FS) *fileCache {
-	return &fileCache{disk: d, open: map[segmentID]*openFile{}}
+	return &fileCache{disk: d, limit: disk.CachedFiles(), open: map[segmentID]*openFile{}}
 }
 
 func (c *fileCache) read(id segmentID, into []byte, offset int64) error {
@@ -55,7 +54,7 @@ func (c *fileCache) hold(id segmentID) (*openFile, error) {
 			return nil, err
 		}
 		f = &openFile{file, c.recent.PushFront(id), 1}
-		if c.open[id] = f; len(c.open) > maxOpenFiles {
+		if c.open[id] = f; len(c.open) > c.limit {
 			c.evict(c.recent.Back().Value.(segmentID)).close()
 		}
 	}
