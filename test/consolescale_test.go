@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/console"
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type soloLedger struct {
 	first  [][]byte
 	latest config.Version
 }
+
+func (*soloLedger) CommonFormat() format.Level { return format.Newest }
 
 func (*soloLedger) Leads() bool                          { return true }
 func (*soloLedger) Compact(config.Version, []byte) error { return nil }

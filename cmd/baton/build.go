@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/format"
 )
 
 // version is set only by the linker: go build -ldflags "-X main.version=NAME".
@@ -24,11 +24,11 @@ func build() string {
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
-		Short:   "Show the version of this program, and of the protocol that it speaks",
+		Short:   "Show the version of this program, and the formats that it speaks",
 		Example: "  baton version",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "baton %s (protocol %d, %s, %s/%s)\n", build(), wire.Protocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "baton %s (%v, %s, %s/%s)\n", build(), format.Spoken(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

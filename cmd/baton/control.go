@@ -83,7 +83,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 	rt := env.Real(0)
 	f.Log = log
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {
-		member := control.Start(control.Options{Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log})
+		member := control.Start(control.Options{Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log)})
 		serving.Store(member)
 		watch.Ready.Store(true)
 		return member.Handle, func() {

@@ -46,3 +46,11 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 	}
 	return log, watch, nil
 }
+
+// exitWith returns a function that ends the process at once, which is as safe as a crash.
+func exitWith(log *slog.Logger) func(error) {
+	return func(err error) {
+		log.Error("stopping", "error", err)
+		os.Exit(1)
+	}
+}

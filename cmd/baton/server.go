@@ -156,6 +156,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.cache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
+		Unsupported: exitWith(log),
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
 	defer rpc.Serve(peerListener, key.TLS(), node.Handle).Close()

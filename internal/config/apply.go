@@ -19,13 +19,13 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	}
 	e := editor{Config: &Config{
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
-		Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
+		Format: c.Format, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		servers: c.servers, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Audits: c.Audits,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
-		e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
+		e.raiseFormat(d.Format), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
@@ -96,6 +96,7 @@ func (e *editor) set(s *Settings) error {
 
 func (e *editor) boot(b Boot) error {
 	s := Server{Name: b.Name, Zone: b.Zone, Weight: b.Weight, Address: b.Address, Endpoint: b.Endpoint, Build: b.Build, Boot: e.Version, Log: b.Log}
+	s.Formats = b.Formats
 	if old := e.ServerNamed(b.Name); old != nil {
 		s.ID, s.Lost, s.Leaves = old.ID, old.Lost, old.Leaves
 	} else {

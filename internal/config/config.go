@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/record"
 )
 
@@ -44,6 +45,8 @@ type Server struct {
 	Address  string  // for other servers
 	Endpoint string  // for S3 clients
 	Build    string  // names the program of its latest boot
+	// Formats is what that program speaks. It is zero for format 1.
+	Formats format.Range
 
 	// Boot is the version that registered its latest boot. It counts only for windows fixed later, unless vouched for.
 	Boot Version
@@ -76,6 +79,8 @@ type Config struct {
 	Version  Version
 	Hash     Hash
 	Settings Settings
+	// Format is the level at which every process writes. It never falls. It is zero until a controller has set it.
+	Format   format.Level
 	Redeploy *Redeploy // nil before the first
 	Audits   []Audit   // oldest first
 	// Every bucket, route and plan id up to these has been given out.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/record"
 )
 
@@ -8,6 +9,7 @@ import (
 
 // Delta is one config change, of any size. Apply takes its parts in the order of the fields.
 type Delta struct {
+	Format        format.Level      `msg:",omitempty"`
 	Settings      *Settings         `msg:",omitempty"`
 	Boots         []Boot            `msg:",omitempty"`
 	Leave         []Leaving         `msg:",omitempty"`
@@ -41,6 +43,7 @@ type Boot struct {
 	Weight                        float64
 	Log                           record.Position
 	Intact                        bool // it passed the disk check
+	Formats                       format.Range
 }
 
 // Leaving sets a server's Leaves.

@@ -8,13 +8,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/tinylib/msgp/msgp"
 
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/record"
 )
 
 // The first byte of every encoded delta and snapshot says what follows.
 const (
-	format       = 1 // MessagePack
-	packedFormat = 2 // the same in a Zstandard frame
+	plainEncoding  = 1 // MessagePack
+	packedEncoding = 2 // the same in a Zstandard frame
 )
 
 const (
@@ -40,10 +41,11 @@ type Snapshot struct {
 	Audits     []Audit
 	Keys       []*Key
 	Earlier    []uint64 // short hashes, ending with that of the version before this one
+	Format     format.Level
 }
 
 func encode(m msgp.Marshaler) []byte {
-	b, err := m.MarshalMsg([]byte{format})
+	b, err := m.MarshalMsg([]byte{plainEncoding})
 	if err == nil && len(b) >= packFrom {
 		b, err = pack(b[1:])
 	}
@@ -58,15 +60,15 @@ func pack(plain []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return packer.EncodeAll(plain, []byte{packedFormat}), nil
+	return packer.EncodeAll(plain, []byte{packedEncoding}), nil
 }
 
-// unpack returns the MessagePack of either format.
+// unpack returns the MessagePack of either encoding.
 func unpack(b []byte) ([]byte, error) {
 	switch {
-	case len(b) == 0 || b[0] != format && b[0] != packedFormat:
-		return nil, fmt.Errorf("not config format %d or %d", format, packedFormat)
-	case b[0] == format:
+	case len(b) == 0 || b[0] != plainEncoding && b[0] != packedEncoding:
+		return nil, fmt.Errorf("not config encoding %d or %d", plainEncoding, packedEncoding)
+	case b[0] == plainEncoding:
 		return b[1:], nil
 	}
 	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxUnpacked))
@@ -101,7 +103,7 @@ func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
-		c.Audits, slices.Collect(c.KeysFrom(0)), c.earlier.Values(),
+		c.Audits, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format,
 	})
 }
 
@@ -111,12 +113,15 @@ func Decode(b []byte) (*Config, error) {
 	if err := decode(b, &s); err != nil {
 		return nil, fmt.Errorf("config snapshot: %w", err)
 	}
+	if err := checkKnown(s.Format); err != nil {
+		return nil, err
+	}
 	if slices.Contains(s.Servers, nil) || slices.Contains(s.Buckets, nil) || slices.Contains(s.Routes, nil) ||
 		slices.Contains(s.Plans, nil) || slices.Contains(s.Keys, nil) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
 	c := &Config{
-		Version: s.Version, Hash: s.Hash, Settings: s.Settings, Redeploy: s.Redeploy, Audits: s.Audits,
+		Version: s.Version, Hash: s.Hash, Format: s.Format, Settings: s.Settings, Redeploy: s.Redeploy, Audits: s.Audits,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/format"
 )
 
 // ErrConflict means that the version has already been written.
@@ -14,6 +15,8 @@ var ErrConflict = errors.New("the config has changed")
 type Ledger interface {
 	// Leads reports whether this member should act as the controller. It is a hint: two members may both think so.
 	Leads() bool
+	// CommonFormat returns the newest level that every member has lately said it speaks, or 0 if one is silent.
+	CommonFormat() format.Level
 	// Append writes a delta as the given version, if and only if the version before it is the latest.
 	// After any error but ErrConflict, it may or may not have been written.
 	Append(v config.Version, delta []byte) error

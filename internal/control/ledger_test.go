@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/format"
 )
 
 // fakeLog is the replicated log, and each member's fakeLedger is a view of it.
@@ -39,6 +40,8 @@ func (l *fakeLedger) set(change func()) {
 	defer l.mu.Unlock()
 	change()
 }
+
+func (*fakeLedger) CommonFormat() format.Level { return format.Newest }
 
 func (l *fakeLedger) Leads() (leads bool) {
 	l.set(func() { leads = l.leads })

@@ -7,6 +7,7 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/format"
 )
 
 const (
@@ -37,6 +39,8 @@ type Options struct {
 	// CompactEvery is the number of changes between snapshots. Zero means the default.
 	CompactEvery int
 	Log          *slog.Logger
+	// Unsupported ends the process. It is called if the cluster has a format that this program does not speak.
+	Unsupported func(error)
 }
 
 // Member is one member of the control plane.
@@ -83,7 +87,11 @@ func (m *Member) run() {
 			_, err = m.follow(followWait)
 			m.compact()
 		}
-		if m.note(err); err != nil {
+		if errors.Is(err, format.ErrUnsupported) {
+			m.opts.Unsupported(err)
+		}
+		m.note(err)
+		if err != nil {
 			m.tasks.Sleep(followWait)
 		}
 	}
@@ -165,7 +173,7 @@ func (m *Member) lead() error {
 	if err := m.catchUp(); err != nil {
 		return err
 	}
-	if err := m.writeSettings(); err != nil {
+	if err := m.adoptConfig(); err != nil {
 		return err
 	}
 	t := newTerm(m)
@@ -173,6 +181,7 @@ func (m *Member) lead() error {
 	m.opts.Log.Info("became the controller", "version", t.config.Version)
 	for !m.tasks.Stopped() && m.opts.Ledger.Leads() && t.current() {
 		t.round()
+		t.raiseFormat()
 		m.compact()
 		m.wake.Wait(tick)
 	}
@@ -182,13 +191,23 @@ func (m *Member) lead() error {
 	return nil
 }
 
-func (m *Member) writeSettings() error {
+// adoptConfig writes what a new controller finds missing: its settings, and a format level.
+func (m *Member) adoptConfig() error {
+	var delta config.Delta
+	if level := m.Config().Format; level == 0 {
+		// The config is new, or format 1 wrote it. No process of format 1 can connect to this one, so none is waited for.
+		delta.Format = format.Oldest
+	} else if err := format.Check("the cluster", level); err != nil {
+		return err
+	}
 	stored := m.Config().Settings
-	wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings))
-	if wanted == stored {
+	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)); wanted != stored {
+		delta.Settings, delta.Audits = &wanted, auditSettings(config.TimeOf(m.rt.Now()), stored, wanted)
+	}
+	if delta.Format == 0 && delta.Settings == nil {
 		return nil
 	}
-	return m.write((&config.Delta{Settings: &wanted, Audits: auditSettings(config.TimeOf(m.rt.Now()), stored, wanted)}).Encode())
+	return m.write(delta.Encode())
 }
 
 // compact has this member snapshot the config when enough has been written. It takes a task of its own, as it costs in

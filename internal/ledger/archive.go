@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/durable"
+	"baton.example/baton/internal/format"
 )
 
 // An archive file is a sequence of records, with big-endian numbers:
@@ -24,9 +25,7 @@ import (
 //
 // The first is the header and the second names the members. Deltas and promises follow in the order in which they were made.
 const (
-	archiveFormat = 1
-
-	headerRecord  = 'h' // format: uint8 | cluster: 8 bytes | epoch: uint64 | base: uint64 | snapshot
+	headerRecord  = 'h' // format level: uint8 | cluster: 8 bytes | epoch: uint64 | base: uint64 | snapshot
 	membersRecord = 'm' // addresses, with blanks between
 	deltaRecord   = 'd' // the next delta
 	promiseRecord = 'p' // epoch: uint64
@@ -73,16 +72,20 @@ func openArchive(path string, cluster clusterID, log *slog.Logger, failed func(e
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	a.synced.Store(&c)
-	return a, a.rewrite(c) // which drops a torn tail
+	return a, a.rewrite(c) // which drops a torn tail, and keeps older programs out
 }
 
 func parseArchive(b []byte, cluster clusterID) (c contents, err error) {
 	header, b, _ := nextRecord(b)
-	switch {
-	case len(header) < 2 || header[0] != headerRecord:
+	if len(header) < 2 || header[0] != headerRecord {
 		return c, errDamaged
-	case header[1] != archiveFormat:
-		return c, fmt.Errorf("it has format %d, and this build reads %d", header[1], archiveFormat)
+	}
+	if level := format.Level(header[1]); level != 1 { // format 1 had the same layout
+		if err := format.Check("it", level); err != nil {
+			return c, err
+		}
+	}
+	switch {
 	case len(header) < 1+headerPrefix:
 		return c, errDamaged
 	case !bytes.Equal(header[2:10], cluster[:]):
@@ -207,7 +210,7 @@ func (a *archive) extend(records []byte) error {
 }
 
 func (a *archive) rewrite(c contents) (err error) {
-	b := appendRecord(nil, headerRecord, []byte{archiveFormat}, a.cluster[:], number(c.Epoch), number(c.Base), c.Snapshot)
+	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.cluster[:], number(c.Epoch), number(c.Base), c.Snapshot)
 	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
 	b = appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
 	if err := durable.WriteFile(a.path, b); err != nil {

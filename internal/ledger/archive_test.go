@@ -3,12 +3,15 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"baton.example/baton/internal/format"
 )
 
 // sampleArchive returns a file that has seen every kind of write, and the size of its header.
@@ -55,7 +58,8 @@ func TestArchiveWithAFlippedBitNeverLies(t *testing.T) {
 
 func TestArchiveOfAnotherClusterOrFormatIsLeftAlone(t *testing.T) {
 	file, _, _ := sampleArchive(t)
-	for problem, content := range map[string][]byte{"another secret": file, "format 2": appendRecord(nil, headerRecord, []byte{2})} {
+	newer := appendRecord(nil, headerRecord, []byte{byte(format.Newest + 1)})
+	for problem, content := range map[string][]byte{"another secret": file, fmt.Sprint("has format ", format.Newest+1): newer} {
 		path := filepath.Join(t.TempDir(), "config")
 		must(0, os.WriteFile(path, content, 0o600))
 		_, err := openArchive(path, clusterID{2}, slog.New(slog.DiscardHandler), nil)

@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control"
+	"baton.example/baton/internal/format"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 func (s *stint) Leads() bool {
 	return s.ctx.Err() == nil && s.etcd.Server.Leader() == s.etcd.Server.MemberID()
 }
+
+// CommonFormat implements control.Ledger.
+func (s *stint) CommonFormat() format.Level { return format.Level(s.commonFormat.Load()) }
 
 // Append implements control.Ledger. It returns once the version is released.
 func (s *stint) Append(v config.Version, delta []byte) error {

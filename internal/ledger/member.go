@@ -13,6 +13,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/durable"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/rpc"
 	"baton.example/baton/internal/wire"
 )
@@ -23,6 +24,7 @@ const pollEvery = 100 * time.Millisecond
 type member struct {
 	Options
 	ctx     context.Context
+	fail    context.CancelCauseFunc
 	net     wire.Network
 	archive *archive
 	routes  map[string]wire.Handler
@@ -39,7 +41,7 @@ type member struct {
 	problem    string
 }
 
-// Run runs a control member until ctx ends or its disk fails.
+// Run runs a control member until ctx ends, its disk fails, or it finds the config in a format that it does not speak.
 func Run(ctx context.Context, o Options) error {
 	if err := o.check(); err != nil {
 		return err
@@ -66,7 +68,7 @@ func Run(ctx context.Context, o Options) error {
 	client := rpc.NewClient(o.Secret.TLS())
 	context.AfterFunc(running, client.Close)
 
-	m := &member{Options: o, ctx: running, net: client, archive: a, routes: map[string]wire.Handler{}}
+	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, routes: map[string]wire.Handler{}}
 	statusCommand().route(m.routes, m.status)
 	fetchCommand().route(m.routes, m.fetch)
 	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
@@ -128,7 +130,7 @@ func (m *member) status(lost []string) (status, error) {
 	c := m.archive.contents()
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.stint.Leads(), Rank: c.rank(), Promised: c.promised,
-		Heard: m.heard, Lost: m.lost, Problem: m.problem,
+		Heard: m.heard, Lost: m.lost, Problem: m.problem, Formats: format.Spoken(),
 	}, nil
 }
 

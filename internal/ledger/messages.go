@@ -10,10 +10,11 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/wire"
 )
 
-// Members talk in Admin commands whose payloads are gob. wire.Protocol is their version too.
+// Members talk in Admin commands whose payloads are gob. It matches fields by name, so these types can grow too.
 const commandPrefix = "member."
 
 // command is a kind of request, with its argument and result.
@@ -45,6 +46,7 @@ type status struct {
 	Heard    config.Version // the highest version that a server has claimed while this member waited
 	Lost     []string
 	Problem  string // why it is waiting
+	Formats  format.Range
 }
 
 // founding invites a waiting member into a new epoch.

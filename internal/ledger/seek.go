@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"baton.example/baton/internal/format"
 )
 
 const (
@@ -36,6 +38,9 @@ func (m *member) seek() *stint {
 		err := m.joinOrFound(waiting, time.Since(began) > stragglerWait)
 		if err == nil {
 			continue
+		}
+		if errors.Is(err, format.ErrUnsupported) {
+			m.fail(err) // so that a member that can read the config founds the epoch
 		}
 		m.mu.Lock()
 		m.problem = err.Error()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -53,6 +54,7 @@ type stint struct {
 	tasks   sync.WaitGroup
 
 	reconfiguring sync.Mutex
+	commonFormat  atomic.Uint32 // a format.Level, as of the last poll of the members
 
 	mu       sync.Mutex
 	progress progress

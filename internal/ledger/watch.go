@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"baton.example/baton/internal/format"
 )
 
 // leaderlessLimit is how long an epoch may lack a leader, with a majority of members up, before a member gives it up.
@@ -16,6 +18,7 @@ func (m *member) watchEpoch(s *stint) error {
 		s.promote()
 		established := s.current().anyReleased // before that, members that wait may yet enter
 		present, absent := m.poll()
+		s.commonFormat.Store(uint32(commonFormat(present, absent)))
 		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Promised > s.epoch }) {
 			return errors.New("a later epoch has begun")
 		}
@@ -32,6 +35,18 @@ func (m *member) watchEpoch(s *stint) error {
 		}
 	}
 	return nil
+}
+
+// commonFormat returns the newest level that all members speak, or 0 if one has not said.
+func commonFormat(present, absent []answer[status]) format.Level {
+	if len(absent) > 0 {
+		return 0
+	}
+	common := format.Newest
+	for _, p := range present {
+		common = min(common, p.value.Formats.Newest)
+	}
+	return common
 }
 
 var errOtherMembers = errors.New("it runs with other --controls")

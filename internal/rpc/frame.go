@@ -1,6 +1,6 @@
 // Package rpc carries wire messages over mutual TLS.
 //
-// Each end of a connection starts with the bytes "baton", then the oldest and the newest wire.Protocol that it
+// Each end of a connection starts with the bytes "baton", then the oldest and the newest format.Level that it
 // speaks, each a uint32. Frames follow:
 //
 //	call id: uint64 | message length: uint32 | payload length: uint32 | msgp message | payload

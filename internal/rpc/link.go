@@ -10,8 +10,8 @@ import (
 	"net"
 	"time"
 
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/inject"
-	"baton.example/baton/internal/wire"
 )
 
 const (
@@ -21,16 +21,10 @@ const (
 	tick = 200 * time.Millisecond
 )
 
-// oldestProtocol is the oldest that this build speaks. For a rolling upgrade it must reach back to the build before.
-// Request and Reply are maps whose unknown fields are skipped, so a new field there needs only a safe zero value.
-// The types marked msgp:tuple cannot change without a new protocol.
-const oldestProtocol = max(1, wire.Protocol-1)
-
-// protocols is a range of wire.Protocol. Two builds can talk if their ranges meet.
-type protocols struct{ oldest, newest uint32 }
-
-func (p protocols) hello() []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(magic), p.oldest), p.newest)
+// hello is what each end sends first. Its layout is the same in every format.
+func hello(speaks format.Range) []byte {
+	b := binary.BigEndian.AppendUint32([]byte(magic), uint32(speaks.Oldest))
+	return binary.BigEndian.AppendUint32(b, uint32(speaks.Newest))
 }
 
 // link is one connection. It ends by closing its socket: closing the TLS stream can block.
@@ -46,7 +40,7 @@ func newLink(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *
 
 func (l *link) close() { _ = l.socket.Close() }
 
-// greet authenticates the peer and checks that they have a protocol in common.
+// greet authenticates the peer and checks that they have a format in common.
 func (l *link) greet() error {
 	if err := l.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
@@ -57,22 +51,21 @@ func (l *link) greet() error {
 		}
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	ours := protocols{oldestProtocol, wire.Protocol}
-	hello := ours.hello()
-	if _, err := l.stream.Write(hello); err != nil {
+	ours := format.Spoken()
+	greeting := hello(ours)
+	if _, err := l.stream.Write(greeting); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(l.stream, hello); err != nil {
+	if _, err := io.ReadFull(l.stream, greeting); err != nil {
 		return err
 	}
-	rest, ok := bytes.CutPrefix(hello, []byte(magic))
+	rest, ok := bytes.CutPrefix(greeting, []byte(magic))
 	if !ok {
 		return errors.New("it is not the peer port of a Baton process")
 	}
-	theirs := protocols{binary.BigEndian.Uint32(rest), binary.BigEndian.Uint32(rest[4:])}
-	if theirs.newest < ours.oldest || ours.newest < theirs.oldest {
-		return fmt.Errorf("it speaks protocols %d to %d, and this build %d to %d: upgrade the older one through the builds in between",
-			theirs.oldest, theirs.newest, ours.oldest, ours.newest)
+	theirs := format.Range{Oldest: format.Level(binary.BigEndian.Uint32(rest)), Newest: format.Level(binary.BigEndian.Uint32(rest[4:]))}
+	if !ours.Meets(theirs) {
+		return fmt.Errorf("it speaks %v, and this program %v: upgrade the older one, as the release notes say", theirs, ours)
 	}
 	return l.socket.SetDeadline(time.Time{})
 }

@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/secret"
 	"baton.example/baton/internal/wire"
 )
@@ -240,24 +241,26 @@ func TestOtherClusterIsRefused(t *testing.T) {
 	}
 }
 
-func TestProtocolRangesMustMeet(t *testing.T) {
-	for theirs, compatible := range map[protocols]bool{
-		{wire.Protocol, wire.Protocol + 1}: true, {0, oldestProtocol}: true,
-		{wire.Protocol + 1, wire.Protocol + 2}: false, {0, oldestProtocol - 1}: false,
+func TestFormatRangesMustMeet(t *testing.T) {
+	for theirs, compatible := range map[format.Range]bool{
+		{Oldest: format.Newest, Newest: format.Newest + 1}:     true,
+		{Oldest: 1, Newest: format.Oldest}:                     true,
+		{Oldest: format.Newest + 1, Newest: format.Newest + 2}: false,
+		{Oldest: 1, Newest: 1}:                                 false,
 	} {
 		r, l := newRig(t, echo), listen()
 		r.address = l.Addr().String()
 		go func() {
 			defer l.Close()
 			conn := tls.Server(must(l.Accept()), r.config)
-			must(conn.Write(theirs.hello()))
-			must(io.ReadFull(conn, theirs.hello()))
+			must(conn.Write(hello(theirs)))
+			must(io.ReadFull(conn, hello(theirs)))
 			if f, err := (&frameReader{from: conn}).next(); err == nil {
 				must(conn.Write(must(appendFrame(nil, f.id, &wire.Reply{}, 0))))
 			}
 			_, _ = io.Copy(io.Discard, conn)
 		}()
-		if _, err := r.call(ping(), patience); compatible != (err == nil) || err != nil && !strings.Contains(err.Error(), "speaks protocols") {
+		if _, err := r.call(ping(), patience); compatible != (err == nil) || err != nil && !strings.Contains(err.Error(), "it speaks "+theirs.String()) {
 			t.Errorf("with %v: %v", theirs, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/wire"
 )
 
@@ -30,13 +31,16 @@ var ErrStopped = errors.New("the server was stopped")
 func (s *Server) register() (*config.Server, error) {
 	// The epoch in the head is new with every start, so it tells this boot's registration from any other.
 	boot := config.Boot{Name: s.Name, Zone: s.Zone, Weight: s.Weight, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
-	boot.Build = s.Build
+	boot.Build, boot.Formats = s.Build, format.Spoken()
 	complained := s.Runtime.Elapsed()
 	for {
 		self, err := s.tryToRegister(boot)
 		if err == nil {
 			s.Log.Info("booted", "server", self.Name, "config", self.Boot, "disk_intact", self.Lost != self.Boot)
 			return self, nil
+		}
+		if errors.Is(err, format.ErrUnsupported) {
+			return nil, err
 		}
 		if now := s.Runtime.Elapsed(); now-complained >= complainEvery {
 			s.Log.Warn("waiting to boot", "reason", err)
@@ -51,6 +55,9 @@ func (s *Server) register() (*config.Server, error) {
 func (s *Server) tryToRegister(boot config.Boot) (*config.Server, error) {
 	cfg, err := s.askController(&wire.Request{Latest: &wire.Latest{}})
 	if err != nil {
+		return nil, err
+	}
+	if err := format.Check("the cluster", cfg.Format); err != nil {
 		return nil, err
 	}
 	registration := &wire.Register{Boot: boot}

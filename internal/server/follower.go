@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/wire"
 )
 
@@ -148,6 +149,9 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 	before.Wait(f.Runtime, env.Forever)
 	err = f.absorb(base, reply.Watch)
 	turn.Open()
+	if errors.Is(err, format.ErrUnsupported) {
+		f.Unsupported(err)
+	}
 	if err != nil {
 		f.Log.Error("cannot apply the config", "from", address, "error", err)
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	Build      string   // names the program, for operators
 	Controls   []string // the control members' addresses
 
+	// Unsupported ends the process. It is called if the cluster has a format that this program does not speak.
+	Unsupported func(error)
 	// Traffic, if set, tells what the front end has lately served, for the controller to show.
 	Traffic func() *wire.Traffic
 
@@ -158,6 +160,9 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	}
 	if req.To != 0 && req.To != r.peers.Self {
 		return wire.Fail(errors.New("another server now has this address"))
+	}
+	if err := checkFormat(s.follower.feed.Current(), req.From.Server, req.From.Boot); err != nil {
+		return wire.Fail(err)
 	}
 	r.peers.Observe(req.From)
 	reply := r.dispatch(req)

@@ -18,9 +18,6 @@ import (
 //msgp:vartuple Sender
 //msgp:replace pace.Strain with:uint8
 
-// Protocol is the version of these messages. Peers exchange it when they connect.
-const Protocol = 1
-
 // Handler answers a request. It runs as a task of its own and may block.
 type Handler func(*Request) *Reply
 

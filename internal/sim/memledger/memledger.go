@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/sim/world"
 )
 
@@ -78,6 +79,8 @@ func (m member) hop() error {
 }
 
 func (m member) Leads() bool { return slices.Contains(m.l.Leaders, m.p.Name) }
+
+func (member) CommonFormat() format.Level { return format.Newest }
 
 func (m member) Append(v config.Version, delta []byte) error {
 	if err := m.hop(); err != nil {

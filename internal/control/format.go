@@ -1,0 +1,27 @@
+package control
+
+import (
+	"baton.example/baton/internal/config"
+)
+
+// raiseFormat takes the cluster to the next level, once every process speaks that.
+// A server's boot is a config change too, so the ledger's compare-and-swap orders the two.
+func (t *term) raiseFormat() {
+	m, next := t.member, t.config.Format+1
+	if m.opts.Ledger.CommonFormat() < next || !t.current() {
+		return
+	}
+	health := *t.health.Load()
+	for s := range t.config.Servers() {
+		// The config keeps for ever the servers that have been drained and switched off.
+		gone := s.Leaves != 0 && len(t.servers[s.ID].routes) == 0 && int(s.ID) < len(health) && health[s.ID] == down
+		if s.Formats.Newest < next && !gone {
+			return
+		}
+	}
+	if err := m.write((&config.Delta{Format: next}).Encode()); err != nil {
+		m.note(err)
+		return
+	}
+	m.opts.Log.Info("every process speaks a newer format, so the cluster now uses it", "format", next)
+}
