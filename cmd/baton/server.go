@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/memory"
 	"baton.example/baton/internal/monitor"
 	"baton.example/baton/internal/rpc"
 	"baton.example/baton/internal/s3"
@@ -23,12 +25,8 @@ import (
 	"baton.example/baton/internal/store"
 )
 
-const (
-	// The collector lets garbage grow to gcPercent of the live heap, most of which is caches that cost nothing to mark.
-	// An untouched block of heapFloor counts as live too, so that a cycle comes after no less than 200 MiB.
-	gcPercent = 50
-	heapFloor = 320 << 20
-)
+// Unless GOGC is set, the collector lets garbage grow to gcPercent of the live heap, most of which is caches that cost nothing to mark.
+const gcPercent = 50
 
 type serverFlags struct {
 	daemonFlags
@@ -40,6 +38,7 @@ type serverFlags struct {
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
+	plan                          memory.Plan
 }
 
 func serverCommand() *cobra.Command {
@@ -51,7 +50,12 @@ func serverCommand() *cobra.Command {
 			"    --controls 10.0.1.1:9100,10.0.1.2:9100,10.0.1.3:9100 --secret-file /etc/baton/secret\n" +
 			"  BATON_NAME=s1 baton server --config /etc/baton/server.yaml",
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.planMemory(cmd.Flags().Changed("cache")); err != nil {
+				return err
+			}
+			return f.run(cmd.Context())
+		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the server's name, which it keeps across restarts and new disks")
@@ -66,13 +70,24 @@ func serverCommand() *cobra.Command {
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
 	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket, besides localhost and the advertised host")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
-	f.cache = 1 << 30
-	flags.Var(&f.cache, "cache", "the most memory for the files that are read most")
+	flags.Var(&f.cache, "cache", "the most memory for the files that are read most (default: 1/8 of what the process may use, up to 1GiB)")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	f.register(cmd)
 	f.leave.register(cmd)
 	f.tls.register(cmd)
 	return cmd
+}
+
+func (f *serverFlags) planMemory(cacheGiven bool) error {
+	limit, err := memory.Limit()
+	if err != nil {
+		return err
+	}
+	f.plan = memory.PlanFor(limit)
+	if cacheGiven {
+		f.plan.ChunkCache = int64(f.cache)
+	}
+	return nil
 }
 
 // advertised returns the address at which others reach a port that this server listens on.
@@ -139,8 +154,10 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(gcPercent)
-	defer runtime.KeepAlive(make([]byte, heapFloor))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+		defer runtime.KeepAlive(make([]byte, f.plan.HeapFloor))
+	}
 
 	rt := env.Real(f.clockOffset)
 	st, err := openStore(rt, f.dir, log)
@@ -151,15 +168,16 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchDisk(st)
 	requests := watch.Requests()
 
-	network := rpc.NewClient(key.TLS())
+	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
+	network := peerLimits.NewClient(key.TLS())
 	defer network.Close()
 	node := server.New(server.Options{
-		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.cache),
+		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Unsupported: exitWith(log),
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer rpc.Serve(peerListener, key.TLS(), node.Handle).Close()
+	defer peerLimits.Serve(peerListener, key.TLS(), node.Handle).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)

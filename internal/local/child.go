@@ -18,14 +18,14 @@ type child struct {
 }
 
 // startChild calls died if the child ends without having been told to.
-func startChild(p Process, threads int, died func(error)) (*child, error) {
+func startChild(p Process, threads int, memory int64, died func(error)) (*child, error) {
 	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	c := &child{cmd: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
-	c.cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
+	c.cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("GOMEMLIMIT=", memory))
 	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = log, log, childAttributes()
 	if err := c.cmd.Start(); err != nil {
 		return nil, fmt.Errorf("starting %s: %w", p.Name, err)

@@ -17,6 +17,7 @@ import (
 
 	"baton.example/baton/internal/certs"
 	"baton.example/baton/internal/durable"
+	"baton.example/baton/internal/memory"
 	"baton.example/baton/internal/s3/extension"
 )
 
@@ -35,6 +36,7 @@ type Running struct {
 
 	options Options
 	claim   io.Closer
+	memory  int64 // what all the children together may use
 
 	mu       sync.Mutex
 	layout   *layout
@@ -55,6 +57,9 @@ func Start(ctx context.Context, o Options) (_ *Running, err error) {
 		return nil, err
 	}
 	r := &Running{File: clusterPath(o.Dir), options: o, layout: l, children: map[string]*child{}}
+	if r.memory, err = memory.Limit(); err != nil {
+		return nil, err
+	}
 	if r.claim, err = durable.Claim(o.Dir); err != nil {
 		return nil, err
 	}
@@ -140,7 +145,9 @@ func (r *Running) grow() (string, error) {
 func (r *Running) start(p *Process) error {
 	// Processes that each plan for the whole machine spend a fifth of their time looking for work.
 	cores := runtime.GOMAXPROCS(0)
-	c, err := startChild(*p, min(cores, max(4, 3*cores/(2*len(r.Servers)))), func(err error) {
+	threads := min(cores, max(4, 3*cores/(2*len(r.Servers))))
+	share := max(r.memory/int64(len(r.processes())), memory.Least)
+	c, err := startChild(*p, threads, share, func(err error) {
 		r.mu.Lock()
 		died := r.died
 		r.mu.Unlock()

@@ -28,6 +28,7 @@ var ErrClosed = errors.New("the client is closed")
 // Client is a wire.Network. It keeps two connections to each address that it calls: for small calls, and for bulk.
 type Client struct {
 	config  *tls.Config
+	limits  Limits
 	began   time.Time
 	open    context.Context
 	close   context.CancelFunc
@@ -38,8 +39,11 @@ type Client struct {
 type peer struct{ small, bulk lane }
 
 // NewClient returns a client that dials on demand.
-func NewClient(config *tls.Config) *Client {
-	c := &Client{config: config, began: time.Now(), buffers: newBufferPool()}
+func NewClient(config *tls.Config) *Client { return defaultLimits().NewClient(config) }
+
+// NewClient returns a client that keeps to the limits.
+func (l Limits) NewClient(config *tls.Config) *Client {
+	c := &Client{config: config, limits: l, began: time.Now(), buffers: newBufferPool()}
 	c.open, c.close = context.WithCancel(context.Background())
 	go everyTick(c.open.Done(), c.checkSessions)
 	return c

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// queueBytes bounds what waits for one connection. An empty queue takes any frame.
-	queueBytes = 64 << 20
 	// entryBytes is charged for each frame on top of its contents.
 	entryBytes = 128
 	// keptFrames is the longest queue whose memory is kept for reuse.

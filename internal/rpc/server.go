@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// maxHandlers and maxHandledBytes bound the requests in progress. Past either, the answer is NotReady.
-	maxHandlers     = 8192
-	maxHandledBytes = 512 << 20
+	// maxHandlers and Limits.HandledBytes bound the requests in progress. Past either, the answer is NotReady.
+	maxHandlers = 8192
 	// noticeBytes is room in a full queue for the frames that say a reply was dropped.
 	noticeBytes = maxPartBytes + 1<<20
 	// stalledTicks is how long a client may leave its replies unread before it is dropped.
@@ -28,6 +27,7 @@ const (
 type Server struct {
 	listener     net.Listener
 	config       *tls.Config
+	limits       Limits
 	handler      wire.Handler
 	open         context.Context
 	close        context.CancelFunc
@@ -39,7 +39,12 @@ type Server struct {
 
 // Serve starts answering connections from listener, which it takes over.
 func Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
-	s := &Server{listener: listener, config: config, handler: handler, buffers: newBufferPool()}
+	return defaultLimits().Serve(listener, config, handler)
+}
+
+// Serve starts a server that keeps to the limits.
+func (l Limits) Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
+	s := &Server{listener: listener, config: config, limits: l, handler: handler, buffers: newBufferPool()}
 	s.workers.do = s.answer
 	s.open, s.close = context.WithCancel(context.Background())
 	go s.accept()
@@ -78,7 +83,7 @@ func (s *Server) serve(l *link) {
 	if l.greet() != nil {
 		return
 	}
-	c := &caller{link: l, outbox: newOutbox()}
+	c := &caller{link: l, outbox: newOutbox(), queueBytes: s.limits.QueueBytes}
 	defer c.outbox.close()
 	s.callers.Store(c, struct{}{})
 	defer s.callers.Delete(c)
@@ -93,10 +98,17 @@ func (s *Server) serve(l *link) {
 		}
 		j := job{c, f}
 		c.unanswered.Add(1)
-		if s.handledBytes.Add(j.bytes()) > maxHandledBytes || !s.workers.start(j) {
-			s.finish(j, &wire.Reply{Status: wire.NotReady, Problem: "too many requests are in progress"})
+		if !s.charge(j.bytes()) || !s.workers.start(j) {
+			s.finish(j, tooBusy())
 		}
 	}
+}
+
+// charge counts bytes as in progress, and reports whether they are within the limit. Either way the caller takes them off again.
+func (s *Server) charge(bytes int64) bool { return s.handledBytes.Add(bytes) <= s.limits.HandledBytes }
+
+func tooBusy() *wire.Reply {
+	return &wire.Reply{Status: wire.NotReady, Problem: "too many requests are in progress"}
 }
 
 // job is a request on its way to a handler.
@@ -112,6 +124,14 @@ func (s *Server) answer(j job) {
 	if err := j.frame.decode(req); err != nil {
 		s.finish(j, wire.Fail(err))
 		return
+	}
+	if f := req.Fetch; f != nil && f.To > f.From {
+		fetched := int64(f.To - f.From)
+		defer s.handledBytes.Add(-fetched)
+		if !s.charge(fetched) {
+			s.finish(j, tooBusy())
+			return
+		}
 	}
 	s.finish(j, s.handler(req))
 }
@@ -132,12 +152,13 @@ func (s *Server) checkCallers() {
 type caller struct {
 	link       *link
 	outbox     *outbox
+	queueBytes int64
 	unanswered atomic.Int32
 	stalled    int // in ticks; only check uses it
 }
 
 func (c *caller) reply(id callID, reply *wire.Reply) {
-	err := c.outbox.push(outgoing{id: id, message: reply, payload: reply.Payload}, queueBytes)
+	err := c.outbox.push(outgoing{id: id, message: reply, payload: reply.Payload}, c.queueBytes)
 	if err == nil {
 		return
 	}
@@ -162,6 +183,6 @@ func (c *caller) check() {
 	}
 	c.stalled = 0
 	if !wrote && (read || c.unanswered.Load() > 0) {
-		_ = c.outbox.push(outgoing{id: heartbeatID}, queueBytes) // a full queue is sending anyway
+		_ = c.outbox.push(outgoing{id: heartbeatID}, c.queueBytes) // a full queue is sending anyway
 	}
 }

@@ -99,7 +99,7 @@ func (s *session) send(req *wire.Request, deadline time.Duration, done func(*wir
 	}
 	s.lastID++
 	c.id = s.lastID
-	if err := s.outbox.push(outgoing{id: c.id, message: req, payload: req.Payload, ended: &c.ended}, queueBytes); err != nil {
+	if err := s.outbox.push(outgoing{id: c.id, message: req, payload: req.Payload, ended: &c.ended}, s.client.limits.QueueBytes); err != nil {
 		return err
 	}
 	s.calls.add(c)

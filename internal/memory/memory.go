@@ -1,0 +1,63 @@
+// Package memory sizes a server's caches and buffers from one figure: the memory that the process may use.
+package memory
+
+import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// Ample is the limit from which every cache and buffer has its full size. Below it they shrink in proportion.
+	Ample = 8 << 30
+	// Least is the limit below which nothing shrinks further.
+	Least = 128 << 20
+	// goShare is the part of a cgroup or a machine that Go may fill. The rest is for the program's code, sockets, the
+	// page cache, and Pebble, which allocates outside Go's heap when it is built with cgo.
+	goShare = 0.8
+)
+
+// Limit returns the memory that the process may use, and makes the garbage collector keep to it.
+// That is GOMEMLIMIT if it is set, or else most of the cgroup's limit, or else most of the machine's memory.
+func Limit() (int64, error) {
+	limit, err := memlimit.Set(memlimit.WithRatio(goShare), memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
+	if err != nil {
+		return 0, fmt.Errorf("finding out how much memory there is: %w", err)
+	}
+	return limit, nil
+}
+
+// Plan is the size of each cache and buffer, in bytes. Together they come to under half of the limit.
+// The other half is for connections, the config, and garbage.
+type Plan struct {
+	ChunkCache int64 // the files that are read most
+	IndexCache int64 // Pebble's blocks and memtables
+	RowCache   int64 // the rows of recently used keys; the end of the change log takes a quarter as much again
+	LaneQueue  int64 // file bytes on their way to each of the store's logs
+	Bodies     int64 // of uploads, and again of downloads
+	PeerQueue  int64 // frames waiting for one connection to another server
+	PeerCalls  int64 // other servers' requests in progress, with the bytes that they fetch
+	// HeapFloor is an untouched block that counts as live, so that a small heap is not collected many times a second.
+	HeapFloor int64
+	// Connections is how many clients there may be.
+	Connections int64
+}
+
+// connectionBytes is about what a slow transfer takes: goroutines' stacks, net/http's buffers and one for the spool.
+const connectionBytes = 40 << 10
+
+// PlanFor divides a limit. A queue always has room for several chunks.
+func PlanFor(limit int64) Plan {
+	limit = min(max(limit, Least), Ample)
+	return Plan{
+		ChunkCache:  limit / 8,
+		IndexCache:  max(limit/32, 8<<20),
+		RowCache:    limit / 128,
+		LaneQueue:   max(limit/128, 8<<20),
+		Bodies:      limit / 16,
+		PeerQueue:   max(limit/128, 8<<20),
+		PeerCalls:   max(limit/16, 32<<20),
+		HeapFloor:   limit / 128 * 5,
+		Connections: min(limit/2/connectionBytes, 16384),
+	}
+}
