@@ -1,0 +1,77 @@
+//go:build mutants
+
+package sim_test
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"testing"
+)
+
+// scriptedMutant is one that seeds catch too rarely to rely on, or cannot see. One test must catch it instead.
+type scriptedMutant struct {
+	name string
+	// test is in the package at dir, which is relative to internal/.
+	dir, test string
+	// says is a pattern for the failure. A script that merely goes astray does not show that the rule is needed.
+	says  string
+	edits []edit
+}
+
+func scriptedMutants() []scriptedMutant {
+	return []scriptedMutant{
+		{"write-back-record-only", "sim", "TestAWriteBackBringsTheBytes", "bytes: ", one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
+		{"confirmed-by-any-window", "sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
+			one("coord/read.go", "confirmed = t.confirmed(r.window)",
+				"for _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }")},
+		{"promises-not-pulled", "sim", "TestAPullBringsPromises", "history: ", one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
+
+		{"sweep-unconfirmed", "sim", "TestTheSweepTakesNoBlobForALoneRecord", "bytes: ", one("reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
+		{"superseded-by-a-lone-record", "sim", "TestALoneRecordReleasesNoBlob", "bytes: ", one("reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
+			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},
+		{"drop-by-version", "sim", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ", slices.Concat(
+			one("reclaim/judge.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
+			one("reclaim/judge.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
+		{"no-barrier", "sim", "TestNoOwnerFinishesBeforeAllHavePulled", "floor: ", one("handover/duty.go", "r.AllPulled == w.Num && ", "")},
+		{"owner-merges-a-planned-owner", "sim", "TestAnOwnerTakesNothingFromAPlannedOwner", "has .*Live:true",
+			one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
+
+		{"serve-before-pull", "owner", "TestARestartedOwnerCountsOnlyForLaterWindowsAndPullsFirst", "got ok .*want not ready",
+			one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
+		{"cursor-survives-rollback", "owner", "TestACursorIsVoidOnceARolledBackLogHasGrownPastIt", "the scan showed",
+			one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
+		{"rotten-lone-body-stays", "sim", "TestARottenBodyThatNobodyElseHasHoldsUpNoFloor", "the floors are",
+			one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
+
+		{"claim-released-under-a-rival", "sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
+			one("coord/complete.go", "case held.alone:", "default:")},
+		{"client-resumes-any-version", "../client", "TestADownloadGoesOnFromAnotherServer", `got "3456.*[A-Z]`,
+			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
+	}
+}
+
+func TestScriptedMutantsApply(t *testing.T) {
+	for _, m := range scriptedMutants() {
+		t.Run(m.name, func(t *testing.T) { mutant{edits: m.edits}.overlay(t) })
+	}
+}
+
+// That each of these tests passes without its mutant is for the ordinary suite to show.
+func TestScriptedMutantsAreCaught(t *testing.T) {
+	slots := make(chan struct{}, atOnce)
+	for _, m := range scriptedMutants() {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			overlay := mutant{edits: m.edits}.overlay(t)
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "../"+m.dir, "-run", "^"+m.test+"$").CombinedOutput()
+			failure := regexp.MustCompile(`(?s)--- FAIL: ` + m.test + `.*?(?-s)(` + m.says + `.*)`).FindSubmatch(out)
+			if failure == nil {
+				t.Fatalf("%s did not fail with %q:\n%.2000s", m.test, m.says, out)
+			}
+			t.Logf("%s: caught by %s: %s", m.name, m.test, failure[1])
+		})
+	}
+}
