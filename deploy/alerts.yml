@@ -36,13 +36,19 @@ groups:
         expr: baton_disk_full == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} takes no new files."}
+        annotations: {summary: "{{ $labels.instance }} takes no new files, so they get two copies at most."}
+
+      - alert: BatonRoutesOutOfSpace
+        expr: max by (job) (baton_cluster_routes_full) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} routes refuse new files, and no other server has room for them."}
 
       - alert: BatonRoutesShortOfCopies
         expr: max by (job) (baton_cluster_routes_short) > 0
         for: 30m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} routes have fewer than three copies."}
+        annotations: {summary: "{{ $value }} routes have fewer than three copies: a server is down, full or still copying. baton status says which."}
 
       - alert: BatonServerDown
         expr: max by (job, server) (baton_cluster_server_up) == 0

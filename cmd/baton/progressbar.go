@@ -36,11 +36,14 @@ func planProgress() func(*admin.Progress) {
 		if len(p.Down) > 0 {
 			line += fmt.Sprintf(" (down: %s)", strings.Join(p.Down, " "))
 		}
+		if len(p.Full) > 0 {
+			line += fmt.Sprintf(" (full: %s)", strings.Join(p.Full, " "))
+		}
 		switch {
 		case bar != nil:
 			bar.Describe(line)
 			_ = bar.Set(percent) // a terminal that cannot be written to is no reason to stop
-		case (p.RoutesLeft != said.RoutesLeft || len(p.Down) != len(said.Down)) && time.Since(saidAt) >= time.Second:
+		case (p.RoutesLeft != said.RoutesLeft || len(p.Down)+len(p.Full) != len(said.Down)+len(said.Full)) && time.Since(saidAt) >= time.Second:
 			said, saidAt = *p, time.Now()
 			fmt.Fprintf(os.Stderr, "%3d%% done; %s\n", percent, line)
 		}

@@ -37,6 +37,12 @@ func showStatus(w io.Writer, s *admin.Status) {
 	fmt.Fprintf(w, "Routes:\t%d: %d complete, %d settled, %d open, %d fixed; %d with a plan pending\n",
 		r.Total, r.Complete, r.Settled, r.Open, r.Fixed, r.Planned)
 	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests\n", routeCount(r.Short), r.Refusing)
+	if troubles := s.Troubles(); r.Short > 0 && len(troubles) > 0 {
+		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
+	}
+	if r.Full > 0 {
+		fmt.Fprintf(w, "Out of space:\t%s refusing new files; delete files or add servers\n", routeCount(r.Full))
+	}
 	if s.FloorBucket != "" {
 		fmt.Fprintf(w, "Oldest floor:\t%v, in %s\n", s.FloorAge.Round(time.Second), s.FloorBucket)
 	}
@@ -65,13 +71,21 @@ func showStatus(w io.Writer, s *admin.Status) {
 }
 
 func healthText(s admin.Server) string {
+	text := string(s.Health)
+	switch {
+	case !s.MissesFiles():
+	case s.Full:
+		text += ", full"
+	default:
+		text += ", catching up"
+	}
 	switch {
 	case s.Draining:
-		return string(s.Health) + ", draining"
+		text += ", draining"
 	case s.Drained:
-		return string(s.Health) + ", drained"
+		text += ", drained"
 	}
-	return string(s.Health)
+	return text
 }
 
 func planState(p admin.Plan, now time.Time) string {

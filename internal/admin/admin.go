@@ -157,8 +157,14 @@ type Server struct {
 	// From its last report, if there has been one.
 	Used        int64         `json:"used_bytes"`
 	Free        int64         `json:"free_bytes"`
+	Room        int64         `json:"room_bytes"`      // what is free, less the reserve
+	Full        bool          `json:"full"`            // it takes no new files
+	CatchingUp  bool          `json:"catching_up"`     // it was full, and has yet to fetch all that it missed
 	ClockOffset time.Duration `json:"clock_offset_ns"` // from the controller's clock
 }
+
+// MissesFiles reports whether a server that runs may lack files of its routes because its disk is or was full.
+func (s *Server) MissesFiles() bool { return s.Health != Down && (s.Full || s.CatchingUp) }
 
 // Plan is one recent plan in a Status.
 type Plan struct {
@@ -177,7 +183,8 @@ type RouteCounts struct {
 	Settled  int `json:"settled"`
 	Complete int `json:"complete"`
 
-	Short    int `json:"short"`    // not known to have three copies on servers that are up
+	Short    int `json:"short"`    // not known to have three copies on servers that are up and have room
+	Full     int `json:"full"`     // refusing new files, because an owner is full and another is full or down
 	Refusing int `json:"refusing"` // without a quorum
 }
 

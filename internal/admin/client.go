@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/env"
@@ -124,12 +125,25 @@ func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, p
 }
 
 func (s *Status) holdUp(until State) error {
-	var down []string
-	for _, server := range s.Servers {
-		if server.Health == Down {
-			down = append(down, server.Name)
+	causes := append([]string{fmt.Sprint("with a plan pending: ", s.Routes.Planned)}, s.Troubles()...)
+	return fmt.Errorf("%d of %d routes are not %s (%s)", s.Awaited.For(until), s.Routes.Total, until, strings.Join(causes, "; "))
+}
+
+// Troubles names the servers that keep routes short of copies, with a phrase for each cause.
+func (s *Status) Troubles() (phrases []string) {
+	add := func(cause string, has func(Server) bool) {
+		var names []string
+		for _, server := range s.Servers {
+			if has(server) {
+				names = append(names, server.Name)
+			}
+		}
+		if len(names) > 0 {
+			phrases = append(phrases, fmt.Sprintf("%s: %v", cause, names))
 		}
 	}
-	return fmt.Errorf("%d of %d routes are not %s (with a plan pending: %d; servers down: %v)",
-		s.Awaited.For(until), s.Routes.Total, until, s.Routes.Planned, down)
+	add("servers down", func(v Server) bool { return v.Health == Down })
+	add("disks full", func(v Server) bool { return v.MissesFiles() && v.Full })
+	add("catching up after a full disk", func(v Server) bool { return v.MissesFiles() && !v.Full })
+	return phrases
 }

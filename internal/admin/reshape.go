@@ -73,6 +73,7 @@ type Progress struct {
 	BytesLeft  int64    `json:"bytes_left"`
 	Cancelled  bool     `json:"cancelled"`
 	Down       []string `json:"down,omitempty"` // servers that may be holding it up
+	Full       []string `json:"full,omitempty"` // and so may these, whose disks are full
 }
 
 func (c *Client) token(given uint64) uint64 {
@@ -124,7 +125,7 @@ func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration,
 			if p.RoutesLeft == 0 {
 				return p, nil
 			}
-			err = fmt.Errorf("plan %s goes on, with %d routes left (servers down: %v)", plan, p.RoutesLeft, p.Down)
+			err = fmt.Errorf("plan %s goes on, with %d routes left (servers down: %v; disks full: %v)", plan, p.RoutesLeft, p.Down, p.Full)
 		}
 		if c.rt.Elapsed()-began >= timeout {
 			return nil, fmt.Errorf("timed out after %v: %w", timeout, err)

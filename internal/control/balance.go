@@ -15,6 +15,8 @@ const (
 	// A server is hot if it takes hotAbove times its due of the requests, and more than busyOps a second.
 	hotAbove = 1.25
 	busyOps  = 100
+	// fillTo is the share of a server's space that a rebalance fills at most. The rest is for new files.
+	fillTo = 0.85
 )
 
 // balancer evens out the scales by handing on places of parcels. It never gives a server more than it lacks, nor takes
@@ -78,7 +80,9 @@ func (b balancer) hot(id config.ServerID, more float64) bool {
 
 // pass offers each place whose owner's excess is over above to the emptiest server under below that it fits.
 func (b balancer) pass(parcels []*parcel, newPeers int, above, below float64, fits func(p *parcel, from, to config.ServerID) bool) (moved bool) {
-	full := func(id config.ServerID) bool { return b.health[id] != up || b.excess(id, 0) >= below }
+	full := func(id config.ServerID) bool {
+		return b.health[id] != up || b.room[id] <= 0 || b.excess(id, 0) >= below
+	}
 	takers := slices.DeleteFunc(slices.Clone(b.all), full)
 	for _, p := range parcels {
 		for place, from := range p.owners {
@@ -88,7 +92,8 @@ func (b balancer) pass(parcels []*parcel, newPeers int, above, below float64, fi
 			var best config.ServerID
 			for _, to := range takers {
 				clashes, peers := b.change(p, place, to)
-				if clashes <= 0 && peers <= newPeers && !p.owners.Has(to) && (best == 0 || b.excess(to, 0) < b.excess(best, 0)) && fits(p, from, to) {
+				if clashes <= 0 && peers <= newPeers && !p.owners.Has(to) && (best == 0 || b.excess(to, 0) < b.excess(best, 0)) &&
+					b.room.fits(to, p.cargo) && fits(p, from, to) {
 					best = to
 				}
 			}
@@ -137,7 +142,7 @@ func (b balancer) cool(parcels []*parcel) {
 }
 
 // dues divides the three copies of everything among the servers that are up, by weight. No server can have more
-// than one copy, and no zone more than it must.
+// than one copy, or more than it has room for, and no zone more than it must.
 func (s *scales) dues() []load {
 	zones := make([][]config.ServerID, slices.Max(s.zone)+1)
 	var total load
@@ -151,11 +156,13 @@ func (s *scales) dues() []load {
 	copies := float64(len(config.Owners{}))
 	zoneClaims, serverClaims := make([]claim, len(zones)), make([][]claim, len(zones))
 	for z, zone := range zones {
-		zoneClaims[z].most = min(math.Ceil(copies/float64(len(zones))), float64(len(zone)))
 		for _, id := range zone {
-			zoneClaims[z].weight += s.weight[id]
-			serverClaims[z] = append(serverClaims[z], claim{s.weight[id], 1})
+			c := claim{s.weight[id], min(1, s.capacity(id)*copies/max(total.bytes, 1))}
+			zoneClaims[z].weight += c.weight
+			zoneClaims[z].most += c.most
+			serverClaims[z] = append(serverClaims[z], c)
 		}
+		zoneClaims[z].most = min(zoneClaims[z].most, math.Ceil(copies/float64(len(zones))))
 	}
 	due := make([]load, len(s.zone))
 	for z, ofZone := range divide(copies, zoneClaims) {
@@ -164,6 +171,11 @@ func (s *scales) dues() []load {
 		}
 	}
 	return due
+}
+
+// capacity is the most that a rebalance leaves on a server. It is never 0, since excess divides by it.
+func (s *scales) capacity(id config.ServerID) float64 {
+	return max(fillTo*(s.held[id].bytes+s.room[id]), 1)
 }
 
 type claim struct{ weight, most float64 }

@@ -68,6 +68,9 @@ func (d *draft) createBucket(name string) *wire.Reply {
 	if !ok {
 		return notReady("a new bucket needs three servers, of which two are up")
 	}
+	if d.writable(owners) < config.Quorum {
+		return notReady("a new bucket needs two servers that are up and have free space")
+	}
 	d.created[name] = true
 	d.delta.CreateBuckets = append(d.delta.CreateBuckets, config.NewBucket{Name: name, Created: d.now, Owners: owners})
 	return &wire.Reply{}

@@ -31,13 +31,14 @@ type cluster struct {
 
 	mu      sync.Mutex
 	silent  map[config.ServerID]bool
-	working bool // the servers pull and finish whatever they can
+	disks   map[config.ServerID]wire.Usage // of those that have less than plenty of room
+	working bool                           // the servers pull and finish whatever they can
 }
 
 // withCluster runs a test on servers s1, s2, ... which are dealt into three zones.
 func withCluster(t *testing.T, servers int, opts Options, test func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{T: t, rt: env.Real(0), log: &fakeLog{grown: make(chan struct{})}, silent: map[config.ServerID]bool{}}
+		c := &cluster{T: t, rt: env.Real(0), log: &fakeLog{grown: make(chan struct{})}, silent: map[config.ServerID]bool{}, disks: map[config.ServerID]wire.Usage{}}
 		for i := range 2 {
 			c.ledgers = append(c.ledgers, &fakeLedger{fakeLog: c.log, leads: i == 0})
 			c.members = append(c.members, c.start(c.ledgers[i], opts))
@@ -183,7 +184,7 @@ func served(cfg *config.Config, r *config.Route, n record.WindowNum, servers []c
 func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wire.Reply {
 	cfg := c.config()
 	from := wire.Sender{Server: id, Boot: cfg.Server(id).Boot, Config: cfg.Version}
-	return c.call(&wire.Request{From: from, Report: &wire.Report{Term: 1, Progress: progress, Clock: config.TimeOf(time.Now())}})
+	return c.call(&wire.Request{From: from, Report: &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}})
 }
 
 func (c *cluster) change(change wire.BucketChange) *wire.Reply {

@@ -3,7 +3,9 @@ package control
 import (
 	"cmp"
 	"math/rand/v2"
+	"net"
 	"slices"
+	"strings"
 
 	"baton.example/baton/internal/config"
 )
@@ -12,22 +14,27 @@ import (
 // servers which fail together seldom have a route in common.
 const copysetsPerServer = 10
 
+// zoneClash is what two owners in one zone count for, against 1 for two on one host. It is more than all three pairs
+// of a route can share hosts, since an operator's word on zones beats what addresses suggest.
+const zoneClash = 4
+
 // copysets are the triples of servers that placement prefers. They depend only on the servers and their zones,
 // so every controller derives the same ones. The slices are indexed by server id.
 type copysets struct {
 	all    []config.ServerID // but for those that are leaving
 	weight []float64
 	zone   []int
+	host   []int
 	sets   [][]config.Owners
 	peers  [][]config.ServerID
 }
 
 func newCopysets(c *config.Config) *copysets {
-	s := &copysets{zone: []int{-1}, weight: []float64{1}}
+	s := &copysets{zone: []int{-1}, host: numberHosts(c), weight: []float64{1}}
 	var names []string
 	var zones [][]config.ServerID
 	for server := range c.Servers() {
-		z := slices.Index(names, server.Zone)
+		z := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, server.Zone) })
 		if z < 0 {
 			z, names, zones = len(names), append(names, server.Zone), append(zones, nil)
 		}
@@ -49,6 +56,26 @@ func newCopysets(c *config.Config) *copysets {
 		s.deal(zones)
 	}
 	return s
+}
+
+// numberHosts gives the same number to servers whose addresses name the same host. If all are on one host there is
+// nothing to choose, and each gets a number of its own.
+func numberHosts(c *config.Config) []int {
+	numbers, own := []int{-1}, []int{-1}
+	first := map[string]int{}
+	for server := range c.Servers() {
+		host, _, err := net.SplitHostPort(server.Address)
+		if err != nil {
+			host = server.Name
+		}
+		host = strings.ToLower(host)
+		first[host] = cmp.Or(first[host], int(server.ID))
+		numbers, own = append(numbers, first[host]), append(own, int(server.ID))
+	}
+	if len(first) == 1 {
+		return own
+	}
+	return numbers
 }
 
 // deal makes triples until every server is in one. Each spans as many zones as it can, so a zone that runs out
@@ -89,12 +116,23 @@ func (s *copysets) add(set config.Owners) {
 	}
 }
 
-// clashes counts the pairs of owners that share a zone. An owner of 0 is a place yet to be filled.
+// clash weighs what two servers share: a zone, a host, or both.
+func (s *copysets) clash(a, b config.ServerID) (n int) {
+	if s.zone[a] == s.zone[b] {
+		n += zoneClash
+	}
+	if s.host[a] == s.host[b] {
+		n++
+	}
+	return n
+}
+
+// clashes adds up the clash of each pair of owners. An owner of 0 is a place yet to be filled.
 func (s *copysets) clashes(owners config.Owners) (n int) {
 	for i, a := range owners {
 		for _, b := range owners[:i] {
-			if a != 0 && s.zone[a] == s.zone[b] {
-				n++
+			if a != 0 {
+				n += s.clash(a, b)
 			}
 		}
 	}

@@ -18,10 +18,11 @@ type draft struct {
 	now     config.Time
 	elapsed time.Duration
 
-	delta   config.Delta
-	claimed routeSet
-	created map[string]bool // bucket names
-	placer  *placer         // nil until needed
+	delta    config.Delta
+	claimed  routeSet
+	created  map[string]bool // bucket names
+	placer   *placer         // nil until needed
+	reported disks           // nil until needed
 }
 
 func (t *term) newDraft() *draft {
@@ -52,8 +53,10 @@ func (d *draft) chores() {
 		return
 	}
 	d.term.chored = d.elapsed
-	if d.replace(); d.untouched() {
-		d.splitOutgrown()
+	for _, chore := range []func(){d.replace, d.relieveFull, d.splitOutgrown} {
+		if d.untouched() {
+			chore()
+		}
 	}
 }
 

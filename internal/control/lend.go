@@ -127,9 +127,14 @@ func (r *rollout) lendAll(routes []*config.Route, batch []config.ServerID) {
 // will really have, and their windows wait behind it, where the hand-back cannot undo them.
 func (r *rollout) lend(route *config.Route, lender config.ServerID) {
 	last, p := route.Last(), r.placement()
-	owners := p.forMove(last.Owners, 1, lender, 0)
+	owners := p.forMove(last.Owners, 1, lender, 0, cargo{})
 	if slices.ContainsFunc(owners[:], func(id config.ServerID) bool { return !last.Owners.Has(id) && p.health[id] != up }) {
 		return // nobody can borrow it yet
+	}
+	if id := p.room.lacking(last.Owners, owners, cargo{}); id != 0 {
+		r.waitFor("a server with free space to borrow the routes of %s (the disk of %s is full)",
+			r.config.Server(lender).Name, r.config.Server(id).Name)
+		return
 	}
 	back := config.Planned{Plan: config.RedeployPlan, Start: r.now - config.Time(2*fixAhead), Owners: last.Owners, Back: true}
 	if len(route.Planned) > 0 {

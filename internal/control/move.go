@@ -27,6 +27,9 @@ func (d *draft) move(m *admin.Move) (*admin.Moved, error) {
 		if err != nil {
 			return err
 		}
+		if err := d.awaitSizes(); err != nil {
+			return err
+		}
 		replace := max(m.Replace, 1)
 		if need, have := len(config.Owners{})+replace, len(d.placement().all); have < need {
 			return fmt.Errorf("replacing %d of a route's owners needs %d servers, and the cluster has %d", replace, need, have)
@@ -36,8 +39,17 @@ func (d *draft) move(m *admin.Move) (*admin.Moved, error) {
 			plan.End = plan.Start + config.Time(m.For)
 		}
 		for _, r := range routes {
-			owners := ownersAt(r, plan.Start)
-			d.handOver(plan, r, d.mover().forMove(owners, replace, from, to))
+			var c cargo
+			if m.For == 0 { // a loan copies no old bytes
+				c = d.cargoOf(r)
+			}
+			p, old := d.mover(), ownersAt(r, plan.Start)
+			next := p.forMove(old, replace, from, to, c)
+			if id := p.room.lacking(old, next, c); id != 0 {
+				return d.noRoom(r, id, c)
+			}
+			p.room.take(old, next, c)
+			d.handOver(plan, r, next)
 		}
 		return nil
 	})

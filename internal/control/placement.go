@@ -20,13 +20,19 @@ type placer struct {
 	*copysets
 	health healths
 	load   []int
-	random *rand.Rand
+	room   rooms
+	// reserved is set once room allows for the moves that are planned or under way.
+	reserved bool
+	random   *rand.Rand
 	// met says which pairs of servers share a route. It is nil until a move needs it.
 	met [][]bool
 }
 
 func newPlacer(sets *copysets, health healths, seed config.Version) *placer {
-	return &placer{copysets: sets, health: health, load: make([]int, len(health)), random: rand.New(rand.NewPCG(uint64(seed), 0))}
+	return &placer{
+		copysets: sets, health: health, load: make([]int, len(health)), room: unlimitedRooms(len(health)),
+		random: rand.New(rand.NewPCG(uint64(seed), 0)),
+	}
 }
 
 func (d *draft) placement() *placer {
@@ -36,6 +42,7 @@ func (d *draft) placement() *placer {
 			t.copysets = newCopysets(d.config)
 		}
 		d.placer = newPlacer(t.copysets, d.placeable(), d.config.Version)
+		d.placer.room = d.roomsNow()
 		for id := range t.servers {
 			d.placer.load[id] = t.servers[id].load
 		}
@@ -46,6 +53,7 @@ func (d *draft) placement() *placer {
 // mover is the placement for moves, which know who shares a route with whom.
 func (d *draft) mover() *placer {
 	p := d.placement()
+	d.reserveIncoming(p)
 	if p.met == nil {
 		for r := range d.config.Routes() {
 			p.introduce(ownersAt(r, endOfTime))
@@ -57,6 +65,7 @@ func (d *draft) mover() *placer {
 // cost ranks owners, some of which may be 0 for a place yet to be filled. Lower is better, field by field.
 type cost struct {
 	tooManyDown int // those that are down, past the number tolerated
+	cramped     int // those that are up and lack room
 	clashes     int
 	down        int
 	load        float64 // routes, by weight
@@ -66,6 +75,8 @@ func (c cost) below(o cost) bool {
 	switch {
 	case c.tooManyDown != o.tooManyDown:
 		return c.tooManyDown < o.tooManyDown
+	case c.cramped != o.cramped:
+		return c.cramped < o.cramped
 	case c.clashes != o.clashes:
 		return c.clashes < o.clashes
 	case c.down != o.down:
@@ -77,6 +88,7 @@ func (c cost) below(o cost) bool {
 // search finds the cheapest owners among those offered to it.
 type search struct {
 	*placer
+	cargo     cargo
 	tolerated int // how many owners may be down for the sake of distinct zones
 	best      config.Owners
 	cost      cost
@@ -86,8 +98,13 @@ type search struct {
 func (s *search) costOf(owners config.Owners) cost {
 	c := cost{clashes: s.clashes(owners)}
 	for _, id := range owners {
-		if c.load += float64(s.load[id]+1) / s.weight[id]; id != 0 && s.health[id] != up {
+		c.load += float64(s.load[id]+1) / s.weight[id]
+		switch {
+		case id == 0:
+		case s.health[id] != up:
 			c.down++
+		case !s.room.fits(id, s.cargo):
+			c.cramped++
 		}
 	}
 	c.load *= 1 + strangerPenalty*float64(s.strangers(owners))
@@ -101,10 +118,10 @@ func (s *search) offer(owners config.Owners) {
 	}
 }
 
-// spoils reports whether the best so far is missing, or adds a clash or a server that is down to the given owners.
+// spoils reports whether the best so far is missing, or adds a clash, or a server that is down or lacks room, to the given owners.
 func (s *search) spoils(owners config.Owners) bool {
 	before := s.costOf(owners)
-	return !s.found || s.cost.clashes > before.clashes || s.cost.down > before.down
+	return !s.found || s.cost.clashes > before.clashes || s.cost.down > before.down || s.cost.cramped > before.cramped
 }
 
 // offerCopysets offers a few of a server's copysets, at random. Always taking the lightest of them all would even
@@ -122,14 +139,14 @@ func (s *search) offerCopysets(id config.ServerID, avoid config.Owners) {
 }
 
 // fill chooses servers that are not in avoid for the places that are 0. There must be enough of them.
-// It keeps to a copyset, or to the peers of the other owners, unless that costs a zone or a healthy owner.
-func (p *placer) fill(owners, avoid config.Owners, tolerated int) config.Owners {
+// It keeps to a copyset, or to the peers of the other owners, unless that costs a zone, a host, or an owner that is up and has room.
+func (p *placer) fill(owners, avoid config.Owners, tolerated int, c cargo) config.Owners {
 	fresh := owners == config.Owners{}
 	for place := range owners {
 		if owners[place] != 0 {
 			continue
 		}
-		s := search{placer: p, tolerated: tolerated}
+		s := search{placer: p, cargo: c, tolerated: tolerated}
 		try := func(candidates []config.ServerID) {
 			for _, id := range candidates {
 				if with := owners; !owners.Has(id) && !avoid.Has(id) {
@@ -161,7 +178,7 @@ func (p *placer) forBucket() (config.Owners, bool) {
 	if len(p.all) < len(none) {
 		return none, false
 	}
-	owners := p.fill(none, none, len(none)-config.Quorum)
+	owners := p.fill(none, none, len(none)-config.Quorum, cargo{})
 	if p.health.up(owners) < config.Quorum {
 		return none, false
 	}
@@ -171,8 +188,9 @@ func (p *placer) forBucket() (config.Owners, bool) {
 
 // forMove replaces n of the owners, from among them and to among the new ones, unless they are 0. There must be n
 // other servers. Health comes before zones here, since a window with an owner down cannot complete.
-func (p *placer) forMove(old config.Owners, n int, from, to config.ServerID) config.Owners {
-	s := search{placer: p}
+// A new owner lacks room for the cargo only if there was no better choice, so the caller must check.
+func (p *placer) forMove(old config.Owners, n int, from, to config.ServerID, c cargo) config.Owners {
+	s := search{placer: p, cargo: c}
 	for replaced := range uint(1 << len(old)) {
 		kept := old
 		for place := range kept {
@@ -184,7 +202,7 @@ func (p *placer) forMove(old config.Owners, n int, from, to config.ServerID) con
 			continue
 		}
 		kept[slices.Index(kept[:], 0)] = to
-		s.offer(p.fill(kept, old, 0))
+		s.offer(p.fill(kept, old, 0, c))
 	}
 	p.shift(old, -1)
 	p.shift(s.best, +1)

@@ -47,7 +47,7 @@ func TestPlacementIsEvenAndSpansZones(t *testing.T) {
 				t.Errorf("%+v %s: uneven", size, stage)
 			}
 			for _, o := range routes {
-				if want := []int{3, 1, 0}[min(size.zones, 3)-1]; p.clashes(o) != want {
+				if want := []int{3, 1, 0}[min(size.zones, 3)-1]; p.clashes(o) != want*zoneClash {
 					t.Fatalf("%+v %s: %v does not span the zones", size, stage, o)
 				}
 			}
@@ -61,7 +61,7 @@ func TestPlacementIsEvenAndSpansZones(t *testing.T) {
 		}
 		for _, n := range []int{3, 1, 2} {
 			for i, old := range routes {
-				if routes[i] = p.forMove(old, n, 0, 0); replaced(routes[i], old) != n || replaced(old, routes[i]) != n {
+				if routes[i] = p.forMove(old, n, 0, 0, cargo{}); replaced(routes[i], old) != n || replaced(old, routes[i]) != n {
 					t.Fatalf("%+v: replacing %d of %v gave %v", size, n, old, routes[i])
 				}
 			}
@@ -78,21 +78,21 @@ func TestPlacementWithServersDown(t *testing.T) {
 			t.Fatalf("with s1 down, a new bucket got %v", o)
 		}
 	}
-	if o := p.forMove(config.Owners{2, 1, 3}, 1, 0, 0); o != (config.Owners{2, 4, 3}) {
+	if o := p.forMove(config.Owners{2, 1, 3}, 1, 0, 0, cargo{}); o != (config.Owners{2, 4, 3}) {
 		t.Errorf("a move did not replace the owner that is down: %v", o)
 	}
 	p.health[4] = down
 	if o, _ := p.forBucket(); p.clashes(o) > 0 || p.health.up(o) != 2 {
 		t.Errorf("with a zone down, a new bucket got %v", o)
 	}
-	if o := p.forMove(config.Owners{1, 2, 3}, 1, 1, 0); p.health.up(o) != 3 {
+	if o := p.forMove(config.Owners{1, 2, 3}, 1, 1, 0, cargo{}); p.health.up(o) != 3 {
 		t.Errorf("with a zone down, a move off it gave %v", o)
 	}
 }
 
 func TestMoveToAServerKeepsZonesDistinct(t *testing.T) {
 	p := testPlacer(t, 9, 3)
-	if o := p.forMove(config.Owners{1, 2, 3}, 1, 0, 8); o != (config.Owners{1, 8, 3}) {
+	if o := p.forMove(config.Owners{1, 2, 3}, 1, 0, 8, cargo{}); o != (config.Owners{1, 8, 3}) {
 		t.Errorf("got %v", o)
 	}
 }
@@ -108,12 +108,45 @@ func TestMovesOfSingleOwnersKeepPeersFew(t *testing.T) {
 	}
 	for round := range 3 {
 		for i, old := range routes {
-			routes[i] = p.forMove(old, 1, 0, 0)
+			routes[i] = p.forMove(old, 1, 0, 0, cargo{})
 		}
 		peers, least, most := meanPeers(p, routes), slices.Min(p.load[1:]), slices.Max(p.load[1:])
 		t.Logf("after %d moves of each route: %.1f peers, %d to %d routes a server", round+1, peers, least, most)
 		if peers < 10 || peers > 30 || most > least*11/10 {
 			t.Error("the peers are too few or too many, or the load is uneven")
+		}
+	}
+}
+
+func placerOf(t *testing.T, boots ...config.Boot) *placer {
+	for i := range boots {
+		boots[i].Name = fmt.Sprint("s", i+1)
+	}
+	c, _, err := new(config.Config).Apply((&config.Delta{Boots: boots}).Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newPlacer(newCopysets(c), slices.Repeat(healths{up}, len(boots)+1), c.Version)
+}
+
+func TestTwoCopiesShareNoZoneOrHostWhereThereIsAChoice(t *testing.T) {
+	on := func(zone, address string) config.Boot { return config.Boot{Zone: zone, Address: address} }
+	for name, boots := range map[string][]config.Boot{
+		"zones in two letter cases": {on("a", "h1:1"), on("A", "h2:1"), on("b", "h3:1"), on("c", "h4:1"), on("d", "h5:1")},
+		"one host in two zones":     {on("a", "h1:1"), on("b", "H1:2"), on("c", "h2:1"), on("d", "h3:1"), on("e", "h4:1")},
+		"one zone":                  {on("a", "[::1]:1"), on("a", "[::1]:2"), on("a", "h2:1"), on("a", "h3:1"), on("a", "h4:1")},
+		"zones on one host":         {on("a", "h1:1"), on("a", "h1:2"), on("b", "h1:3"), on("c", "h1:4"), on("d", "h1:5")},
+	} {
+		p := placerOf(t, boots...)
+		for range 100 {
+			made, _ := p.forBucket()
+			moved := p.forMove(made, 1, 0, 0, cargo{})
+			if made.Has(1) && made.Has(2) || moved.Has(1) && moved.Has(2) {
+				t.Fatalf("%s: a new bucket got %v, and its move %v", name, made, moved)
+			}
+		}
+		if slices.Min(p.load[1:]) == 0 {
+			t.Errorf("%s: the servers' loads are %v", name, p.load[1:])
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (d *draft) replace() {
 			continue
 		}
 		if e == nil {
-			e = &evictor{d, d.weigh(), start, make([]float64, len(dead)), func(id config.ServerID) bool { return dead[id] || drained[id] }}
+			e = d.newEvictor(start, func(id config.ServerID) bool { return dead[id] || drained[id] })
 		}
 		if e.evict(p) && capped {
 			room--
@@ -123,6 +123,10 @@ type evictor struct {
 	start    config.Time
 	incoming []float64 // the bytes that it has sent to each server
 	gone     func(config.ServerID) bool
+}
+
+func (d *draft) newEvictor(start config.Time, gone func(config.ServerID) bool) *evictor {
+	return &evictor{d, d.weigh(), start, make([]float64, len(d.health)), gone}
 }
 
 // evict reports whether it changed the route's plans.

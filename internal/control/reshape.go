@@ -55,6 +55,9 @@ func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
 		return nil, fmt.Errorf("there is no server %q", order.Server)
 	}
 	moved, err := d.makePlan(order.Order, func(plan *config.Plan) error {
+		if err := d.awaitSizes(); err != nil {
+			return err
+		}
 		plan.Kind, plan.Server = config.Drain, s.ID
 		if staying := slices.DeleteFunc(slices.Clone(d.placement().all), func(id config.ServerID) bool { return id == s.ID }); len(staying) < len(config.Owners{}) {
 			return fmt.Errorf("without %s the cluster would have %d servers, and it needs three", s.Name, len(staying))
@@ -74,7 +77,7 @@ func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
 			place := slices.Index(p.owners[:], s.ID)
 			to := scales.emptiest(p, place)
 			if to == 0 {
-				return errors.New("too few other servers are up to take its routes")
+				return d.noSuccessor(p)
 			}
 			scales.hand(p, place, to)
 			d.handOver(plan, p.route, p.owners)
@@ -88,6 +91,21 @@ func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
 		}
 	}
 	return moved, err
+}
+
+// noSuccessor explains why no other server can take a place in a parcel.
+func (d *draft) noSuccessor(p *parcel) error {
+	placer := d.placement()
+	var roomiest config.ServerID
+	for _, id := range placer.all {
+		if placer.health[id] == up && !p.owners.Has(id) && (roomiest == 0 || placer.room[id] > placer.room[roomiest]) {
+			roomiest = id
+		}
+	}
+	if roomiest == 0 {
+		return errors.New("too few other servers are up to take its routes")
+	}
+	return d.noRoom(p.route, roomiest, p.cargo)
 }
 
 func routesIn(parcels []*parcel) (routes []*config.Route) {
@@ -156,9 +174,12 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 			}
 		}
 	}
+	reported := t.member.roster.disks(c.ServerCount())
 	for s := range c.Servers() {
 		if t.health.Load().describe(s.ID) == admin.Down && s.Leaves == 0 {
 			progress.Down = append(progress.Down, s.Name)
+		} else if reported[s.ID].Full() && s.Leaves == 0 {
+			progress.Full = append(progress.Full, s.Name)
 		}
 	}
 	return progress, nil

@@ -55,7 +55,7 @@ func (c *cluster) measure(bytes int64, ops float64) {
 	for r := range cfg.Routes() {
 		for _, id := range r.Last().Owners {
 			loads := []wire.RouteLoad{{Route: r.ID, Bytes: int64(float64(bytes) * r.Span.Share()), Ops: ops * r.Span.Share()}}
-			c.call(&wire.Request{From: wire.Sender{Server: id, Boot: cfg.Server(id).Boot}, Report: &wire.Report{Loads: loads}})
+			c.call(&wire.Request{From: wire.Sender{Server: id, Boot: cfg.Server(id).Boot}, Report: &wire.Report{Loads: loads, Usage: c.diskOf(id)}})
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (d *draft) review(r *config.Route, tallies []tally) {
 }
 
 // fixPlanned fixes the first planned window that is due and could serve. Any before it, which wait for servers that
-// are down, are dropped: its owners already include what they would have changed.
+// are down or full, are dropped: its owners already include what they would have changed.
 func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
 	if d.health.up(r.Last().Owners) < config.Quorum || r.Last().Num-settled >= maxUnsettled || d.heldForFloor(r) {
 		return false
@@ -59,7 +59,7 @@ func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
 		if !d.reached(r, p.Start-config.Time(fixAhead)) || d.heldForRedeploy(r, p) {
 			return false
 		}
-		if d.health.up(p.Owners) >= config.Quorum {
+		if d.health.up(p.Owners) >= config.Quorum && !d.heldForRoom(r, p) {
 			d.unplan(r, r.Planned[:i+1])
 			start := p.Start
 			if start < d.now-config.Time(fixAhead) {

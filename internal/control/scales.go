@@ -15,6 +15,7 @@ type parcel struct {
 	route  *config.Route
 	owners config.Owners
 	load
+	cargo cargo
 }
 
 // scales weighs what every server will hold, and follows the changes that are tried on it.
@@ -35,6 +36,7 @@ func newScales(p *placer) *scales {
 
 // weigh puts every route on the scales, with its owners once every plan has run.
 func (d *draft) weigh() *scales {
+	d.reserveIncoming(d.placement())
 	s := newScales(d.placement())
 	for r := range d.config.Routes() {
 		s.put(d.parcelOf(r, endOfTime), +1)
@@ -44,7 +46,8 @@ func (d *draft) weigh() *scales {
 
 // parcelOf gives even an empty route a size, so that empty routes are spread by their number.
 func (d *draft) parcelOf(r *config.Route, at config.Time) *parcel {
-	p := &parcel{r, ownersAt(r, at), d.term.loads.of(r)}
+	p := &parcel{route: r, owners: ownersAt(r, at), load: d.term.loads.of(r)}
+	p.cargo = cargo{p.bytes, keepersOf(r)}
 	p.bytes = max(p.bytes, 1)
 	return p
 }
@@ -64,22 +67,19 @@ func (s *scales) put(p *parcel, sign int32) {
 
 func (s *scales) hand(p *parcel, place int, to config.ServerID) {
 	s.put(p, -1)
+	s.room[p.owners[place]] += p.cargo.costTo(p.owners[place]) // nothing, unless an earlier hand gave it the place
+	s.room[to] -= p.cargo.costTo(to)
 	p.owners[place] = to
 	s.put(p, +1)
 }
 
-// change is what giving one of a parcel's places to another server would add, in zone clashes and in peers of that server.
+// change is what giving one of a parcel's places to another server would add, in clashes and in peers of that server.
 func (s *scales) change(p *parcel, place int, to config.ServerID) (clashes, peers int) {
 	for i, id := range &p.owners {
 		if i == place {
 			continue
 		}
-		if s.zone[id] == s.zone[to] {
-			clashes++
-		}
-		if s.zone[id] == s.zone[p.owners[place]] {
-			clashes--
-		}
+		clashes += s.clash(id, to) - s.clash(id, p.owners[place])
 		if s.shared[id][to] == 0 {
 			peers++
 		}
@@ -87,13 +87,13 @@ func (s *scales) change(p *parcel, place int, to config.ServerID) (clashes, peer
 	return clashes, peers
 }
 
-// successor returns the server that is best for one of a parcel's places, or 0 if no other server is up.
-// Zones come first, and then the lowest of the burdens, which are positive.
+// successor returns the server that is best for one of a parcel's places, or 0 if no other server is up and has room.
+// Zones and hosts come first, and then the lowest of the burdens, which are positive.
 func (s *scales) successor(p *parcel, place int, burden func(config.ServerID) float64) (best config.ServerID) {
 	var fewest int
 	var lowest float64
 	for _, id := range s.all {
-		if s.health[id] != up || p.owners.Has(id) {
+		if s.health[id] != up || p.owners.Has(id) || !s.room.fits(id, p.cargo) {
 			continue
 		}
 		clashes, peers := s.change(p, place, id)

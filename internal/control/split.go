@@ -86,6 +86,7 @@ func (d *draft) halve(plan *config.Plan, routes []*config.Route) {
 		}
 		p := d.parcelOf(r, start)
 		p.route, p.bytes, p.ops = upper, p.bytes/2, p.ops/2
+		p.cargo.bytes /= 2
 		h := config.Handover{Span: upper.Span, From: p.owners}
 		scales.spread(p, shares[b])
 		if h.To = keepPlaces(h.From, p.owners); h.To != h.From {

@@ -20,6 +20,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Weight: cmp.Or(server.Weight, 1),
 			Health: judged.describe(server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
+			Room: b.usage.Room(), Full: b.usage.Full(), CatchingUp: b.usage.Behind && !b.usage.Full(),
 		})
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
@@ -27,7 +28,8 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
 	for server := range c.Servers() {
-		if sound[server.ID] = server.Boot; judged.describe(server.ID) == admin.Down {
+		sound[server.ID] = server.Boot
+		if shown := &s.Servers[server.ID-1]; shown.Health == admin.Down || shown.MissesFiles() {
 			sound[server.ID] = c.Version
 		}
 	}
@@ -126,7 +128,8 @@ func countAwaited(s *admin.Status, c *config.Config, r *config.Route) {
 	if more || !last.Periodic && r.Settled < last.Num {
 		s.Awaited.Settled++
 	}
-	if more || !last.Periodic && r.Floor() < last.Num {
+	missed := slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool { return s.Servers[id-1].MissesFiles() })
+	if more || missed || !last.Periodic && r.Floor() < last.Num {
 		s.Awaited.Complete++
 	}
 }
@@ -134,8 +137,22 @@ func countAwaited(s *admin.Status, c *config.Config, r *config.Route) {
 // countRisks needs s.Servers in order of id.
 func countRisks(s *admin.Status, c *config.Config, r *config.Route) {
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != admin.Down }
-	if copies(c, r, alive) < len(config.Owners{}) {
+	whole := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].MissesFiles() }
+	if copies(c, r, whole) < len(config.Owners{}) {
 		s.Routes.Short++
+	}
+	writable, full := 0, 0
+	for _, id := range r.Last().Owners {
+		switch {
+		case !alive(id):
+		case s.Servers[id-1].Full:
+			full++
+		default:
+			writable++
+		}
+	}
+	if full > 0 && writable < config.Quorum {
+		s.Routes.Full++
 	}
 	if !serves(c, r, alive) {
 		s.Routes.Refusing++

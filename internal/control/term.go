@@ -104,7 +104,7 @@ func (t *term) observe(next *config.Config, changed []config.RouteID) {
 			t.servers = append(t.servers, serverState{routes: routeSet{}})
 		}
 		old := t.config.Server(s.ID)
-		if old == nil || old.Zone != s.Zone || old.Weight != s.Weight || old.Leaves != s.Leaves {
+		if old == nil || old.Zone != s.Zone || old.Address != s.Address || old.Weight != s.Weight || old.Leaves != s.Leaves {
 			t.copysets = nil
 		}
 		if state := &t.servers[s.ID]; state.boot != s.Boot {

@@ -36,24 +36,41 @@ func (h *Handover) fetch(of tenure) {
 	var nextWarning atomic.Int64
 	aged := h.Store.Head().Seq
 	for pause := fetchEvery; h.Tasks.Sleep(pause); {
+		if h.Store.Full() {
+			h.behind.Store(true)
+			aged, pause = h.Store.Head().Seq, fetchEvery
+			continue
+		}
 		head := h.Store.Head().Seq
 		var walking time.Duration
+		var failed atomic.Bool
 		for from, more := (record.Key{}), true; more && !h.Tasks.Stopped(); {
 			began := h.Runtime.Elapsed()
 			var keys []record.Key
 			keys, from, more = h.wants(of, from, aged)
 			walking += h.Runtime.Elapsed() - began
 			env.Each(h.Runtime, keys, fetchers, func(k record.Key) {
-				if err, now := h.fetchKey(k), h.Runtime.Elapsed(); err != nil && int64(now) >= nextWarning.Load() {
+				err := h.fetchKey(k)
+				if err == nil {
+					return
+				}
+				failed.Store(true)
+				if now := h.Runtime.Elapsed(); int64(now) >= nextWarning.Load() {
 					nextWarning.Store(int64(now + warnEvery))
 					h.Log.Warn("cannot fetch a file's bytes", "bucket", k.Bucket, "key", k.Name, "error", err)
 				}
 			})
 		}
+		if of == resident && !failed.Load() {
+			h.behind.Store(false)
+		}
 		// A borrower's old wants stay for the whole loan. Walking past them takes a tenth of a core at most.
 		aged, pause = head, max(fetchEvery, 10*walking)
 	}
 }
+
+// Behind reports whether this server has been full, and has not fetched since then all that it missed.
+func (h *Handover) Behind() bool { return h.behind.Load() }
 
 // wants looks at one page of wants, and returns those that this server should fetch.
 func (h *Handover) wants(of tenure, from record.Key, aged record.Seq) (keys []record.Key, next record.Key, more bool) {
@@ -103,8 +120,11 @@ func (h *Handover) shouldHave(r *config.Route, k record.Key) bool {
 
 func (h *Handover) fetchKey(k record.Key) error {
 	r := h.Feed.Current().RouteOf(k)
-	if r == nil || h.Store.Full() {
+	if r == nil {
 		return nil
+	}
+	if h.Store.Full() {
+		return store.ErrFull
 	}
 	holders := h.without(config.OwnersOf(r.Windows))
 	e, err := h.Store.Get(k, true) // it may have been replaced since it was wanted

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -49,6 +50,7 @@ type Handover struct {
 	Options
 	self   config.ServerID
 	claims claims
+	behind atomic.Bool
 
 	mu      sync.Mutex
 	duties  btree.Map[config.RouteID, *duty]

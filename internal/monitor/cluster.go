@@ -40,7 +40,8 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	routes(float64(s.Routes.Settled), string(admin.Settled))
 	routes(float64(s.Routes.Complete), string(admin.Complete))
 	gauge("baton_cluster_routes_planned", "Routes with a window that is not yet fixed.")(float64(s.Routes.Planned))
-	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up.")(float64(s.Routes.Short))
+	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up and have room.")(float64(s.Routes.Short))
+	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
 	gauge("baton_cluster_routes_refusing", "Routes without a quorum.")(float64(s.Routes.Refusing))
 	gauge("baton_cluster_floor_age_seconds", "The age of the oldest floor. Nothing newer has been swept there.")(s.FloorAge.Seconds())
 	gauge("baton_cluster_mass_outage", "1 while so many servers are down that none is replaced.")(oneIf(s.MassOutage))
@@ -51,10 +52,12 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_windows_overdue", "Planned windows whose start has passed.")(float64(overdue))
 
 	up := gauge("baton_cluster_server_up", "0 once a server has not been heard from.", "server", "zone")
+	full := gauge("baton_cluster_server_full", "1 while a server is full, or has yet to fetch what it missed while it was.", "server", "zone")
 	offset := gauge("baton_cluster_server_clock_offset_seconds", "How far a server's clock is ahead of the controller's.", "server", "zone")
 	owned := gauge("baton_cluster_server_routes", "The routes whose last fixed window a server owns.", "server", "zone")
 	for _, v := range s.Servers {
 		up(oneIf(v.Health != admin.Down), v.Name, v.Zone)
+		full(oneIf(v.MissesFiles()), v.Name, v.Zone)
 		owned(float64(v.Routes), v.Name, v.Zone)
 		if v.Health == admin.Up {
 			offset(v.ClockOffset.Seconds(), v.Name, v.Zone)

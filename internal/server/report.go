@@ -35,6 +35,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			measured, allLoads = now, false
 		}
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
+		report.Usage.Reserved, report.Usage.Behind = report.Usage.Free-s.Store.Room(), r.handover.Behind()
 		if s.Traffic != nil {
 			report.Traffic = s.Traffic()
 		}

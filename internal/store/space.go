@@ -43,7 +43,10 @@ func (s *Store) Usage() (used, free int64) {
 
 // Full reports whether the disk has reached its reserve, and Stage refuses. Submit takes inline bodies for a little
 // longer, so that writes in flight and merges still fit.
-func (s *Store) Full() bool { return s.space.offered() < s.tuning.Reserve }
+func (s *Store) Full() bool { return s.Room() <= 0 }
+
+// Room returns how many more bytes of new files the store takes. It is negative once some of the reserve is in use.
+func (s *Store) Room() int64 { return s.space.offered() - s.tuning.Reserve }
 
 func (p *space) refusesInline() bool { return p.offered() < p.tuning.Reserve-p.tuning.Reserve/4 }
 

@@ -3111,13 +3111,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Time.Era)
 	// string "Usage"
 	o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
-	// map header, size 2
-	// string "Used"
-	o = append(o, 0x82, 0xa4, 0x55, 0x73, 0x65, 0x64)
-	o = msgp.AppendInt64(o, z.Usage.Used)
-	// string "Free"
-	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
-	o = msgp.AppendInt64(o, z.Usage.Free)
+	o, err = z.Usage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Usage")
+		return
+	}
 	// string "Traffic"
 	o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
 	if z.Traffic == nil {
@@ -3278,43 +3276,10 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Usage":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Usage.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
-			}
-			if zb0005 > zf88ce922limitMaps {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			for zb0005 > 0 {
-				zb0005--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Usage")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Used":
-					z.Usage.Used, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Usage", "Used")
-						return
-					}
-				case "Free":
-					z.Usage.Free, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Usage", "Free")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Usage")
-						return
-					}
-				}
 			}
 		case "Traffic":
 			if msgp.IsNil(bts) {
@@ -3327,18 +3292,18 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Traffic == nil {
 					z.Traffic = new(Traffic)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Traffic")
 					return
 				}
-				if zb0006 > zf88ce922limitMaps {
+				if zb0005 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Traffic")
@@ -3346,14 +3311,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Waits":
-						var zb0007 uint32
-						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0006 uint32
+						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Traffic", "Waits")
 							return
 						}
-						if zb0007 != uint32(waitClasses) {
-							err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0007}
+						if zb0006 != uint32(waitClasses) {
+							err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0006}
 							return
 						}
 						for za0002 := range z.Traffic.Waits {
@@ -3379,20 +3344,20 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Loads":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Loads")
 				return
 			}
-			if zb0008 > zf88ce922limitArrays {
+			if zb0007 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Loads) >= int(zb0008) {
-				z.Loads = (z.Loads)[:zb0008]
+			if cap(z.Loads) >= int(zb0007) {
+				z.Loads = (z.Loads)[:zb0007]
 			} else {
-				z.Loads = make([]RouteLoad, zb0008)
+				z.Loads = make([]RouteLoad, zb0007)
 			}
 			for za0003 := range z.Loads {
 				bts, err = z.Loads[za0003].UnmarshalMsg(bts)
@@ -3419,7 +3384,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Progress {
 		s += 1 + z.Progress[za0001].Route.Msgsize() + z.Progress[za0001].Pulled.Msgsize() + z.Progress[za0001].Finished.Msgsize()
 	}
-	s += 6 + z.Clock.Msgsize() + 5 + 1 + 4 + z.Time.Now.Msgsize() + 4 + msgp.Uint64Size + 6 + 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 8
+	s += 6 + z.Clock.Msgsize() + 5 + 1 + 4 + z.Time.Now.Msgsize() + 4 + msgp.Uint64Size + 6 + z.Usage.Msgsize() + 8
 	if z.Traffic == nil {
 		s += msgp.NilSize
 	} else {
@@ -5859,15 +5824,21 @@ func (z *Under) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Usage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "Used"
-	o = append(o, 0x82, 0xa4, 0x55, 0x73, 0x65, 0x64)
+	o = append(o, 0x84, 0xa4, 0x55, 0x73, 0x65, 0x64)
 	o = msgp.AppendInt64(o, z.Used)
 	// string "Free"
 	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
 	o = msgp.AppendInt64(o, z.Free)
+	// string "Reserved"
+	o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x65, 0x72, 0x76, 0x65, 0x64)
+	o = msgp.AppendInt64(o, z.Reserved)
+	// string "Behind"
+	o = append(o, 0xa6, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
+	o = msgp.AppendBool(o, z.Behind)
 	return
 }
 
@@ -5905,6 +5876,18 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Free")
 				return
 			}
+		case "Reserved":
+			z.Reserved, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reserved")
+				return
+			}
+		case "Behind":
+			z.Behind, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Behind")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5918,8 +5901,8 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Usage) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size
+func (z *Usage) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize
 	return
 }
 

@@ -61,7 +61,22 @@ type RouteProgress struct {
 }
 
 // Usage is a server's disk space in bytes.
-type Usage struct{ Used, Free int64 }
+type Usage struct {
+	Used, Free int64
+	// Reserved is what must stay free. It allows for writes that are still on their way to the disk.
+	Reserved int64
+	// Behind says that it has been full, and has not fetched all that it missed.
+	Behind bool
+}
+
+// Known is false for the zero Usage, which stands for a server that has not said.
+func (u Usage) Known() bool { return u != Usage{} }
+
+// Room returns how many more bytes of new files the server takes. It is negative once some of the reserve is in use.
+func (u Usage) Room() int64 { return u.Free - u.Reserved }
+
+// Full reports whether the server refuses new files.
+func (u Usage) Full() bool { return u.Known() && u.Room() <= 0 }
 
 // ReportReply names the controller's term. A controller keeps progress only in memory, so a new term needs all of it.
 type ReportReply struct{ Term uint64 }

@@ -34,6 +34,7 @@ tests:
     input_series:
       - {series: 'baton_cluster_routes_refusing{job="a"}', values: 3x60}
       - {series: 'baton_cluster_routes_short{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_routes_full{job="a"}', values: 3x60}
       - {series: 'baton_cluster_mass_outage{job="a"}', values: 1x60}
       - {series: 'baton_cluster_windows_overdue{job="a"}', values: 1x60}
       - {series: 'baton_cluster_floor_age_seconds{job="a"}', values: 90000x60}
@@ -50,4 +51,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 11}]
+        exp_samples: [{labels: '{}', value: 12}]

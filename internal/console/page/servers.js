@@ -5,7 +5,8 @@ const mostRows = 20; // a larger fleet is drawn as tiles too
 export const fullDisk = 0.85;
 export const diskShare = s => s.used_bytes / Math.max(1, s.used_bytes + s.free_bytes);
 
-const health = s => s.draining ? `${s.health}, draining` : s.drained ? `${s.health}, drained` : s.health;
+const space = s => s.health !== 'down' && (s.full ? 'full' : s.catching_up && 'catching up');
+const health = s => [s.health, space(s), s.draining && 'draining', s.drained && 'drained'].filter(Boolean).join(', ');
 const tone = s => s.health === 'down' ? 'bad' : health(s) !== 'up' || diskShare(s) > fullDisk ? 'warn' : 'good';
 const whileUp = cell => (s, ...rest) => s.health === 'up' ? cell(s, ...rest) : '–';
 

@@ -5,10 +5,13 @@ import {diskShare, fullDisk} from './servers.js';
 // toleratedSkew is the span of clocks within which no handover is held up.
 const toleratedSkew = 2500;
 
-function verdict({routes, mass_outage: massOutage}, down) {
+function verdict({servers, routes, mass_outage: massOutage}, down) {
   if (routes.refusing) return ['bad', `${plural(routes.refusing, 'route')} refusing requests`];
+  if (routes.full) return ['bad', `${plural(routes.full, 'route')} out of space`];
   if (massOutage) return ['bad', 'Mass outage: no server is being replaced'];
   if (down) return ['warn', `${plural(down, 'server')} down, every route serving`];
+  const full = servers.filter(s => s.full).length;
+  if (routes.short && full) return ['warn', `${plural(routes.short, 'route')} short of a copy: ${plural(full, 'disk')} full`];
   if (routes.short) return ['warn', `${plural(routes.short, 'route')} short of a copy`];
   return ['good', 'Healthy'];
 }
@@ -28,7 +31,7 @@ export function showSummary(overview) {
   showVerdict(...verdict(overview, down));
   fill($('#version'), `Config version ${count(overview.version)}`);
   fill($('#figures'),
-    figure('Servers up', `${count(up.length)} of ${count(servers.length)}`, `in ${plural(new Set(servers.map(s => s.zone)).size, 'zone')}`, down ? 'warn' : ''),
+    figure('Servers up', `${count(up.length)} of ${count(servers.length)}`, `in ${plural(new Set(servers.map(s => s.zone.toLowerCase())).size, 'zone')}`, down ? 'warn' : ''),
     figure('Routes', count(routes.total), `of ${plural(overview.buckets, 'bucket')}`),
     figure('Changing hands', count(routes.total - routes.complete), `${count(routes.planned)} with a plan pending`),
     figure('Short of copies', count(routes.short), `${count(routes.refusing)} refusing requests`, routes.refusing ? 'bad' : routes.short ? 'warn' : ''),
