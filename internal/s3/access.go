@@ -92,7 +92,7 @@ func parseSource(header string) (*source, error) {
 	if query != "" && query != "versionId=null" {
 		return nil, invalidArgument("A copy's source may be followed only by ?versionId=null: buckets keep one version of each file.")
 	}
-	path, err := url.PathUnescape(escaped)
+	path, err := url.QueryUnescape(escaped) // as in S3, + is a space
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" {
 		return nil, invalidArgument("A copy's source must be BUCKET/KEY, percent-encoded.")

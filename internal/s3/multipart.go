@@ -154,6 +154,9 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 }
 
 func (q *request) uploadPart() error {
+	if err := q.requireLength(); err != nil {
+		return err
+	}
 	meta, err := q.storePart(func() (*body, error) { return q.openBody(maxObjectBytes) })
 	if err != nil {
 		return err

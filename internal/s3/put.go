@@ -24,7 +24,18 @@ func (q *request) newWrite() (w coord.Write, err error) {
 	return w, err
 }
 
+// requireLength refuses an upload that says nothing of its body. HTTP takes that for an empty one, which would empty the file.
+func (q *request) requireLength() error {
+	if q.r.ContentLength == 0 && q.r.Header["Content-Length"] == nil {
+		return &apiError{http.StatusLengthRequired, "MissingContentLength", "The request needs Content-Length, which is 0 for an empty body."}
+	}
+	return nil
+}
+
 func (q *request) putObject() error {
+	if err := q.requireLength(); err != nil {
+		return err
+	}
 	write, err := q.newWrite()
 	if err != nil {
 		return err
