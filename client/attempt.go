@@ -53,6 +53,9 @@ func (a *attempt) send(r *http.Request, results chan<- *attempt) {
 	}
 	a.server.inFlight.Add(1)
 	a.response, a.err = a.server.pool.transport.RoundTrip(r) //nolint:bodyclose // the call closes it, or hands it to its caller
+	if a.err == nil && awaitsOutcome(r, a.response) {
+		a.err = readOutcome(a.response)
+	}
 	a.server.inFlight.Add(-1)
 	results <- a
 }

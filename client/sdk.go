@@ -46,7 +46,7 @@ func aroundTry(ctx context.Context, in middleware.FinalizeInput, next middleware
 		r.GetBody = replayOf(r.GetStream(), r.ContentLength)
 	}
 	out, metadata, err := next.HandleFinalize(ctx, in)
-	return out, metadata, ctx.Value(writeStateKey{}).(*writeState).qualify(err)
+	return out, metadata, ctx.Value(writeStateKey{}).(*writeState).qualify(retryIfConflict(err))
 }
 
 // replayOf returns a GetBody for a stream that several attempts can read at once, or nil.

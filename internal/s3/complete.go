@@ -185,12 +185,17 @@ func (q *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	file, err := q.Multipart.Complete(coord.Completion{
+	order := coord.Completion{
 		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, If: condition, Abandoned: q.abandoned,
 		Assemble: func(headers []record.Header, stored []coord.Part) ([]record.Part, record.Meta, error) {
 			parts, headers, err := c.assemble(headers, stored)
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
 		},
+	}
+	var file record.Record
+	err = q.keepWaiting(func() (err error) {
+		file, err = q.Multipart.Complete(order)
+		return err
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"crypto/md5"
 	"encoding/xml"
 	"fmt"
@@ -60,6 +61,7 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 	if b.left = b.size; file.Body != nil {
 		out, in := io.Pipe()
 		b.source, b.pipe = out, out
+		context.AfterFunc(q.r.Context(), func() { in.CloseWithError(errClientGone()) })
 		go func() {
 			if _, err := file.Body.WriteTo(in); err != nil {
 				in.CloseWithError(&apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "The source could not be read to its end. Nothing was stored; try again."})
@@ -102,25 +104,42 @@ func newCopied(meta record.Meta) copied {
 }
 
 func (q *request) copyObject() error {
-	write, err := q.newWrite()
+	var meta record.Meta
+	var version record.Version
+	err := q.keepWaiting(func() (err error) {
+		version, err = q.storeCopy(&meta)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	var meta record.Meta
+	q.set(extension.VersionHeader, version.String())
+	return q.respondXML(http.StatusOK, struct {
+		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
+		copied
+	}{copied: newCopied(meta)})
+}
+
+// storeCopy fills in meta as it writes the file.
+func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) {
+	write, err := q.newWrite()
+	if err != nil {
+		return none, err
+	}
 	directive, algorithm := q.header(directiveHeader), q.header(algorithmHeader)
 	switch {
 	case directive == "REPLACE":
 		if meta.Headers, err = q.headersToStore(); err != nil {
-			return err
+			return none, err
 		}
 	case directive != "" && directive != "COPY":
-		return invalidArgument("x-amz-metadata-directive must be COPY or REPLACE.")
+		return none, invalidArgument("x-amz-metadata-directive must be COPY or REPLACE.")
 	case *q.source == source{q.bucket, q.key} && algorithm == "":
-		return badRequest("InvalidRequest", "A copy of a file onto itself must replace its metadata or its checksum.")
+		return none, badRequest("InvalidRequest", "A copy of a file onto itself must replace its metadata or its checksum.")
 	}
 	b, original, err := q.openSource(nil)
 	if err != nil {
-		return err
+		return none, err
 	}
 	defer b.close()
 	sum := storedChecksum(original.Headers)
@@ -134,19 +153,11 @@ func (q *request) copyObject() error {
 		meta.Headers = append(meta.Headers, sum)
 	} else if algorithm != "" {
 		if err := b.needChecksum(algorithm); err != nil {
-			return err
+			return none, err
 		}
 	}
-	q.carry(&write, b, &meta)
-	version, err := q.Backend.Write(write)
-	if err != nil {
-		return err
-	}
-	q.set(extension.VersionHeader, version.String())
-	return q.respondXML(http.StatusOK, struct {
-		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
-		copied
-	}{copied: newCopied(meta)})
+	q.carry(&write, b, meta)
+	return q.Backend.Write(write)
 }
 
 func (q *request) copyPart() error {
@@ -158,9 +169,14 @@ func (q *request) copyPart() error {
 		}
 		span = &r
 	}
-	meta, err := q.storePart(func() (*body, error) {
+	open := func() (*body, error) {
 		b, _, err := q.openSource(span)
 		return b, err
+	}
+	var meta record.Meta
+	err := q.keepWaiting(func() (err error) {
+		meta, err = q.storePart(open)
+		return err
 	})
 	if err != nil {
 		return err

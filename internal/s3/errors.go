@@ -26,6 +26,10 @@ func notImplemented(what string) error {
 	return &apiError{http.StatusNotImplemented, "NotImplemented", "Baton does not implement " + what + "."}
 }
 
+func errClientGone() *apiError {
+	return &apiError{http.StatusBadRequest, "RequestTimeout", "The client closed its side of the connection, so the request was dropped."}
+}
+
 // explain turns any error into S3's form.
 func (q *request) explain(err error) *apiError {
 	// Checked first: whatever else went wrong, the client must not conclude that nothing changed.
@@ -70,7 +74,7 @@ func (q *request) explain(err error) *apiError {
 		q.log().Warn("request refused", "method", q.r.Method, "bucket", q.bucket, "error", err)
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "Too few servers answered. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrAbandoned):
-		return &apiError{http.StatusBadRequest, "RequestTimeout", "The client closed its side of the connection, so the request was dropped."}
+		return errClientGone()
 	}
 	q.log().Error("request failed", "method", q.r.Method, "bucket", q.bucket, "error", err)
 	return &apiError{http.StatusInternalServerError, "InternalError", "The request failed. The server's log has the cause."}
@@ -84,7 +88,11 @@ func (q *request) fail(err error) {
 		Resource      string
 		RequestID     string `xml:"RequestId"`
 		Region        string `xml:",omitempty"`
+		extension.LateStatus
 	}{Code: e.code, Message: e.message, Resource: q.r.URL.Path, RequestID: q.trace.id()}
+	if q.answerBegun {
+		document.Status = e.status
+	}
 	if e.code == "AuthorizationHeaderMalformed" {
 		// Clients that guessed another region sign again for this one.
 		document.Region = sigv4.Region

@@ -44,6 +44,8 @@ type fixture struct {
 	backend *hooked
 	limits  limits
 	secure  bool
+	// multipart is nil unless a test brings its own.
+	multipart Multipart
 
 	server  *httptest.Server
 	keyring *sigv4.Keyring
@@ -60,7 +62,7 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	keys := sigv4.Credentials{AccessKey: "access", SecretKey: "secret"}
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
-		Backend: f.backend, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
+		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
 		SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
 		Domains: Domains("https://s1.example.com:9000", []string{"example.com", "S3.example.com"}),
 	}, f.limits)

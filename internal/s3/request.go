@@ -29,6 +29,8 @@ type request struct {
 
 	trace  trace
 	ticket admission.Ticket
+	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
+	answerBegun bool
 
 	// These hide the handler's. They are nil until the request is authenticated, and then confined to its key.
 	Backend   Backend
@@ -61,7 +63,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serve returns an error only if it has not begun to respond.
+// serve returns an error only if the response can still carry it.
 func (q *request) serve() (err error) {
 	if q.r.ContentLength == 0 && q.expectsContinue() {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next response.
@@ -161,6 +163,11 @@ func (q *request) respondXML(status int, document any) error {
 	body, err := xml.Marshal(document)
 	if err != nil {
 		return err
+	}
+	if q.answerBegun {
+		q.trace.Status = status
+		_, _ = q.Write(body) // if the client has gone, there is nobody to tell
+		return nil
 	}
 	return q.respondWith(status, "application/xml", append([]byte(xml.Header), body...))
 }

@@ -30,6 +30,14 @@ const (
 	ReadyPath = "/-/ready"
 )
 
+// ConflictCode comes with the 409 of a conditional write that lost to a rival. It had no effect, and may be sent again.
+const ConflictCode = "ConditionalRequestConflict"
+
+// LateStatus is part of an error document that follows an early 200. It is the status that the error would have had.
+type LateStatus struct {
+	Status int `xml:"BatonStatus,omitempty"`
+}
+
 // RoutesFormat changes only when an older reader would misread Routes. Readers skip fields that they do not know.
 const RoutesFormat = 1
 

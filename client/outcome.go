@@ -1,0 +1,64 @@
+package client
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/aws/smithy-go"
+
+	"baton.example/baton/internal/s3/extension"
+)
+
+// maxOutcome bounds the body of a late answer. It allows for weeks of spaces.
+const maxOutcome = 1 << 20
+
+// awaitsOutcome reports whether a response may be the early 200 of a long copy or Complete, which acknowledges nothing.
+func awaitsOutcome(r *http.Request, response *http.Response) bool {
+	slow := r.Header["X-Amz-Copy-Source"] != nil || r.Method == http.MethodPost && r.URL.Query().Has("uploadId")
+	return slow && response.StatusCode == http.StatusOK && response.ContentLength < 0
+}
+
+// readOutcome waits for the document that ends an early 200, and gives the response the status that it would have had.
+func readOutcome(response *http.Response) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxOutcome))
+	_ = response.Body.Close()
+	var outcome struct {
+		XMLName xml.Name
+		extension.LateStatus
+	}
+	if err == nil {
+		err = xml.Unmarshal(body, &outcome)
+	}
+	if err != nil {
+		return fmt.Errorf("baton: the answer broke off before its outcome: %w", err)
+	}
+	if outcome.XMLName.Local == "Error" {
+		response.StatusCode = outcome.Status
+		if outcome.Status < http.StatusBadRequest {
+			response.StatusCode = http.StatusInternalServerError
+		}
+		response.Status = fmt.Sprint(response.StatusCode, " ", http.StatusText(response.StatusCode))
+	}
+	response.Body, response.ContentLength, response.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
+	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	return nil
+}
+
+// conflictError tells the SDK's retryer to send a conditional write again, which it would not do after a 409.
+type conflictError struct{ error }
+
+func (e conflictError) Unwrap() error        { return e.error }
+func (e conflictError) RetryableError() bool { return true }
+
+// retryIfConflict marks the error of a conditional write that lost to a rival and had no effect.
+func retryIfConflict(err error) error {
+	if e, ok := errors.AsType[smithy.APIError](err); ok && e.ErrorCode() == extension.ConflictCode {
+		return conflictError{err}
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+)
+
+// answerLate sends an early 200, as for a long copy, and then ends its body with a text. It copies nothing.
+func answerLate(ending string) fault {
+	return func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_, _ = io.WriteString(w, xml.Header+"  ")
+		_ = http.NewResponseController(w).Flush()
+		_, _ = io.WriteString(w, ending)
+	}
+}
+
+func lateError(code, status string) string {
+	return "<Error><Code>" + code + "</Code><BatonStatus>" + status + "</BatonStatus></Error>"
+}
+
+func TestOnlyTheFinalBodyAcknowledgesACopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		ending        string
+		status        int // through RoundTrip; 0 for an error
+		failed, doubt bool
+		sent          int // by the SDK
+	}{
+		"a result":        {"<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", 200, false, false, 1},
+		"a refusal":       {lateError("PreconditionFailed", "412"), 412, true, false, 1},
+		"a passing one":   {lateError("ServiceUnavailable", "503"), 503, false, false, 2},
+		"a doubt":         {lateError("InternalError", "500"), 500, true, true, 1},
+		"nothing":         {"", 0, true, true, 1},
+		"half a document": {"<CopyObjectResult><ETag>", 0, true, true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			c.injectFirst(1, http.MethodPut, answerLate(test.ending))
+			_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
+			if sent := len(c.arrived(http.MethodPut)); (err != nil) != test.failed || errors.Is(err, ErrIndeterminate) != test.doubt || sent != test.sent {
+				t.Errorf("the SDK sent it %d times, and got %v", sent, err)
+			}
+
+			c.injectFirst(1, http.MethodPut, answerLate(test.ending))
+			r, err := http.NewRequestWithContext(c.Context(), http.MethodPut, "http://any.test/"+bucket+"/copy", nil)
+			c.must(err)
+			r.Header.Set("X-Amz-Copy-Source", bucket+"/k")
+			status := 0
+			response, err := c.client.RoundTrip(r)
+			if err == nil {
+				status = response.StatusCode
+				c.must(response.Body.Close())
+			}
+			if status != test.status || err != nil && !errors.Is(err, ErrIndeterminate) {
+				t.Errorf("RoundTrip got %d, %v", status, err)
+			}
+		})
+	}
+}
+
+func TestAConditionalWriteIsSentAgainAfterAConflict(t *testing.T) {
+	c := start(t)
+	conflict := func(_ int, w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusConflict)
+		_, _ = io.WriteString(w, "<Error><Code>ConditionalRequestConflict</Code></Error>")
+	}
+	write := func(body string) error {
+		_, err := c.sdk.PutObject(c.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: strings.NewReader(body), IfMatch: new("*")})
+		return err
+	}
+	c.injectFirst(2, http.MethodPut, conflict)
+	c.must(write("new"))
+	c.injectFirst(100, http.MethodPut, conflict)
+	err := write("newer")
+	if e, ok := errors.AsType[smithy.APIError](err); !ok || e.ErrorCode() != "ConditionalRequestConflict" || errors.Is(err, ErrIndeterminate) {
+		t.Errorf("after conflicts only: %v", err)
+	}
+	c.holds("k", "new")
+}
