@@ -15,6 +15,8 @@ const (
 	stalledAfter = 10 * time.Second
 	// freeRenewals is how many restarts in a row renew a route at once while none of its windows completes.
 	freeRenewals = 16
+	// crashLoopGap is the longest time between two restarts that are taken for a crash loop.
+	crashLoopGap = 10 * time.Minute
 )
 
 // register records a boot (rule 8).
@@ -65,11 +67,15 @@ func (d *draft) renewAfterRestart(r *config.Route) bool {
 }
 
 // probation is how long a restarted server must stay up before the route is renewed for it. It doubles with each
-// renewal past the free ones, so under a crash loop the chain grows only with the logarithm of time. A hard limit
-// would leave the route unable to complete once the loop ends.
+// renewal past the free ones, so a crash loop soon stops growing the chain. A hard limit would leave the route unable
+// to complete once the loop ends. A window that has lasted starts the count afresh, or ordinary restarts would add up
+// on a chain that cannot complete, such as a long loan.
 func probation(r *config.Route) time.Duration {
 	renewals := 0
 	for i := len(r.Windows) - 1; i > 0 && r.Windows[i].Owners == r.Windows[i-1].Owners; i-- {
+		if time.Duration(r.Windows[i].Start-r.Windows[i-1].Start) >= crashLoopGap {
+			break
+		}
 		if !r.Windows[i].Closed && !r.Windows[i-1].Closed {
 			renewals++
 		}
@@ -77,7 +83,7 @@ func probation(r *config.Route) time.Duration {
 	if renewals < freeRenewals {
 		return 0
 	}
-	return time.Second << min(renewals-freeRenewals, 30)
+	return min(time.Second<<min(renewals-freeRenewals, 30), crashLoopGap)
 }
 
 // vouch lets restarted servers count again where a window that requests consult would otherwise lack a quorum (rule 8).

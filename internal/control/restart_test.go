@@ -1,11 +1,13 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/wire"
 )
 
 // servedBy reports whether those servers can serve bucket b0 now.
@@ -111,5 +113,44 @@ func TestACrashLoopGrowsTheChainOnlySoFar(t *testing.T) {
 		}
 		equal(c, "windows", len(c.route().Windows), 1+freeRenewals+2)
 		c.complete()
+	})
+}
+
+func TestOrdinaryRestartsOnALongLoanEarnNoProbation(t *testing.T) {
+	withCluster(t, 4, Options{}, func(c *cluster) {
+		c.create(1)
+		c.work(true)
+		c.move(admin.Move{Routes: 1, Replace: 1, In: fixAhead, For: 24 * time.Hour})
+		for restart := range freeRenewals + 4 {
+			time.Sleep(crashLoopGap + time.Minute)
+			id := c.route().Last().Owners[0]
+			c.boot(id, true)
+			last := c.route().Last()
+			equal(c, "it is a loan", last.Loan, true)
+			equal(c, fmt.Sprint("the server counts after restart ", restart+1), last.Counts(id, c.config().Server(id).Boot), true)
+		}
+	})
+}
+
+// A server that has lost its disk is its routes' one fault until their new windows have settled. Its pull is not enough,
+// since requests consult the old window until then, and it cannot be vouched for in that.
+func TestARestartIsAFaultUntilItsWindowHasSettled(t *testing.T) {
+	withCluster(t, 3, Options{}, func(c *cluster) {
+		c.create(1)
+		c.boot(1, false)
+		r := c.route()
+		pulled := wire.RouteProgress{Route: r.ID, Pulled: r.Last().Num}
+		awaited := func() int {
+			status, err := c.admin.Status()
+			equal(c, "the error of status", err, nil)
+			return status.Awaited.Settled
+		}
+		c.report(1, pulled)
+		c.kill(2)
+		equal(c, "served without a second owner, once it has pulled", c.servedBy(1, 3), false)
+		equal(c, "routes that `wait --until settled` waits for", awaited(), 1)
+		c.report(3, pulled)
+		equal(c, "served without it, once the window has settled", c.servedBy(1, 3), true)
+		equal(c, "routes that it waits for then", awaited(), 0)
 	})
 }
