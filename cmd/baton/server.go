@@ -206,7 +206,7 @@ func (f *serverFlags) serveS3(
 			confined := node.Coordinator().As(k)
 			return confined, confined
 		},
-		ReservationKey: key.Key("reservations"), Now: node.Runtime.Now, Log: log,
+		ReservationKey: key.Key("reservations"), Now: node.Coordinator().Peers.ClusterTime, Log: log,
 		Multipart: node.Coordinator(), Domains: s3.Domains(node.Endpoint, f.domains),
 		Observe: requests.Observe, Stopping: &f.leave.stopping, CutOff: node.Coordinator().Peers.CutOff,
 	})

@@ -111,7 +111,7 @@ func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply 
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
 	case admin.CommandRoutes:
 		return inquire(m, payload, func(c *config.Config, query admin.RoutesQuery) (*admin.RoutesPage, error) {
-			return listRoutes(c, config.TimeOf(m.rt.Now()), query)
+			return listRoutes(c, t.time.now(), query)
 		})
 	case admin.CommandOverview:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.overview(t, c)) })

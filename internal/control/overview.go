@@ -101,7 +101,8 @@ func (t *timeline) addRoute(r *config.Route, now config.Time) {
 		count(w, stateOf(r, w.Num, now))
 	}
 	for _, p := range r.Planned {
-		count(config.Window{Plan: p.Plan, Start: p.Start, Owners: p.Owners, Loan: p.Loan, Back: p.Back}, admin.Planned)
+		start := max(p.Start, r.Last().Start) // a redeploy's hand-back is due from the beginning of time
+		count(config.Window{Plan: p.Plan, Start: start, Owners: p.Owners, Loan: p.Loan, Back: p.Back}, admin.Planned)
 	}
 }
 

@@ -13,9 +13,12 @@ import (
 const (
 	// leastClocks is the fewest clocks that outvote a wrong one.
 	leastClocks = 3
+	// gatherFor is how long reports are gathered before the time is set. A server's first may have been slow to find
+	// this member, which makes its clocks look slow too, and by then a second has replaced it.
+	gatherFor = 500 * time.Millisecond
 	// The time moves toward the median by at most slew every steerEvery, so that dates keep their order.
 	steerEvery = 250 * time.Millisecond
-	slew       = time.Millisecond
+	slew       = 250 * time.Microsecond
 	// It jumps to a median that has been more than jumpOver away jumpAfter times in a row. Reports that have waited
 	// out a pause of the controller look like slow clocks, but fresh ones replace them before that.
 	jumpOver  = 3 * time.Second
@@ -34,6 +37,7 @@ type timekeeper struct {
 	origin  config.Time
 	era     uint64 // 0 until the time is set
 	clocks  map[config.ServerID]serverClocks
+	first   time.Duration // when the first report came
 	steered time.Duration
 	farOff  int // how many times in a row the median has been more than jumpOver away
 }
@@ -60,11 +64,24 @@ func (k *timekeeper) read() wire.ClusterTime {
 	return wire.ClusterTime{Now: k.origin + config.Time(now), Era: k.era}
 }
 
+// now returns the cluster's time, or the best guess at it.
+func (k *timekeeper) now() config.Time { return k.read().Now }
+
+// informed reports whether the time no longer rests on this member's clock alone, or waiting for that is in vain.
+func (k *timekeeper) informed() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.era != 0 || len(k.clocks) >= leastClocks-1 || k.rt.Elapsed()-k.began >= silence
+}
+
 // hear takes a server's clocks from its report.
 func (k *timekeeper) hear(from config.ServerID, report *wire.Report) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := k.rt.Elapsed()
+	if len(k.clocks) == 0 {
+		k.first = now
+	}
 	k.clocks[from] = serverClocks{
 		heard: now, wall: report.Clock - config.Time(now), cluster: report.Time.Now - config.Time(now), era: report.Time.Era,
 	}
@@ -81,7 +98,7 @@ func (k *timekeeper) hear(from config.ServerID, report *wire.Report) {
 // setOnceKnown starts an era when enough servers have been heard. If few are left, those that have a time will do.
 func (k *timekeeper) setOnceKnown(now time.Duration) {
 	era := k.latestEra()
-	if len(k.clocks) >= leastClocks || era != 0 && now-k.began >= silence {
+	if now-k.first >= gatherFor && (len(k.clocks) >= leastClocks || era != 0) {
 		k.origin, k.era = k.guess(now), era+1
 	}
 }

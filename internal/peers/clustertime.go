@@ -10,9 +10,13 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-// maxSetback is the most by which one answer can put the clock back within an era. A process whose machine was
-// suspended has lost time without knowing it, and must not drag the others after it.
-const maxSetback = 5 * time.Millisecond
+// Within an era, one answer can put the clock back by maxSetback, and by 1/driftShare of the time since the last answer,
+// which is more than the controller steers. A process whose machine was suspended has lost time without knowing it,
+// and must not drag the others after it.
+const (
+	maxSetback = 2 * time.Millisecond
+	driftShare = 500
+)
 
 // ClusterClock is a server's copy of the cluster's time, which the controller keeps at the median of the servers'
 // wall clocks. It runs on the monotonic clock, so this server's own wall clock does not move it.
@@ -21,8 +25,9 @@ type ClusterClock struct {
 	rt     env.Runtime
 	origin atomic.Int64 // the config.Time at which the monotonic clock read zero
 
-	mu  sync.Mutex // guards era, and orders the writes of origin
-	era uint64
+	mu    sync.Mutex // also orders the writes of origin
+	era   uint64
+	heard time.Duration // when the last answer came
 }
 
 // NewClusterClock returns a clock that shows the wall clock's time until it first hears another.
@@ -51,7 +56,8 @@ func (c *ClusterClock) Hear(answer *wire.ClusterTime, asked time.Duration) {
 	if answer == nil {
 		return
 	}
-	earliest := int64(answer.Now) - int64(c.rt.Elapsed())
+	now := c.rt.Elapsed()
+	earliest := int64(answer.Now) - int64(now)
 	latest := int64(answer.Now) - int64(asked)
 
 	c.mu.Lock()
@@ -65,9 +71,9 @@ func (c *ClusterClock) Hear(answer *wire.ClusterTime, asked time.Duration) {
 	case origin > latest && answer.Era > c.era:
 		c.origin.Store(earliest)
 	case origin > latest:
-		c.origin.Store(max(latest, origin-int64(maxSetback)))
+		c.origin.Store(max(latest, origin-int64(maxSetback+(now-c.heard)/driftShare)))
 	}
-	c.era = answer.Era
+	c.era, c.heard = answer.Era, now
 }
 
 // ClusterTime is the time for dates and ages. Servers agree on it to within a round trip, whatever their wall clocks

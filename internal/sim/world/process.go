@@ -30,6 +30,9 @@ func (p *Process) Now() time.Time { return p.w.Now().Add(p.Skew) }
 // Elapsed implements env.Runtime. It keeps counting during a pause.
 func (p *Process) Elapsed() time.Duration { return p.w.now - p.began }
 
+// LoseTime puts the monotonic clock behind, as if the machine had just been suspended for so long.
+func (p *Process) LoseTime(d time.Duration) { p.began += d }
+
 // Uint64 implements env.Runtime.
 func (p *Process) Uint64() uint64 { return p.w.Uint64() }
 
