@@ -2,8 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -16,9 +14,8 @@ import (
 
 // The store's own directories, within the one that it is given.
 const (
-	storeDir   = "store"
-	indexDir   = "index" // within storeDir
-	damagedDir = "store.damaged"
+	storeDir = "store"
+	indexDir = "index" // within storeDir
 )
 
 // indexRoom is the free space that the index waits for, once the device has refused it.
@@ -53,19 +50,4 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit f
 		return nil, errors.Join(err, files.Close())
 	}
 	return Open(Options{Runtime: rt, Disk: files, Index: index, Log: log, Fatal: fatal, Tuning: tuning})
-}
-
-// SetAside moves a store that failed with ErrCorrupt out of the way, so that OpenDir starts an empty one.
-// It deletes nothing: the same fault may have struck the other copies, and only an operator can know.
-func SetAside(dir string) (err error) {
-	from, to := filepath.Join(dir, storeDir), filepath.Join(dir, damagedDir)
-	files, err := disk.OpenDir(from)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, files.Close()) }()
-	if err = os.Rename(from, to); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("the store is damaged again: delete or move %s, which holds the last damaged one", to)
-	}
-	return err
 }

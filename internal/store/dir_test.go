@@ -101,15 +101,18 @@ func TestADirectoryHasOneStore(t *testing.T) {
 	dir := t.TempDir()
 	s, err := openReal(dir, Tuning{})
 	must(t, err)
-	if _, err := openReal(dir, Tuning{}); err == nil || errors.Is(err, ErrCorrupt) || SetAside(dir) == nil {
-		t.Errorf("a second Open gives %v, or SetAside moved a store in use", err)
+	if _, err := openReal(dir, Tuning{}); err == nil || errors.Is(err, ErrCorrupt) {
+		t.Errorf("a second Open gives %v", err)
+	}
+	if SetAside(dir) == nil {
+		t.Error("SetAside moved a store in use")
 	}
 	must(t, s.Close())
 }
 
 func TestALostIndexIsCorruptionAndCanBeSetAside(t *testing.T) {
 	dir := t.TempDir()
-	for round := range 2 {
+	for range 2 {
 		s, err := openReal(dir, Tuning{})
 		must(t, err)
 		if e, err := s.Get(key(1), false); err != nil || !e.Record.Version.IsZero() {
@@ -119,13 +122,12 @@ func TestALostIndexIsCorruptionAndCanBeSetAside(t *testing.T) {
 		if _, err := openReal(dir, Tuning{}); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("Open gives %v", err)
 		}
-		if round == 1 {
-			if SetAside(dir) == nil {
-				t.Fatal("the first damaged store was overwritten")
-			}
-			must(t, os.RemoveAll(filepath.Join(dir, damagedDir)))
-		}
 		must(t, SetAside(dir))
+	}
+	must(t, os.Mkdir(filepath.Join(dir, damagedDir+".keep"), 0o700))
+	kept, err := Damaged(dir)
+	if want := []string{filepath.Join(dir, "store.damaged"), filepath.Join(dir, "store.damaged.2")}; err != nil || !slices.Equal(kept, want) {
+		t.Errorf("the damaged stores are %v, %v", kept, err)
 	}
 }
 
