@@ -98,7 +98,7 @@ func (e *editor) boot(b Boot) error {
 	s := Server{Name: b.Name, Zone: b.Zone, Weight: b.Weight, Address: b.Address, Endpoint: b.Endpoint, Build: b.Build, Boot: e.Version, Log: b.Log}
 	s.Formats = b.Formats
 	if old := e.ServerNamed(b.Name); old != nil {
-		s.ID, s.Lost, s.Leaves = old.ID, old.Lost, old.Leaves
+		s.ID, s.Lost, s.Leaves, s.WrittenOff = old.ID, old.Lost, old.Leaves, old.WrittenOff
 	} else {
 		s.ID = ServerID(len(e.servers) + 1)
 	}

@@ -4130,51 +4130,69 @@ func (z RouteRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
-	// string "ID"
-	o = append(o, 0x8c, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.ID))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Zone"
-	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Zone)
-	// string "Weight"
-	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendFloat64(o, z.Weight)
-	// string "Address"
-	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Address)
-	// string "Endpoint"
-	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
-	o = msgp.AppendString(o, z.Endpoint)
-	// string "Build"
-	o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
-	o = msgp.AppendString(o, z.Build)
-	// string "Formats"
-	o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x73)
-	o, err = z.Formats.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Formats")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
+	_ = zb0001Mask
+	if z.WrittenOff == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
-	// string "Boot"
-	o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
-	o = msgp.AppendUint64(o, uint64(z.Boot))
-	// string "Lost"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-	o = msgp.AppendUint64(o, uint64(z.Lost))
-	// string "Log"
-	o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
-	o, err = z.Log.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Log")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.ID))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Zone)
+		// string "Weight"
+		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendFloat64(o, z.Weight)
+		// string "Address"
+		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Address)
+		// string "Endpoint"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
+		o = msgp.AppendString(o, z.Endpoint)
+		// string "Build"
+		o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
+		o = msgp.AppendString(o, z.Build)
+		// string "Formats"
+		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x73)
+		o, err = z.Formats.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Formats")
+			return
+		}
+		// string "Boot"
+		o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+		o = msgp.AppendUint64(o, uint64(z.Boot))
+		// string "Lost"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+		o = msgp.AppendUint64(o, uint64(z.Lost))
+		// string "Log"
+		o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+		o, err = z.Log.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		// string "Leaves"
+		o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x76, 0x65, 0x73)
+		o = msgp.AppendInt64(o, int64(z.Leaves))
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "WrittenOff"
+			o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x4f, 0x66, 0x66)
+			o = msgp.AppendBool(o, z.WrittenOff)
+		}
 	}
-	// string "Leaves"
-	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x76, 0x65, 0x73)
-	o = msgp.AppendInt64(o, int64(z.Leaves))
 	return
 }
 
@@ -4288,6 +4306,12 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Leaves = Time(zb0005)
 			}
+		case "WrittenOff":
+			z.WrittenOff, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WrittenOff")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4302,7 +4326,7 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Server) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize
 	return
 }
 

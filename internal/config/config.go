@@ -56,6 +56,8 @@ type Server struct {
 	Log record.Position
 	// Leaves is when its routes start to move off it for good, or 0. While it is set, the server is given no route.
 	Leaves Time
+	// WrittenOff is set for good once a salvage has done without it. A disk that it has lost may then hold the only copy of a write.
+	WrittenOff bool `msg:",omitempty"`
 }
 
 // Bucket is a named key space. Its routes are sorted, and together cover every hash.

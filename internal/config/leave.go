@@ -37,6 +37,11 @@ func (e *editor) writeOff(w WriteOff) error {
 		window := r.Window(w.Window)
 		for place, id := range window.Owners {
 			window.WrittenOff[place] = !window.Counts(id, e.Server(id).Lost)
+			if window.WrittenOff[place] {
+				s := *e.Server(id)
+				s.WrittenOff = true
+				e.setServer(&s)
+			}
 		}
 		return require(window.Quorum() < Quorum, "two of its owners can still count")
 	})
