@@ -16,18 +16,16 @@ const Enabled = true
 
 const slowdown = 100
 
-type faults struct{ slow, cut atomic.Bool }
+type faults struct{ slow, frozen, cut atomic.Bool }
 
 // process is global because signals are.
 var process = sync.OnceValue(func() *faults {
-	f, signals := &faults{}, make(chan os.Signal, 2)
-	signal.Notify(signals, SlowDisk, Cut)
+	f, signals := &faults{}, make(chan os.Signal, 3)
+	signal.Notify(signals, SlowDisk, FrozenDisk, Cut)
+	bySignal := map[os.Signal]*atomic.Bool{SlowDisk: &f.slow, FrozenDisk: &f.frozen, Cut: &f.cut}
 	go func() {
 		for s := range signals {
-			fault := &f.slow
-			if s == Cut {
-				fault = &f.cut
-			}
+			fault := bySignal[s]
 			fault.Store(!fault.Load())
 		}
 	}()
@@ -43,24 +41,25 @@ type conn struct {
 	*faults
 }
 
-func (c conn) awaitHeal() {
-	for c.cut.Load() {
+func awaitEnd(fault *atomic.Bool) {
+	for fault.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
 func (c conn) Read(b []byte) (int, error) {
-	defer c.awaitHeal()
+	defer awaitEnd(&c.cut)
 	return c.Conn.Read(b)
 }
 
 func (c conn) Write(b []byte) (int, error) {
-	c.awaitHeal()
+	awaitEnd(&c.cut)
 	return c.Conn.Write(b)
 }
 
 // Sync precedes a sync, and its result follows it.
 func Sync() (done func()) {
+	awaitEnd(&process().frozen)
 	began := time.Now()
 	return func() { Device(time.Since(began)) }
 }

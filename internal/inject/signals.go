@@ -1,4 +1,4 @@
-// Package inject lets a build with the tag "inject" suffer a slow disk or a cut network on a signal, so that the storm
+// Package inject lets a build with the tag "inject" suffer a slow or frozen disk or a cut network on a signal, so that the storm
 // can measure them without root. In every other build it does nothing.
 package inject
 
@@ -8,4 +8,6 @@ import "syscall"
 const (
 	SlowDisk = syscall.SIGUSR1 // every sync, and every read of a file's bytes, takes 100 times as long
 	Cut      = syscall.SIGUSR2 // nothing passes to or from the other processes; S3 clients still get through
+	// FrozenDisk is a real-time signal, which nothing sends by accident. No sync ends.
+	FrozenDisk = syscall.Signal(40)
 )

@@ -26,6 +26,7 @@ type Monitor struct {
 	// Ready says whether the process is to be sent requests.
 	Ready atomic.Bool
 
+	stalled  atomic.Pointer[func() bool]
 	registry *prometheus.Registry
 	server   *http.Server
 }
@@ -37,14 +38,14 @@ func New(role, build string, log *slog.Logger) *Monitor {
 	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "baton_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"role": role, "version": build},
 	}, func() float64 { return 1 }))
-	m.gauge("baton_ready", "1 while /-/ready answers 200.", func() float64 { return oneIf(m.Ready.Load()) })
+	m.gauge("baton_ready", "1 while /-/ready answers 200.", func() float64 { return oneIf(m.ready()) })
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	mux.HandleFunc("GET /-/live", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
-		if !m.Ready.Load() {
-			http.Error(w, "starting or stopping", http.StatusServiceUnavailable)
+		if !m.ready() {
+			http.Error(w, "starting, stopping, or waiting for a stalled disk", http.StatusServiceUnavailable)
 		}
 	})
 	mux.Handle("GET /debug/pprof/", fromThisMachine(pprof.Index))
@@ -55,6 +56,14 @@ func New(role, build string, log *slog.Logger) *Monitor {
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	return m
+}
+
+// UnreadyWhile fails the readiness check for as long as stalled reports true.
+func (m *Monitor) UnreadyWhile(stalled func() bool) { m.stalled.Store(&stalled) }
+
+func (m *Monitor) ready() bool {
+	stalled := m.stalled.Load()
+	return m.Ready.Load() && (stalled == nil || !(*stalled)())
 }
 
 // Listen serves address until Close.
