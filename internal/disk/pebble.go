@@ -28,7 +28,10 @@ type pebbleIndex struct {
 // OpenPebble opens the real index in a directory of files. fatal is told of a failure that Pebble cannot survive.
 // The index deletes none of its files before the first Flush, by which its user shows that it has found the index sound.
 func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (Index, error) {
-	guarded := &indexFiles{FS: files}
+	if err := checkStamps(&indexFiles{FS: files}, dir); err != nil {
+		return nil, err
+	}
+	guarded := &indexFiles{FS: withoutStamps{files}}
 	// Peek reads only the names of files. It fails for a format that a later version wrote, which is not damage.
 	if _, err := pebble.Peek(dir, guarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("opening the index: %w", err)
@@ -58,6 +61,9 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 	db, err := pebble.Open(dir, o)
 	if err != nil {
 		return nil, fmt.Errorf("opening the index: %w", classify(err))
+	}
+	if err := writeStamp(guarded, dir); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	return &pebbleIndex{db: db, files: guarded, log: log}, nil
 }
