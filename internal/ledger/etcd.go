@@ -59,6 +59,10 @@ func startEtcd(o *Options, t ticket) (*embed.Etcd, error) {
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
+	// etcd takes a proxy from the environment, and has no option against that. A member makes no other HTTP requests.
+	if err := errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
+		return nil, err
+	}
 	c := embed.NewConfig()
 	c.Name, c.Dir = o.Self, dir
 	c.UnsafeNoFsync = true // nothing in dir is read after a restart; the archive is what is synced
