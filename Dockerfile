@@ -8,7 +8,7 @@ COPY client client
 COPY cmd cmd
 COPY internal internal
 ARG VERSION=dev
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.version=$VERSION" -o /out/usr/local/bin/baton ./cmd/baton \
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.version=$VERSION -X main.defaultDir=/data" -o /out/usr/local/bin/baton ./cmd/baton \
     && install -d -m 1777 /out/tmp \
     && install -d -m 700 /data
 
@@ -17,7 +17,6 @@ COPY --from=build /out/ /
 COPY --from=build --chown=65532:65532 /data /data
 COPY LICENSE /
 USER 65532:65532
-ENV BATON_DIR=/data
 VOLUME /data
 # A server's S3, peer and monitoring ports; a control member's own, etcd's and monitoring ports.
 EXPOSE 9000 9001 9002 9100 9101 9102

@@ -50,7 +50,7 @@ func TestConsole(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 6, Skew: 2 * time.Second, Adjust: func(p *local.Process) {
 		if p.Zone == "z3" {
-			p.Command = append(p.Command, "--zone", markup)
+			p.Command[slices.Index(p.Command, "--zone")+1] = markup
 		}
 	}})
 	c.startConsole()

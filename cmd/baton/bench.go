@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/history"
 )
 
@@ -126,9 +127,9 @@ func (s *byteSize) String() string { return humanize.IBytes(uint64(*s)) }
 func (s *byteSize) Type() string   { return "size" }
 
 func (s *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
+	n, err := config.ParseSize(text)
 	if err != nil {
-		return errors.New("not a size, such as 4KiB or 300KB")
+		return err
 	}
 	*s = byteSize(min(n, 1<<62))
 	return nil

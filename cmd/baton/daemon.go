@@ -15,6 +15,7 @@ type daemonFlags struct {
 	secretFile, monitor string
 	logLevel            slog.Level
 	logFormat           string
+	sources             *settings
 }
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
@@ -24,7 +25,7 @@ func (f *daemonFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.monitor, "monitor-listen", "", "the `HOST:PORT` for /metrics, /-/live, /-/ready and profiles")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` logged: debug, which logs every request, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "the `FORMAT` of log lines: text or json")
-	takeSettings(cmd)
+	f.sources = takeSettings(cmd)
 }
 
 // start returns the process's log and its monitor, which the caller closes.
@@ -37,6 +38,9 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 		log = slog.New(slog.NewJSONHandler(os.Stderr, options))
 	default:
 		return nil, nil, fmt.Errorf("--log-format must be text or json, not %q", f.logFormat)
+	}
+	for _, overridden := range f.sources.overridden {
+		log.Warn("the command line overrides a setting", "setting", overridden)
 	}
 	watch := monitor.New(role, build(), log)
 	if f.monitor != "" {

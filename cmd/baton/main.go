@@ -2,6 +2,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"strings"
@@ -10,10 +11,19 @@ import (
 )
 
 func main() {
-	if err := rootCommand().ExecuteContext(untilSignal()); err != nil {
+	if err := run(untilSignal(), os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "baton:", strings.ReplaceAll(err.Error(), "\n", "; "))
 		os.Exit(1)
 	}
+}
+
+func run(ctx context.Context, args []string) error {
+	if err := refuseRepeats(args); err != nil {
+		return err
+	}
+	root := rootCommand()
+	root.SetArgs(args)
+	return root.ExecuteContext(ctx)
 }
 
 // arguments is cobra.ExactArgs, with an error that says which are wanted.

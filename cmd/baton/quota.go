@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/config"
 )
 
 func quotaCommand() *cobra.Command {
@@ -22,9 +23,8 @@ func quotaCommand() *cobra.Command {
 		Example: "  baton quota ink-designs --bytes 500GiB --files none",
 		Args:    arguments(1),
 	}
-	cmd.Flags().Func("bytes", "the most that its files may add up to, as a `size` such as 500GiB, or none", limitFlag(&order.Bytes, humanize.ParseBytes))
-	cmd.Flags().Func("files", "the most files that it may hold, as a `number`, or none",
-		limitFlag(&order.Files, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }))
+	cmd.Flags().Func("bytes", "the most that its files may add up to, as a `size` such as 500GiB, or none", limitFlag(&order.Bytes, config.ParseSize))
+	cmd.Flags().Func("files", "the most files that it may hold, as a `number`, or none", limitFlag(&order.Files, parseCount))
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Quota, error) {
 		order.Bucket = args[0]
 		return client.SetQuota(order)
@@ -33,18 +33,29 @@ func quotaCommand() *cobra.Command {
 	})
 }
 
+func parseCount(text string) (int64, error) {
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, errors.New("not a whole number, such as 1000000")
+	}
+	return n, nil
+}
+
 // limitFlag refuses 0, which some would take for no limit and others for no room.
-func limitFlag(into **int64, parse func(string) (uint64, error)) func(string) error {
+func limitFlag(into **int64, parse func(string) (int64, error)) func(string) error {
 	return func(text string) error {
 		if strings.EqualFold(text, "none") {
 			*into = new(int64)
 			return nil
 		}
 		n, err := parse(text)
-		if err != nil || n == 0 || n > 1<<60 {
+		if err != nil {
+			return err
+		}
+		if n <= 0 || n > 1<<60 {
 			return errors.New("want an amount above 0, or none")
 		}
-		*into = new(int64(n))
+		*into = new(n)
 		return nil
 	}
 }

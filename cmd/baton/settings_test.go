@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,12 +21,13 @@ func settingsFrom(t *testing.T, file string, args ...string) string {
 	zone, weight := cmd.Flags().String("home-zone", "", ""), cmd.Flags().Float64("weight", 1, "")
 	controls, set := cmd.Flags().StringSlice("controls", nil, ""), cmd.Flags().StringArray("set", nil, "")
 	cobra.CheckErr(cmd.MarkFlagRequired("home-zone"))
-	takeSettings(cmd)
+	sources := takeSettings(cmd)
 	cmd.SetArgs(append(args, "--config", path))
 	if err := cmd.Execute(); err != nil {
 		return strings.TrimPrefix(err.Error(), path+": ")
 	}
-	return fmt.Sprintf("%s %v %v %v", *zone, *weight, *controls, *set)
+	overridden := strings.ReplaceAll(strings.Join(sources.overridden, "; "), path, "FILE")
+	return fmt.Sprintf("%s %v %v %v%s", *zone, *weight, *controls, *set, overridden)
 }
 
 func TestSettingsFiles(t *testing.T) {
@@ -49,11 +51,55 @@ func TestSettingsFiles(t *testing.T) {
 	}
 }
 
-func TestFlagsOverrideTheEnvironmentWhichOverridesTheFile(t *testing.T) {
-	t.Setenv("BATON_HOME_ZONE", "environment")
-	t.Setenv("BATON_CONTROLS", "e:1,e:2")
-	got := settingsFrom(t, "home-zone: file\ncontrols: f:1\nweight: 3\n", "--home-zone", "flag")
-	if want := "flag 3 [e:1 e:2] []"; got != want {
-		t.Errorf("got %q, not %q", got, want)
+func TestNoSourceOfASettingLosesInSilence(t *testing.T) {
+	t.Setenv("BATON_HOME_ZONE", "a")
+	t.Setenv("BATON_CONTROLS", "e:1, e:2")
+	for _, c := range []struct{ file, args, want string }{
+		{"weight: 3\n", "", "a 3 [e:1 e:2] []"},
+		{"home-zone: a\ncontrols: [e:1, e:2]\n", "--home-zone a", "a 1 [e:1 e:2] []"},
+		{"home-zone: b\n", "", `line 1: home-zone is "b" here and "a" in BATON_HOME_ZONE: remove one`},
+		{"controls: f:1\n", "", `line 1: controls is "f:1" here and "e:1,e:2" in BATON_CONTROLS: remove one`},
+		{
+			"home-zone: b\n", "--home-zone c",
+			"c 1 [e:1 e:2] []--home-zone is c, and not a as BATON_HOME_ZONE says; --home-zone is c, and not b as FILE says",
+		},
+	} {
+		if got := settingsFrom(t, c.file, strings.Fields(c.args)...); got != c.want {
+			t.Errorf("%q and %q gave %q, not %q", c.file, c.args, got, c.want)
+		}
+	}
+}
+
+func TestTheImagesDirectoryYieldsToAFile(t *testing.T) {
+	defaultDir = "/data"
+	defer func() { defaultDir = "" }()
+	for file, want := range map[string]string{"zone: a\n": "/data", "dir: /disk\n": "/disk"} {
+		cmd, path := serverCommand(), filepath.Join(t.TempDir(), "baton.yaml")
+		err := errors.Join(os.WriteFile(path, []byte(file), 0o600), cmd.ParseFlags([]string{"--config", path}), cmd.PreRunE(cmd, nil))
+		if got := cmd.Flag("dir").Value.String(); err != nil || got != want {
+			t.Errorf("%q gave %q and %v, not %q", file, got, err, want)
+		}
+	}
+}
+
+func TestArgumentsThatCouldBeMisreadAreRefused(t *testing.T) {
+	t.Setenv("BATON_CLUSTER", "")
+	const accepted = "name the cluster with"
+	for line, want := range map[string]string{
+		"server --dir a --dir b":              `--dir takes one value, and is given both "a" and "b"`,
+		"control --dir=a --set x=1 --dir b":   "--dir takes one value",
+		"quota B --bytes 1GB --bytes 2GB":     "--bytes takes one value",
+		"status --json --json=false":          "--json takes one value",
+		"quota B --bytes 1.5GB --bytes 1.5GB": accepted,
+		"control recover --lost s1 --lost s2": accepted,
+		"quota B --bytes 1,5GB":               "without commas",
+		"quota B --files 1,000":               "not a whole number",
+		"server --cache 1,5GB":                "without commas",
+		"bench --size 1,5MB":                  "without commas",
+		"nonsense --dir a --dir b":            "unknown command",
+	} {
+		if err := run(t.Context(), strings.Fields(line)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, not %q", line, err, want)
+		}
 	}
 }
