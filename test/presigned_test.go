@@ -7,14 +7,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -25,7 +22,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/certs"
 	"baton.example/baton/internal/local"
 )
 
@@ -76,45 +72,6 @@ func servePage(t *testing.T) (origin string) {
 	return server.URL
 }
 
-// behindNginx runs deploy/nginx.conf in front of the first three servers. It returns its URL and its directory.
-func (c *cluster) behindNginx() (url, dir string) {
-	t := c.t
-	port, release, err := local.FreePorts(1)
-	must(t, err)
-	t.Cleanup(release)
-	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", port)
-	must(t, certs.IssueLoopback(local.CertFiles(dir), filepath.Join(dir, "ca.pem")))
-	site, err := os.ReadFile("../deploy/nginx.conf")
-	must(t, err)
-	changes := []string{"listen 443", "listen " + address, "/etc/nginx/baton", dir, "/var/log/nginx", dir}
-	for i := range 3 {
-		changes = append(changes, fmt.Sprintf("10.0.0.%d:9000", i+1), strings.TrimPrefix(c.Servers[i].Endpoint, "http://"))
-	}
-	// One process keeps its user. But started by root, nginx looks up the user for workers, whose default may not exist.
-	config := "user root; daemon off; master_process off; pid nginx.pid; events {} http {\naccess_log off;\n"
-	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		config += kind + "_temp_path " + kind + ";\n"
-	}
-	path := filepath.Join(dir, "nginx.conf")
-	must(t, os.WriteFile(path, []byte(config+strings.NewReplacer(changes...).Replace(string(site))+"}\n"), 0o600))
-	flags := []string{"-p", dir, "-c", path, "-e", "stderr"}
-	if out, err := exec.Command("nginx", append(flags, "-t")...).CombinedOutput(); err != nil {
-		t.Fatalf("nginx: %v: %s", err, out)
-	}
-	nginx := exec.Command("nginx", flags...)
-	nginx.Stderr, nginx.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, nginx.Start())
-	t.Cleanup(func() { _ = nginx.Process.Kill(); _ = nginx.Wait() })
-	c.eventually(func() error {
-		conn, err := net.Dial("tcp", address)
-		if err == nil {
-			err = conn.Close()
-		}
-		return err
-	})
-	return "https://" + address, dir
-}
-
 func TestABrowserUsesPresignedURLs(t *testing.T) {
 	t.Parallel()
 	t.Run("direct", func(t *testing.T) {
@@ -125,7 +82,7 @@ func TestABrowserUsesPresignedURLs(t *testing.T) {
 	t.Run("nginx", func(t *testing.T) {
 		share(t)
 		c := startCluster(t, local.Options{Servers: 6})
-		url, dir := c.behindNginx()
+		url, dir := behindNginx(t, c.Servers[0].Endpoint, c.Servers[1].Endpoint, c.Servers[2].Endpoint)
 		c.useFromBrowser(url)
 		access, err := os.ReadFile(filepath.Join(dir, "baton.log"))
 		must(t, err)

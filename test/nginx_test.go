@@ -1,0 +1,130 @@
+//go:build browser
+
+package test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"baton.example/baton/internal/certs"
+	"baton.example/baton/internal/local"
+)
+
+// behindNginx runs deploy/nginx.conf in front of three servers, under a main file that turns compression on.
+func behindNginx(t *testing.T, endpoints ...string) (url, dir string) {
+	port, release, err := local.FreePorts(1)
+	must(t, err)
+	t.Cleanup(release)
+	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", port)
+	must(t, certs.IssueLoopback(local.CertFiles(dir), filepath.Join(dir, "ca.pem")))
+	site, err := os.ReadFile("../deploy/nginx.conf")
+	must(t, err)
+	changes := []string{"listen 443", "listen " + address, "/etc/nginx/baton", dir, "/var/log/nginx", dir}
+	for i := range 3 {
+		changes = append(changes, fmt.Sprintf("10.0.0.%d:9000", i+1), strings.TrimPrefix(endpoints[i], "http://"))
+	}
+	// One process keeps its user. But started by root, nginx looks up the user for workers, whose default may not exist.
+	config := "user root; daemon off; master_process off; pid nginx.pid; events {} http {\naccess_log off; gzip on; gzip_types *;\n"
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		config += kind + "_temp_path " + kind + ";\n"
+	}
+	path := filepath.Join(dir, "nginx.conf")
+	must(t, os.WriteFile(path, []byte(config+strings.NewReplacer(changes...).Replace(string(site))+"}\n"), 0o600))
+	flags := []string{"-p", dir, "-c", path, "-e", "stderr"}
+	if out, err := exec.Command("nginx", append(flags, "-t")...).CombinedOutput(); err != nil {
+		t.Fatalf("nginx: %v: %s", err, out)
+	}
+	nginx := exec.Command("nginx", flags...)
+	nginx.Stderr, nginx.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(t, nginx.Start())
+	t.Cleanup(func() { _ = nginx.Process.Kill(); _ = nginx.Wait() })
+	(&cluster{t: t}).eventually(func() error {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			err = conn.Close()
+		}
+		return err
+	})
+	return "https://" + address, dir
+}
+
+// throughNginx sends one request to a handler, by way of a new nginx and a connection that has been used before.
+// If the handler drops it, both other servers are there for nginx to try.
+func throughNginx(t *testing.T, method, body string, serve http.HandlerFunc) *http.Response {
+	var endpoints []string
+	for range 3 {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/warm" {
+				serve(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		endpoints = append(endpoints, server.URL)
+	}
+	url, dir := behindNginx(t, endpoints...)
+	trust, err := certs.Trust(filepath.Join(dir, "ca.pem"))
+	must(t, err)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}, Timeout: patience}
+	send := func(method, path, body string) *http.Response {
+		r, err := http.NewRequestWithContext(t.Context(), method, url+path, strings.NewReader(body))
+		must(t, err)
+		response, err := client.Do(r)
+		must(t, err)
+		return response
+	}
+	for range endpoints {
+		must(t, send(http.MethodGet, "/warm", "").Body.Close())
+	}
+	return send(method, oddPath, body)
+}
+
+// oddPath is what nginx would tidy up, if it were let.
+const oddPath = "/bucket//a/../b%2Fc%20d?x-id=a+b"
+
+func TestNginxResendsReadsAndNoWrite(t *testing.T) {
+	for _, test := range []struct {
+		method, body   string
+		sent, answered int32
+	}{
+		{http.MethodGet, "", 2, 200}, {http.MethodHead, "", 2, 200}, {http.MethodOptions, "", 2, 200},
+		{http.MethodPut, "small", 1, 502}, {http.MethodPut, "", 1, 502}, {http.MethodDelete, "", 1, 502}, {http.MethodPost, "small", 1, 502},
+	} {
+		t.Run(test.method+" "+test.body, func(t *testing.T) {
+			var sent atomic.Int32
+			response := throughNginx(t, test.method, test.body, func(_ http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				if r.RequestURI != oddPath || r.Method != test.method {
+					t.Errorf("it arrived as %s %s", r.Method, r.RequestURI)
+				}
+				if sent.Add(1) == 1 {
+					panic(http.ErrAbortHandler)
+				}
+			})
+			must(t, response.Body.Close())
+			if sent.Load() != test.sent || int32(response.StatusCode) != test.answered {
+				t.Errorf("it was sent %d times, and answered with %s", sent.Load(), response.Status)
+			}
+		})
+	}
+}
+
+func TestNginxKeepsETagsStrong(t *testing.T) {
+	response := throughNginx(t, http.MethodGet, "", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"tag"`)
+		_, _ = io.WriteString(w, strings.Repeat("text ", 1000))
+	})
+	must(t, response.Body.Close())
+	if etag := response.Header.Get("ETag"); etag != `"tag"` || response.Uncompressed {
+		t.Errorf("the ETag is %s; compressed: %v", etag, response.Uncompressed)
+	}
+}
