@@ -28,7 +28,7 @@ func (d *draft) changeBucket(req *wire.BucketChange) *wire.Reply {
 	if slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.claimed[r.ID]; return claimed }) {
 		return nil
 	}
-	switch at := closedAt(routes); req.Action {
+	switch at := d.config.ClosedAt(b); req.Action {
 	case wire.CloseBucket:
 		if at != 0 {
 			return &wire.Reply{Version: at}
@@ -82,13 +82,4 @@ func routesOf(c *config.Config, b *config.Bucket) []*config.Route {
 		routes[i] = c.Route(ref.ID)
 	}
 	return routes
-}
-
-// closedAt returns the version that closed all of a bucket's routes, or 0 unless they are still closed.
-func closedAt(routes []*config.Route) config.Version {
-	at := routes[0].Last().FixedAt
-	if slices.ContainsFunc(routes, func(r *config.Route) bool { return !r.Last().Closed || r.Last().FixedAt != at }) {
-		return 0
-	}
-	return at
 }
