@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	maxLiveShare = 0.95
 	// packInterval is how often an idle store looks at its garbage and at the free space.
 	packInterval = 2 * time.Second
+	// skipFailedFor is how long a segment is left alone after its compaction has failed, so that others get their turn.
+	skipFailedFor = 10 * time.Minute
 	// moveBytes is how much compaction reads before it waits for its writes.
 	moveBytes = 4 << 20
 )
@@ -31,10 +34,12 @@ type plan struct {
 
 // runCompactor keeps the garbage in the segments within bounds.
 func (s *Store) runCompactor() {
+	failedAt := map[segmentID]time.Duration{}
 	for !s.background.Stopped() && s.failed() == nil {
+		maps.DeleteFunc(failedAt, func(_ segmentID, at time.Duration) bool { return s.clock()-at > skipFailedFor })
 		s.space.measure()
 		var err error
-		switch p := s.plan(); {
+		switch p := s.plan(failedAt); {
 		case p.flush:
 			err = s.checkpoint()
 		case p.victim == 0:
@@ -44,6 +49,9 @@ func (s *Store) runCompactor() {
 			err = s.lanes[p.victim.lane()].roll(p.victim.number()).Wait()
 		default:
 			err = s.compact(p.victim)
+			if err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, ErrBusy) {
+				failedAt[p.victim] = s.clock()
+			}
 		}
 		if err != nil && s.failed() == nil {
 			s.log.Warn("compaction is held up", "error", err)
@@ -54,7 +62,7 @@ func (s *Store) runCompactor() {
 
 // plan picks the segment with the most garbage for the cost of moving the rest. It weights that by age, since a young
 // segment's bytes are likely to die by themselves. On a nearly full disk it does not wait for that.
-func (s *Store) plan() (p plan) {
+func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
 	low, now := s.space.low(), s.clock()
 	room := max(s.space.room()-s.tuning.SegmentSize/2, 0) // the rest is for deletes
 	var stored, live, empty int64
@@ -77,7 +85,8 @@ func (s *Store) plan() (p plan) {
 		if !low {
 			score *= math.Sqrt(float64(max(now-r.Written, 1)))
 		}
-		if share <= maxLiveShare && score > best && r.Live <= room {
+		_, skip := skipped[id]
+		if !skip && share <= maxLiveShare && score > best && r.Live <= room {
 			best, p.victim, p.ended = score, id, ended
 		}
 		return true
