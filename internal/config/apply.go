@@ -20,7 +20,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	e := editor{Config: &Config{
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
 		Format: c.Format, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
-		servers: c.servers, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
+		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Audits: c.Audits,
 	}}
 	e.succeed(c)
@@ -34,6 +34,9 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Audits, e.audit))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
+	}
+	if !slices.Equal(e.servers, c.servers) {
+		e.indexDomains()
 	}
 	slices.Sort(e.changed)
 	return e.Config, slices.Compact(e.changed), nil
@@ -96,7 +99,7 @@ func (e *editor) set(s *Settings) error {
 
 func (e *editor) boot(b Boot) error {
 	s := Server{Name: b.Name, Zone: b.Zone, Weight: b.Weight, Address: b.Address, Endpoint: b.Endpoint, Build: b.Build, Boot: e.Version, Log: b.Log}
-	s.Formats = b.Formats
+	s.Formats, s.Domains = b.Formats, b.Domains
 	if old := e.ServerNamed(b.Name); old != nil {
 		s.ID, s.Lost, s.Leaves, s.WrittenOff = old.ID, old.Lost, old.Leaves, old.WrittenOff
 	} else {

@@ -120,41 +120,62 @@ func (z *Audit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "Name"
-	o = append(o, 0x89, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Zone"
-	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Zone)
-	// string "Address"
-	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Address)
-	// string "Endpoint"
-	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
-	o = msgp.AppendString(o, z.Endpoint)
-	// string "Build"
-	o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
-	o = msgp.AppendString(o, z.Build)
-	// string "Weight"
-	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendFloat64(o, z.Weight)
-	// string "Log"
-	o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
-	o, err = z.Log.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Log")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Domains == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "Intact"
-	o = append(o, 0xa6, 0x49, 0x6e, 0x74, 0x61, 0x63, 0x74)
-	o = msgp.AppendBool(o, z.Intact)
-	// string "Formats"
-	o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x73)
-	o, err = z.Formats.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Formats")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Zone)
+		// string "Address"
+		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Address)
+		// string "Endpoint"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
+		o = msgp.AppendString(o, z.Endpoint)
+		// string "Build"
+		o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
+		o = msgp.AppendString(o, z.Build)
+		// string "Weight"
+		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendFloat64(o, z.Weight)
+		// string "Log"
+		o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+		o, err = z.Log.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		// string "Intact"
+		o = append(o, 0xa6, 0x49, 0x6e, 0x74, 0x61, 0x63, 0x74)
+		o = msgp.AppendBool(o, z.Intact)
+		// string "Formats"
+		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x73)
+		o, err = z.Formats.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Formats")
+			return
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Domains"
+			o = append(o, 0xa7, 0x44, 0x6f, 0x6d, 0x61, 0x69, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Domains)))
+			for za0001 := range z.Domains {
+				o = msgp.AppendString(o, z.Domains[za0001])
+			}
+		}
 	}
 	return
 }
@@ -235,6 +256,29 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Formats")
 				return
 			}
+		case "Domains":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Domains")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Domains) >= int(zb0002) {
+				z.Domains = (z.Domains)[:zb0002]
+			} else {
+				z.Domains = make([]string, zb0002)
+			}
+			for za0001 := range z.Domains {
+				z.Domains[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Domains", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -249,7 +293,10 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Boot) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 7 + msgp.Float64Size + 4 + z.Log.Msgsize() + 7 + msgp.BoolSize + 8 + z.Formats.Msgsize()
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 7 + msgp.Float64Size + 4 + z.Log.Msgsize() + 7 + msgp.BoolSize + 8 + z.Formats.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Domains {
+		s += msgp.StringPrefixSize + len(z.Domains[za0001])
+	}
 	return
 }
 
@@ -4131,12 +4178,16 @@ func (z RouteRef) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
+	if z.Domains == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
 	if z.WrittenOff == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4164,6 +4215,14 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Build"
 		o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
 		o = msgp.AppendString(o, z.Build)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Domains"
+			o = append(o, 0xa7, 0x44, 0x6f, 0x6d, 0x61, 0x69, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Domains)))
+			for za0001 := range z.Domains {
+				o = msgp.AppendString(o, z.Domains[za0001])
+			}
+		}
 		// string "Formats"
 		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x73)
 		o, err = z.Formats.MarshalMsg(o)
@@ -4187,7 +4246,7 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Leaves"
 		o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x76, 0x65, 0x73)
 		o = msgp.AppendInt64(o, int64(z.Leaves))
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "WrittenOff"
 			o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x4f, 0x66, 0x66)
 			o = msgp.AppendBool(o, z.WrittenOff)
@@ -4264,6 +4323,29 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Build")
 				return
 			}
+		case "Domains":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Domains")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Domains) >= int(zb0003) {
+				z.Domains = (z.Domains)[:zb0003]
+			} else {
+				z.Domains = make([]string, zb0003)
+			}
+			for za0001 := range z.Domains {
+				z.Domains[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Domains", za0001)
+					return
+				}
+			}
 		case "Formats":
 			bts, err = z.Formats.UnmarshalMsg(bts)
 			if err != nil {
@@ -4272,23 +4354,23 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Boot":
 			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Boot")
 					return
 				}
-				z.Boot = Version(zb0003)
+				z.Boot = Version(zb0004)
 			}
 		case "Lost":
 			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lost")
 					return
 				}
-				z.Lost = Version(zb0004)
+				z.Lost = Version(zb0005)
 			}
 		case "Log":
 			bts, err = z.Log.UnmarshalMsg(bts)
@@ -4298,13 +4380,13 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Leaves":
 			{
-				var zb0005 int64
-				zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0006 int64
+				zb0006, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leaves")
 					return
 				}
-				z.Leaves = Time(zb0005)
+				z.Leaves = Time(zb0006)
 			}
 		case "WrittenOff":
 			z.WrittenOff, bts, err = msgp.ReadBoolBytes(bts)
@@ -4326,7 +4408,11 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Server) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Domains {
+		s += msgp.StringPrefixSize + len(z.Domains[za0001])
+	}
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize
 	return
 }
 

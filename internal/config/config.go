@@ -45,7 +45,9 @@ type Server struct {
 	Address  string  // for other servers
 	Endpoint string  // for S3 clients
 	Build    string  // names the program of its latest boot
-	// Formats is what that program speaks. It is zero for format 1.
+	// Domains are names that it adds to the cluster's. See HasDomain.
+	Domains []string `msg:",omitempty"`
+	// Formats is what its program speaks. It is zero for format 1.
 	Formats format.Range
 
 	// Boot is the version that registered its latest boot. It counts only for windows fixed later, unless vouched for.
@@ -91,6 +93,7 @@ type Config struct {
 	LastRoute  RouteID
 
 	servers []*Server // in order of id
+	domains map[string]bool
 	names   btree.Map[string, *Bucket]
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]

@@ -44,6 +44,7 @@ type Boot struct {
 	Log                           record.Position
 	Intact                        bool // it passed the disk check
 	Formats                       format.Range
+	Domains                       []string `msg:",omitempty"`
 }
 
 // Leaving sets a server's Leaves.

@@ -131,6 +131,7 @@ func Decode(b []byte) (*Config, error) {
 		c.earlier.Set(s.Version-Version(len(s.Earlier)-i), h)
 	}
 	c.servers = s.Servers
+	c.indexDomains()
 	for _, v := range s.Buckets {
 		c.addBucket(v)
 	}

@@ -1,0 +1,51 @@
+package config
+
+import (
+	"fmt"
+	"net/url"
+	"regexp"
+	"strings"
+)
+
+// maxDomains bounds those that one server brings.
+const maxDomains = 32
+
+// HostName returns a host in the form in which domains are kept: in lower case, without a port or a final dot.
+func HostName(host string) string {
+	return strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
+}
+
+// ParseDomains turns what an operator gave into a server's Domains.
+func ParseDomains(given []string) (domains []string, err error) {
+	if len(given) > maxDomains {
+		return nil, fmt.Errorf("a server takes at most %d domains", maxDomains)
+	}
+	valid := regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`)
+	for _, text := range given {
+		name := HostName(strings.TrimSpace(text))
+		if len(name) > 253 || !valid.MatchString(name) {
+			return nil, fmt.Errorf("%q is not a host name such as s3.example.com", text)
+		}
+		domains = append(domains, name)
+	}
+	return domains, nil
+}
+
+// HasDomain reports whether a HostName names the cluster, so that NAME is in path style and BUCKET.NAME names a bucket.
+// The domains are localhost, each server's advertised host, and the Domains of each server that is not leaving.
+func (c *Config) HasDomain(name string) bool { return name == "localhost" || c.domains[name] }
+
+// indexDomains must follow every change of the servers.
+func (c *Config) indexDomains() {
+	c.domains = map[string]bool{}
+	for _, s := range c.servers {
+		if _, host, ok := strings.Cut(s.Endpoint, "://"); ok {
+			c.domains[HostName(host)] = true
+		}
+		if s.Leaves == 0 {
+			for _, name := range s.Domains {
+				c.domains[name] = true
+			}
+		}
+	}
+}
