@@ -78,6 +78,7 @@ func (s *Store) Changes(after, upTo record.Seq, yield func(record.Seq, record.Di
 
 func (t *txn) logChange(seq record.Seq, d record.Digest) {
 	t.put(changes.number(uint64(seq)), &changeRow{d})
+	t.s.gaps.cut(d.Key)
 	t.s.state.Changes++
 	t.s.changed.Store(uint64(seq))
 	t.s.recent.add(change{seq, d}, t.s.tuning.recentChanges())

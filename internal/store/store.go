@@ -98,6 +98,7 @@ type Store struct {
 	files   *fileCache
 	space   *space
 	sizes   bucketSizes
+	gaps    gaps
 	// clockBase turns the runtime's monotonic clock into the store's, which runs only while the store is open.
 	clockBase time.Duration
 
