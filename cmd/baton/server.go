@@ -22,6 +22,7 @@ import (
 	"baton.example/baton/internal/secret"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/spool"
 	"baton.example/baton/internal/store"
 )
 
@@ -199,6 +200,11 @@ func (f *serverFlags) serveS3(
 	if err != nil {
 		return err
 	}
+	spooled, err := spool.Open(f.dir)
+	if err != nil {
+		return err
+	}
+	defer spooled.Close()
 	access, secretKey := key.S3Credentials()
 	front := s3.NewServer(s3.Options{
 		Backend: node.Coordinator(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
@@ -208,6 +214,7 @@ func (f *serverFlags) serveS3(
 		},
 		ReservationKey: key.Key("reservations"), Now: node.Coordinator().Peers.ClusterTime, Log: log,
 		Multipart: node.Coordinator(), Domains: s3.Domains(node.Endpoint, f.domains),
+		Spool: spooled, Memory: &f.plan,
 		Observe: requests.Observe, Stopping: &f.leave.stopping, CutOff: node.Coordinator().Peers.CutOff,
 	})
 	failed := make(chan error, 1)

@@ -133,6 +133,8 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 	d.advance(now)
 	if t.state != waiting && !t.expired {
 		d.pressure.completions++
+	}
+	if t.state != waiting && !t.expired && !t.yielded {
 		ran := d.now - t.started
 		if ran < maxTenure { // anything slower was waiting for something other than this server
 			d.meanRun += (ran - d.meanRun) / 64
@@ -141,6 +143,13 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 	}
 	d.unlist(t)
 	d.dispatch(&d.ordinary, &d.restrained)
+}
+
+// yield is for a ticket that has started. It may have left since.
+func (d *door) yield(t *Ticket, now time.Duration) {
+	t.yielded = true
+	d.unlist(t)
+	d.wake(now)
 }
 
 func (d *door) tenure() time.Duration { return min(max(tenureFactor*d.meanRun, minTenure), maxTenure) }

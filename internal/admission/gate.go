@@ -53,6 +53,14 @@ func (g *Gate) Enter(ctx context.Context, t *Ticket, bucket string) bool {
 	}
 }
 
+// Yield gives a request's turn to another, because it is waiting for its client. It runs on, and must still Leave.
+func (g *Gate) Yield(t *Ticket) {
+	now := time.Since(g.epoch)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.door.yield(t, now)
+}
+
 // Leave ends a request.
 func (g *Gate) Leave(t *Ticket) {
 	now := time.Since(g.epoch)

@@ -23,14 +23,14 @@ func (o *op) openFile(r *record.Record, offset, length int64) (io.WriterTo, erro
 		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
 	}
 	if r.Manifest == nil {
-		return o.open(r, offset, length)
+		return o.open(r, offset, length, 1)
 	}
 	a := &assembled{op: o, upload: record.Upload{File: o.key.Name, ID: r.Manifest.Upload}, parts: r.Manifest.Parts, offset: offset, left: length}
 	part := a.next()
 	if err := part.route(); err != nil {
 		return nil, err
 	}
-	return a, a.openPart(part)
+	return a, a.openPart(part, 1)
 }
 
 // next moves on to the part that has the next byte, and returns a request for it.
@@ -41,10 +41,10 @@ func (a *assembled) next() *op {
 	return a.newOp("", record.Key{Bucket: a.key.Bucket, Name: a.upload.PartName(a.parts[0])})
 }
 
-func (a *assembled) openPart(part *op) (err error) {
+func (a *assembled) openPart(part *op, ahead int) (err error) {
 	blob := a.parts[0].Blob
 	length := min(a.left, blob.Size-a.offset)
-	if a.inHand, err = part.open(&record.Record{Size: blob.Size, Blobs: []record.Blob{blob}}, a.offset, length); err == nil {
+	if a.inHand, err = part.open(&record.Record{Size: blob.Size, Blobs: []record.Blob{blob}}, a.offset, length, ahead); err == nil {
 		a.offset, a.left = a.offset+length, a.left-length
 	}
 	return err
@@ -52,13 +52,16 @@ func (a *assembled) openPart(part *op) (err error) {
 
 // WriteTo fails if the file is replaced and its parts are dropped meanwhile.
 func (a *assembled) WriteTo(w io.Writer) (written int64, err error) {
-	for {
+	for client := pacedWriter(w); ; {
 		n, err := a.inHand.WriteTo(w)
 		if written += n; err != nil || a.left == 0 {
 			return written, err
 		}
+		if err := client.CatchUp(); err != nil {
+			return written, err
+		}
 		part := a.next()
-		if err := part.run(func() error { return a.openPart(part) }); err != nil {
+		if err := part.run(func() error { return a.openPart(part, allowedAhead(client)) }); err != nil {
 			return written, err
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-// readAhead is how many chunks are on their way while one is being written. The front end budgets for one more.
-const readAhead = 3
+// readAhead is how many chunks are on their way while one is being written.
+const readAhead = HeldChunks - 1
 
 // body streams a range of a file's blobs.
 type body struct {
@@ -30,17 +30,26 @@ type piece struct {
 }
 
 // open returns a range that lies within a record's own bytes, with the first chunk fetched.
-func (o *op) open(r *record.Record, offset, length int64) (io.WriterTo, error) {
+// It asks for up to ahead chunks.
+func (o *op) open(r *record.Record, offset, length int64, ahead int) (io.WriterTo, error) {
 	if len(r.Blobs) == 0 {
 		return bytes.NewReader(r.Inline[offset : offset+length]), nil
 	}
 	b := &body{op: o, blobs: r.Blobs, stamp: r.Stamp, offset: offset, left: length}
-	b.askAhead()
+	b.askAhead(ahead)
 	return b, b.receive()
 }
 
-func (b *body) askAhead() {
-	for b.left > 0 && len(b.asked) < readAhead {
+// allowedAhead returns how many chunks to ask for once a writer has caught up.
+func allowedAhead(w PacedWriter) int {
+	if w.KeepingUp() {
+		return readAhead
+	}
+	return 1
+}
+
+func (b *body) askAhead(chunks int) {
+	for b.left > 0 && len(b.asked) < chunks {
 		for b.offset >= b.blobs[0].Size {
 			b.offset, b.blobs = b.offset-b.blobs[0].Size, b.blobs[1:]
 		}
@@ -76,11 +85,21 @@ func (b *body) receive() (err error) {
 // WriteTo follows the bytes across handovers. It fails if the file is replaced and its bytes are dropped meanwhile.
 func (b *body) WriteTo(w io.Writer) (written int64, err error) {
 	b.bucket = "" // a new bucket of the same name does not have these bytes
-	for {
-		b.askAhead()
+	for client := pacedWriter(w); ; {
+		if client.KeepingUp() {
+			b.askAhead(readAhead)
+		}
 		n, err := w.Write(b.inHand)
-		if written += int64(n); err != nil || len(b.asked) == 0 {
+		written += int64(n)
+		b.inHand = nil
+		if err != nil || len(b.asked) == 0 && b.left == 0 {
 			return written, err
+		}
+		if len(b.asked) == 0 {
+			if err := client.CatchUp(); err != nil {
+				return written, err
+			}
+			b.askAhead(allowedAhead(client))
 		}
 		if b.receive() == nil {
 			continue

@@ -14,13 +14,9 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-const (
-	// heldChunks is the most that an upload has in memory, the one being read included. The front end budgets for as many.
-	heldChunks = 4
-	// sharedChunks is how many may be on their way from all of a server's uploads that wait for owners, though each gets one.
-	// If many wait, the disks are busy as it is, and more chunks would only lengthen the queues in which smaller files wait.
-	sharedChunks = 8
-)
+// sharedChunks is how many chunks may be on their way from all of a server's uploads that wait for owners, though each gets one.
+// If many wait, the disks are busy as it is, and more chunks would only lengthen the queues in which smaller files wait.
+const sharedChunks = 8
 
 // upload makes a new blob durable on two owners of whichever window its record will be committed under.
 type upload struct {
@@ -68,7 +64,7 @@ func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (*upload, erro
 	binary.LittleEndian.PutUint64(u.blob.ID[:8], o.Runtime.Uint64())
 	binary.LittleEndian.PutUint64(u.blob.ID[8:], o.Runtime.Uint64())
 	for u.blob.Size < size {
-		data, err := u.readChunk(body, min(record.ChunkSize, size-u.blob.Size))
+		data, err := u.readChunk(pacedBody(body), min(record.ChunkSize, size-u.blob.Size))
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +75,7 @@ func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (*upload, erro
 		if u.add(data, digest); size > record.ChunkSize {
 			u.begin() // a lone chunk is not sent until it has been checked
 		}
-		if err := u.letGo(heldChunks - 1); err != nil {
+		if err := u.letGo(HeldChunks - 1); err != nil {
 			return nil, err
 		}
 	}
@@ -101,17 +97,31 @@ func (u *upload) share() int {
 // tendEvery is how often an upload that is waiting for its client looks for a new window.
 const tendEvery = 250 * time.Millisecond
 
-// readChunk reads on while the held chunks are staged. However long the client takes, what it has sent follows the route.
-func (u *upload) readChunk(body io.Reader, size int64) (data []byte, err error) {
-	if len(u.held) == 0 {
-		return readBody(body, size)
+// readChunk reads on while the held chunks are staged, but lets go of them before it waits for a slow client.
+func (u *upload) readChunk(body PacedBody, size int64) ([]byte, error) {
+	if len(u.held) > 0 {
+		if data, err := u.tendDuring(body.TryNext, size); data != nil || err != nil {
+			return data, err
+		}
+		u.progressed()
+		if err := u.letGo(0); err != nil {
+			return nil, err
+		}
 	}
-	read := u.Runtime.NewSignal()
+	return u.tendDuring(body.Next, size)
+}
+
+// tendDuring calls read. However long that takes, what the client has sent so far follows the route.
+func (u *upload) tendDuring(read func(size int64) ([]byte, error), size int64) (data []byte, err error) {
+	if u.blob.Size == 0 {
+		return read(size)
+	}
+	done := u.Runtime.NewSignal()
 	u.Runtime.Go(func() {
-		data, err = readBody(body, size)
-		read.Notify()
+		data, err = read(size)
+		done.Notify()
 	})
-	for !read.Wait(tendEvery) {
+	for !done.Wait(tendEvery) {
 		u.progressed()
 		_ = u.run(func() error { return u.finish(u.held) }) // each chunk is finished again later, and only then does a failure count
 	}
@@ -188,7 +198,11 @@ func (u *upload) finish(oldest []*heldChunk) error {
 			c.durableIn = here
 		}
 	}
-	if earlier := int64(u.held[0].index) * record.ChunkSize; earlier > 0 && u.durableIn != here {
+	earlier := u.blob.Size
+	if len(u.held) > 0 {
+		earlier = int64(u.held[0].index) * record.ChunkSize
+	}
+	if earlier > 0 && u.durableIn != here {
 		if err := u.hold([]record.Blob{{ID: u.blob.ID, Size: earlier}}, u.visited); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ package cork
 
 import (
 	"bufio"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -39,9 +40,12 @@ func (c *Conn) Write(b []byte) (int, error) {
 }
 
 // Cork gathers writes until Uncork, or until the buffer is full.
-func (c *Conn) Cork() {
+func (c *Conn) Cork() { c.CorkInto(c.Conn) }
+
+// CorkInto is Cork with a writer of the caller's in front of the connection.
+func (c *Conn) CorkInto(w io.Writer) {
 	buffer := c.buffers.free.Get().(*bufio.Writer)
-	buffer.Reset(c.Conn)
+	buffer.Reset(w)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.corked = buffer

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"baton.example/baton/internal/admission"
 	"baton.example/baton/internal/s3/extension"
@@ -18,6 +19,7 @@ const maxDrained = 4 << 20
 // gate is an admission.Gate.
 type gate interface {
 	Enter(ctx context.Context, t *admission.Ticket, bucket string) bool
+	Yield(*admission.Ticket)
 	Leave(*admission.Ticket)
 }
 
@@ -43,7 +45,8 @@ func (q *request) serveInTurn(op *operation) error {
 		q.set(extension.OverloadHeader, "1")
 		return q.respondWith(http.StatusServiceUnavailable, "application/xml", q.refusals.slowDown)
 	}
-	defer q.limits.gate.Leave(&q.ticket)
+	q.turn.q = q
+	defer q.turn.end()
 	return op.serve(q)
 }
 
@@ -52,8 +55,9 @@ func (q *request) drain() {
 		return
 	}
 	buffer := q.refusals.buffers.Get().(*drainBuffer)
-	defer q.refusals.buffers.Put(buffer)
-	for err := error(nil); err == nil; {
-		_, err = io.ReadFull(q.r.Body, buffer[:])
+	for err, began := error(nil), time.Now(); err == nil && time.Since(began) < q.limits.prompt; {
+		_, err = q.r.Body.Read(buffer[:])
 	}
+	q.refusals.buffers.Put(buffer)
+	_, _ = io.Copy(io.Discard, q.r.Body) // a slow client's rest goes through a small buffer
 }

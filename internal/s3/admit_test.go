@@ -16,6 +16,7 @@ import (
 type switchedGate struct{ shut atomic.Bool }
 
 func (g *switchedGate) Enter(context.Context, *admission.Ticket, string) bool { return !g.shut.Load() }
+func (g *switchedGate) Yield(*admission.Ticket)                               {}
 func (g *switchedGate) Leave(*admission.Ticket)                               {}
 
 func TestAShedUploadStoresNothingAndKeepsItsConnection(t *testing.T) {

@@ -15,29 +15,33 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 
+	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sigv4"
 )
 
 // body is a request's decoded body. Nothing read from it may be trusted until finish has succeeded.
 type body struct {
-	share
+	intake
 	source     io.Reader
 	chunks     *sigv4.ChunkReader // the source, if the body is aws-chunked
+	trailer    func() error       // reads and checks the end of those chunks, once
 	pipe       *io.PipeReader     // the source, if the body is that of a copy
 	reading    share              // what a copy's source holds
 	size, left int64
 
 	// Whoever reads the body feeds md5, which is so slow that it needs a core to itself. It is nil if etag is known.
-	md5  hash.Hash
-	etag string
+	md5      hash.Hash
+	feedsMD5 bool // Read does so itself
+	etag     string
 
 	sha256              hash.Hash // nil unless the signature covers the body's hash
 	wantMD5, wantSHA256 []byte
 	checksum            *checksum
 }
 
-// openBody checks all that the headers say about the body, and waits for the memory to read it. The caller closes it.
+// openBody checks all that the headers say about the body. The caller closes it.
 func (q *request) openBody(limit int64) (*body, error) {
 	b := &body{source: q, md5: md5.New()}
 	var err error
@@ -58,13 +62,14 @@ func (q *request) openBody(limit int64) (*body, error) {
 	}
 	if q.payload.Chunked {
 		b.chunks = sigv4.NewChunkReader(q, q.payload)
-		b.source = b.chunks
+		b.source, b.trailer = b.chunks, sync.OnceValue(b.finishChunks)
 	} else if strings.Contains(strings.ToLower(q.header("Content-Encoding")), "aws-chunked") {
 		if err := b.refuseFraming(); err != nil {
 			return nil, err
 		}
 	}
-	return b, q.admit(b)
+	b.intake = q.newIntake(b)
+	return b, nil
 }
 
 // refuseFraming is for a body that is called aws-chunked but not signed as such. S3 stores it as it is, which is right
@@ -84,16 +89,21 @@ func errUnsignedFraming() error {
 	return badRequest("InvalidRequest", "An aws-chunked body needs a STREAMING form of x-amz-content-sha256.")
 }
 
-// admit waits for the memory to read a body.
-func (q *request) admit(b *body) (err error) {
-	b.share, err = q.uploads.admit(q.r.Context(), q.bucket, b.size)
-	return err
+// digest returns the hash that the body's reader has to feed, if any. With no later chunk to read meanwhile, a lone one
+// is digested as it arrives.
+func (b *body) digest() hash.Hash {
+	b.feedsMD5 = b.md5 != nil && b.size <= record.ChunkSize
+	if b.feedsMD5 {
+		return nil
+	}
+	return b.md5
 }
 
 // close gives back all that the body holds.
 func (b *body) close() {
-	b.release()
-	if b.reading.release(); b.pipe != nil {
+	b.intake.close()
+	b.reading.release()
+	if b.pipe != nil {
 		_ = b.pipe.Close()
 	}
 }
@@ -139,11 +149,17 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 	n, err := b.source.Read(p[:min(int64(len(p)), b.left)])
 	b.left -= int64(n)
+	if b.feedsMD5 {
+		b.md5.Write(p[:n])
+	}
 	if b.sha256 != nil {
 		b.sha256.Write(p[:n])
 	}
 	if b.checksum != nil {
 		b.checksum.Write(p[:n])
+	}
+	if b.left == 0 && b.chunks != nil {
+		_ = b.trailer() // the client is not waited for after its last chunk has memory; finish reports the error
 	}
 	if err == nil || errors.Is(err, io.EOF) && b.left == 0 {
 		return n, nil
@@ -170,7 +186,7 @@ func (b *body) finish() (string, error) {
 		return "", fmt.Errorf("%d bytes of the body were never read", b.left)
 	}
 	if b.chunks != nil {
-		if err := b.finishChunks(); err != nil {
+		if err := b.trailer(); err != nil {
 			return "", err
 		}
 	}

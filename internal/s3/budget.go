@@ -3,72 +3,122 @@ package s3
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/record"
 )
 
 const (
 	// streamingBytes is the most that one body counts for: a longer one passes through a few chunks at a time.
-	streamingBytes = 4 << 20
+	streamingBytes = coord.HeldChunks * record.ChunkSize
 	// freeBytes is the size up to which a body costs about as much as its connection, and is bounded with those.
 	// Small requests therefore never queue behind large ones.
 	freeBytes = 16 << 10
+	// spoolBufferBytes is what a slow client's bytes pass through, between its socket and the spool.
+	spoolBufferBytes = 8 << 10
 )
 
-// budget bounds the memory that bodies in flight hold. Waiters are admitted in order.
-type budget struct {
-	all *semaphore.Weighted
-	// groups holds each bucket to half of all, so that one team's slow transfers cannot shut out the others.
-	// Buckets share them by hash, which keeps the state constant in size.
-	groups [256]*semaphore.Weighted
-	wait   time.Duration
+// budgets bound the memory of the bodies that go one way. Slow clients have their own, so that quick ones never
+// queue behind them, here or at the owners' disks.
+type budgets struct{ quick, slow *budget }
+
+func newBudgets(l limits) budgets {
+	return budgets{quick: newBudget(l.bodyBytes, l.admission), slow: newBudget(l.bodyBytes/8, l.admission)}
 }
 
-func newBudget(l limits) *budget {
-	b := &budget{all: semaphore.NewWeighted(l.bodyBytes), wait: l.admission}
+// budget is an amount of memory. Waiters get theirs in order. Nobody waits for a budget while holding some of it.
+type budget struct {
+	all *semaphore.Weighted
+	// groups holds each bucket to half of all, so that one team cannot shut out the others.
+	// Buckets share them by hash, which keeps the state constant in size.
+	groups  [256]*semaphore.Weighted
+	wait    time.Duration
+	waiters atomic.Int32
+}
+
+func newBudget(bytes int64, wait time.Duration) *budget {
+	bytes = max(bytes, 2*streamingBytes)
+	b := &budget{all: semaphore.NewWeighted(bytes), wait: wait}
 	for i := range b.groups {
-		b.groups[i] = semaphore.NewWeighted(l.bodyBytes / 2)
+		b.groups[i] = semaphore.NewWeighted(bytes / 2)
 	}
 	return b
 }
 
-// share is an admitted body's part of a budget. The zero share holds nothing.
+// share is a body's part of a budget. The zero share holds nothing.
 type share struct {
-	from  [2]*semaphore.Weighted
-	bytes int64
+	budget *budget
+	group  *semaphore.Weighted
+	bytes  int64
 }
 
-func (b *budget) admit(ctx context.Context, bucket string, size int64) (share, error) {
-	if size <= freeBytes {
-		return share{}, nil
+// emptyShare returns a share that can grow.
+func (b *budget) emptyShare(bucket string) share {
+	return share{budget: b, group: b.groups[record.Hash(bucket)%uint64(len(b.groups))]}
+}
+
+// tryGrow adds to a share, up to streamingBytes, and reports false if that would mean waiting.
+func (s *share) tryGrow(bytes int64) bool {
+	bytes = min(bytes, streamingBytes-s.bytes)
+	if bytes == 0 {
+		return true
 	}
-	s := share{bytes: min(size, streamingBytes)}
-	deadline := time.Now().Add(b.wait)
-	for i, limit := range [...]*semaphore.Weighted{b.groups[record.Hash(bucket)%uint64(len(b.groups))], b.all} {
-		if !limit.TryAcquire(s.bytes) && !acquireBy(ctx, deadline, limit, s.bytes) {
-			s.release()
-			return share{}, &apiError{http.StatusServiceUnavailable, "SlowDown", "This server has too many bytes in flight. Try again."}
-		}
-		s.from[i] = limit
+	if !s.group.TryAcquire(bytes) {
+		return false
+	}
+	if !s.budget.all.TryAcquire(bytes) {
+		s.group.Release(bytes)
+		return false
+	}
+	s.bytes += bytes
+	return true
+}
+
+// await waits for a share for as long as ctx allows.
+func (b *budget) await(ctx context.Context, bucket string, size int64) (share, error) {
+	s := b.emptyShare(bucket)
+	if s.tryGrow(size) {
+		return s, nil
+	}
+	b.waiters.Add(1)
+	defer b.waiters.Add(-1)
+	s.bytes = min(size, streamingBytes)
+	if s.group.Acquire(ctx, s.bytes) != nil {
+		return share{}, errNoMemory()
+	}
+	if b.all.Acquire(ctx, s.bytes) != nil {
+		s.group.Release(s.bytes)
+		return share{}, errNoMemory()
 	}
 	return s, nil
 }
 
-func acquireBy(ctx context.Context, deadline time.Time, limit *semaphore.Weighted, bytes int64) bool {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+// admit is await for a body that can still be refused: it gives up after the budget's wait.
+func (b *budget) admit(ctx context.Context, bucket string, size int64) (share, error) {
+	if size <= freeBytes {
+		return share{}, nil
+	}
+	if s := b.emptyShare(bucket); s.tryGrow(size) {
+		return s, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, b.wait)
 	defer cancel()
-	return limit.Acquire(ctx, bytes) == nil
+	return b.await(ctx, bucket, size)
+}
+
+func errNoMemory() error {
+	return &apiError{http.StatusServiceUnavailable, "SlowDown", "This server has too many bytes in flight. Try again."}
 }
 
 // release may be called more than once.
 func (s *share) release() {
-	for _, limit := range s.from {
-		if limit != nil {
-			limit.Release(s.bytes)
-		}
+	if s.bytes > 0 {
+		s.group.Release(s.bytes)
+		s.budget.all.Release(s.bytes)
 	}
 	*s = share{}
 }

@@ -3,9 +3,7 @@ package s3
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
-	"net/http"
 	"slices"
 	"syscall"
 	"time"
@@ -29,13 +27,19 @@ func (q *request) allowWrite() { _ = q.conn.SetWriteDeadline(time.Now().Add(q.li
 // Read reads the raw request body. It fails if the client sends nothing for the idle timeout.
 func (q *request) Read(p []byte) (int, error) {
 	_ = q.conn.SetReadDeadline(time.Now().Add(q.limits.idle))
+	q.turn.awaitClient(unix.POLLIN)
 	n, err := q.r.Body.Read(p)
+	q.turn.resume()
 	q.trace.Received += int64(n)
 	return n, err
 }
 
 // Write writes the response body. It fails if the client stops taking it.
 func (q *request) Write(p []byte) (int, error) {
+	if len(p) > freeBytes {
+		q.turn.awaitClient(unix.POLLOUT)
+		defer q.turn.resume()
+	}
 	written := 0
 	for step := range slices.Chunk(p, writeStep) {
 		q.allowWrite()
@@ -59,33 +63,24 @@ func (q *request) socket() net.Conn {
 	return q.conn
 }
 
-// sendBody writes a whole response body.
-func (q *request) sendBody(body io.WriterTo) (int64, error) {
-	socket, ok := q.socket().(*cork.Conn)
-	if !ok {
-		return body.WriteTo(q)
-	}
-	socket.Cork()
-	n, err := body.WriteTo(q)
-	return n, errors.Join(err, http.NewResponseController(q.w).Flush(), socket.Uncork())
-}
-
 // abandoned reports whether the client has closed the connection. It asks the kernel: in a process that has just
 // woken from a pause, the goroutine that would cancel the request's context may not have run yet.
-func (q *request) abandoned() bool {
+func (q *request) abandoned() bool { return q.polls(unix.POLLRDHUP) }
+
+// polls reports whether the socket has an event, or is broken: POLLHUP and POLLERR are always reported.
+func (q *request) polls(event int16) bool {
 	raw, err := q.socket().(syscall.Conn).SyscallConn()
 	if err != nil {
 		return true
 	}
-	open := false
+	quiet := false
 	err = raw.Control(func(fd uintptr) {
-		// A reset shows as POLLHUP or POLLERR, which are always reported.
-		fds := [1]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		fds := [1]unix.PollFd{{Fd: int32(fd), Events: event}}
 		ready, err := unix.Poll(fds[:], 0)
 		for errors.Is(err, unix.EINTR) {
 			ready, err = unix.Poll(fds[:], 0)
 		}
-		open = err == nil && ready == 0
+		quiet = err == nil && ready == 0
 	})
-	return err != nil || !open
+	return err != nil || !quiet
 }

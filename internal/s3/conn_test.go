@@ -133,8 +133,8 @@ func oneStreamPerBucket(f *fixture) {
 	f.limits.bodyBytes, f.limits.admission = 2*streamingBytes, 50*time.Millisecond
 }
 
-func TestUploadsAreAdmittedByBytes(t *testing.T) {
-	f := start(t, oneStreamPerBucket)
+func TestWithNoRoomToSpoolUploadsAreAdmittedByBytes(t *testing.T) {
+	f := start(t, oneStreamPerBucket, noSpool)
 	f.must(errors.Join(f.backend.CreateBucket("second"), f.backend.CreateBucket("third")))
 	large, medium := strings.Repeat("x", 2*streamingBytes), strings.Repeat("x", freeBytes+1)
 	hold := func(path string) *socket {
@@ -144,9 +144,15 @@ func TestUploadsAreAdmittedByBytes(t *testing.T) {
 		}
 		return s
 	}
-	first := hold("/files/large")
+	fill := func(path string) (last *socket) {
+		for range streamingBytes / record.ChunkSize {
+			last = hold(path)
+		}
+		return last
+	}
+	first := fill("/files/large")
 	pastItsHalf := f.do(http.MethodPut, "/files/medium", medium)
-	hold("/second/large")
+	fill("/second/large")
 	if pastAll := f.do(http.MethodPut, "/third/medium", medium); pastItsHalf.code != "SlowDown" || pastAll.code != "SlowDown" {
 		t.Errorf("got %+v and %+v", pastItsHalf, pastAll)
 	}
@@ -161,13 +167,15 @@ func TestUploadsAreAdmittedByBytes(t *testing.T) {
 func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 	admitted, release := make(chan struct{}), make(chan struct{})
 	f := start(t, oneStreamPerBucket, serving(func(io.Writer) (int64, error) {
-		close(admitted)
+		admitted <- struct{}{}
 		<-release
 		return 0, coord.ErrUnavailable
 	}))
 	defer close(release)
-	f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
-	<-admitted
+	for range streamingBytes / record.ChunkSize {
+		f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
+		<-admitted
+	}
 	if got := f.do(http.MethodGet, "/files/k", ""); got.code != "SlowDown" {
 		t.Errorf("got %+v", got)
 	}

@@ -34,12 +34,13 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 		return nil, record.Meta{}, err
 	}
 	b := new(body)
+	b.intake = q.newIntake(b)
 	var refusal error
 	file, err := q.Backend.Read(coord.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
 		if b.close(); conditions.failed(r) || conditions.unchanged(r) {
 			refusal = coord.ErrPrecondition
 		} else if offset, b.size, refusal = copiedRange(span, r.Size); refusal == nil {
-			refusal = q.admitCopy(b)
+			b.reading, refusal = q.downloads.quick.admit(q.r.Context(), q.source.bucket, b.size)
 		}
 		if refusal != nil {
 			return 0, 0
@@ -70,14 +71,6 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 		}()
 	}
 	return b, file.Meta, nil
-}
-
-// admitCopy waits for the memory of an upload and of a download, since a copy holds the chunks of both.
-func (q *request) admitCopy(b *body) (err error) {
-	if err = q.admit(b); err == nil {
-		b.reading, err = q.downloads.admit(q.r.Context(), q.source.bucket, b.size)
-	}
-	return err
 }
 
 func copiedRange(span *byteRange, size int64) (offset, length int64, err error) {

@@ -24,6 +24,7 @@ import (
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/s3/s3test"
 	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/spool"
 )
 
 const bucket = "files"
@@ -44,6 +45,7 @@ type fixture struct {
 	backend *hooked
 	limits  limits
 	secure  bool
+	spool   *spool.Spool
 	// multipart is nil unless a test brings its own.
 	multipart Multipart
 
@@ -56,6 +58,11 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
 	f := &fixture{TB: t, backend: &hooked{backend, backend.Write, backend.Read}, limits: defaultLimits()}
 	f.must(backend.CreateBucket(bucket))
+	var err error
+	f.spool, err = spool.Open(t.TempDir())
+	f.must(err)
+	opened := f.spool
+	t.Cleanup(func() { _ = opened.Close() })
 	for _, a := range adjust {
 		a(f)
 	}
@@ -63,9 +70,10 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
-		SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
+		Spool: f.spool, SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
 		Domains: Domains("https://s1.example.com:9000", []string{"example.com", "S3.example.com"}),
 	}, f.limits)
+	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {
 		f.server.StartTLS()
 	} else {

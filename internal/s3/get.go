@@ -111,7 +111,7 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 func (d *download) pick(r *record.Record) (offset, length int64) {
 	_, offset, length = d.plan(r)
 	d.memory.release()
-	if d.memory, d.refusal = d.downloads.admit(d.r.Context(), d.bucket, length); d.refusal != nil {
+	if d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.ChunkSize)); d.refusal != nil {
 		return 0, 0
 	}
 	return offset, length
@@ -148,7 +148,7 @@ func (d *download) send(file *coord.File, overrides []record.Header) error {
 	if file.Body == nil {
 		return nil
 	}
-	if n, err := d.sendBody(file.Body); err != nil || n != length {
+	if n, err := d.sendBody(file.Body, length, &d.memory); err != nil || n != length {
 		if !d.abandoned() {
 			d.Log.Warn("download cut short", "bucket", d.bucket, "sent", n, "of", length, "error", err)
 		}

@@ -62,7 +62,7 @@ func (q *request) putObject() error {
 
 // carry gives a write its body. Once that has been read and checked, meta is completed and describes it.
 func (q *request) carry(write *coord.Write, b *body, meta *record.Meta) {
-	write.Body, write.Size, write.Digest = b, b.size, b.md5
+	write.Body, write.Size, write.Digest = b, b.size, b.digest()
 	write.Describe = func() (_ record.Meta, err error) {
 		if meta.ETag, err = b.finish(); err != nil {
 			return record.Meta{}, err

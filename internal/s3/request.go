@@ -29,6 +29,7 @@ type request struct {
 
 	trace  trace
 	ticket admission.Ticket
+	turn   turn
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool
 

@@ -13,8 +13,10 @@ import (
 	"baton.example/baton/internal/admission"
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/memory"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/spool"
 	"baton.example/baton/internal/wire"
 )
 
@@ -34,7 +36,7 @@ type Backend interface {
 	Usage(bucket string) (wire.BucketUsage, error)
 }
 
-// Options configure a front end. All but Domains and the last three are required.
+// Options configure a front end. All but Domains and the last five are required.
 type Options struct {
 	Backend   Backend
 	Multipart Multipart
@@ -49,6 +51,10 @@ type Options struct {
 	ReservationKey []byte
 	Now            func() time.Time
 	Log            *slog.Logger
+	// Spool holds the bytes of slow clients. Without it they wait in memory.
+	Spool *spool.Spool
+	// Memory, if set, lowers the limits on bodies and connections.
+	Memory *memory.Plan
 	// Observe is told of every request but those of load balancers.
 	Observe func(Answer)
 	// Stopping, once set, fails the readiness check and ends each connection after its next response.
@@ -77,13 +83,15 @@ type limits struct {
 	keepAlive   time.Duration // longer than clients keep idle connections, so that they close first
 	bodyBytes   int64         // held by uploads, and again by downloads
 	admission   time.Duration // the wait for a share of bodyBytes
+	prompt      time.Duration // a client that takes longer to send a chunk is slow
 	gate        gate
 }
 
 func defaultLimits() limits {
 	return limits{
 		connections: 16384, header: 20 * time.Second, idle: time.Minute, keepAlive: 2 * time.Minute,
-		bodyBytes: 512 << 20, admission: 5 * time.Second, gate: admission.New(runtime.GOMAXPROCS(0)),
+		bodyBytes: 512 << 20, admission: 20 * time.Second, prompt: 200 * time.Millisecond,
+		gate: admission.New(runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -94,7 +102,7 @@ type handler struct {
 	callers            callers
 	operations         []operation
 	refusals           *refusals
-	uploads, downloads *budget
+	uploads, downloads budgets
 	connections        atomic.Int64
 }
 
@@ -109,9 +117,12 @@ func newServer(o Options, l limits) *http.Server {
 	if o.Credentials.AccessKey == "" || o.Credentials.SecretKey == "" || len(o.ReservationKey) == 0 {
 		panic("s3: credentials and a reservation key are required")
 	}
+	if o.Memory != nil {
+		l.bodyBytes, l.connections = o.Memory.Bodies, min(l.connections, o.Memory.Connections)
+	}
 	h := &handler{
 		Options: o, limits: l, operations: operations(),
-		refusals: newRefusals(), uploads: newBudget(l), downloads: newBudget(l),
+		refusals: newRefusals(), uploads: newBudgets(l), downloads: newBudgets(l),
 	}
 	h.root = caller{&config.Key{Admin: true}, sigv4.NewKeyring(o.Credentials), o.Backend, o.Multipart}
 	for _, op := range h.operations {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -19,10 +18,11 @@ const (
 // decodeXML verifies a whole body and then decodes it into a struct. An empty body leaves the struct as it is.
 // maxTags bounds its elements and its depth, and so the memory that decoding it takes.
 func decodeXML(b *body, maxTags int, into any) error {
-	text := make([]byte, b.size)
-	if _, err := io.ReadFull(io.TeeReader(b, b.md5), text); err != nil {
+	text, err := b.Next(b.size)
+	if err != nil {
 		return err
 	}
+	b.md5.Write(text)
 	if _, err := b.finish(); err != nil || len(text) == 0 {
 		return err
 	}

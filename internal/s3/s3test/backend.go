@@ -4,7 +4,6 @@ package s3test
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -75,8 +74,8 @@ func (b *Backend) nextVersion() record.Version {
 func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
 	var value record.Record
 	if w.Body != nil {
-		value = record.Record{Live: true, Size: w.Size, Inline: make([]byte, w.Size)}
-		if _, err := io.ReadFull(w.Body, value.Inline); err != nil {
+		value = record.Record{Live: true, Size: w.Size}
+		if value.Inline, err = readChunks(w.Body.(coord.PacedBody), w.Size); err != nil {
 			return record.Version{}, fmt.Errorf("reading the body: %w", err)
 		}
 		if w.Digest != nil {
@@ -111,6 +110,26 @@ func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
 		return nil
 	})
 	return value.Origin, err
+}
+
+// readChunks asks for a body as a coordinator does.
+func readChunks(body coord.PacedBody, size int64) ([]byte, error) {
+	all := make([]byte, 0, size)
+	for left := size; left > 0; left -= record.ChunkSize {
+		var chunk []byte
+		var err error
+		if left < size {
+			chunk, err = body.TryNext(min(left, record.ChunkSize))
+		}
+		if chunk == nil && err == nil {
+			chunk, err = body.Next(min(left, record.ChunkSize))
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, chunk...)
+	}
+	return all, nil
 }
 
 // Reserve chooses a version above all so far.

@@ -1,0 +1,104 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"baton.example/baton/internal/cork"
+	"baton.example/baton/internal/record"
+)
+
+const (
+	// A download waits for its client with its chunks in memory for at most holdFor a chunk, and holdCrowded if others
+	// are waiting for memory. What the socket has not taken by then goes to the spool.
+	holdFor     = 100 * time.Millisecond
+	holdCrowded = 2 * time.Millisecond
+	// trialChunks is how many chunks in a row a slow client must take at once to count as quick again.
+	// The socket's buffer can take a few for any client.
+	trialChunks = 8
+)
+
+// outflow sends a file. It is a coord.PacedWriter.
+//
+// A download starts with a chunk of the quick budget, and takes more to read ahead if nobody is waiting for it.
+// When its client falls behind, the chunks in hand go to the spool, and it gives the memory back before it waits.
+// From then on it fetches one chunk at a time, on the slow budget.
+type outflow struct {
+	q       *request
+	socket  *cork.Conn
+	memory  *share
+	left    int64 // the bytes not yet written
+	backlog backlog
+	trial   int // the chunks that the client has yet to take at once; zero while it counts as quick
+}
+
+// sendBody writes a whole response body, and may swap its memory for other memory.
+func (q *request) sendBody(body io.WriterTo, length int64, memory *share) (int64, error) {
+	socket, ok := q.socket().(*cork.Conn)
+	if !ok {
+		return body.WriteTo(q)
+	}
+	if memory.bytes == 0 { // it is too small to count
+		socket.Cork()
+		n, err := body.WriteTo(q)
+		return n, errors.Join(err, http.NewResponseController(q.w).Flush(), socket.Uncork())
+	}
+	o := &outflow{q: q, socket: socket, memory: memory, left: length}
+	o.backlog = backlog{q: q, socket: socket.Conn, spooled: q.Spool.Queue()}
+	defer o.backlog.spooled.Reset()
+	socket.CorkInto(&o.backlog)
+	n, err := body.WriteTo(o)
+	if err := errors.Join(err, http.NewResponseController(q.w).Flush(), socket.Uncork()); err != nil {
+		return n, err
+	}
+	memory.release()
+	return n, o.backlog.drain()
+}
+
+func (o *outflow) Write(p []byte) (int, error) {
+	hold := holdFor
+	if o.trial > 0 || o.q.downloads.quick.waiters.Load() > 0 {
+		hold = holdCrowded
+	}
+	o.backlog.deadline = time.Now().Add(hold)
+	n, err := o.q.w.Write(p)
+	o.q.trace.Sent += int64(n)
+	o.left -= int64(n)
+	return n, err
+}
+
+// KeepingUp reports whether the download has the memory to read ahead, and a client that makes that worthwhile.
+func (o *outflow) KeepingUp() bool {
+	return o.quick() && o.memory.tryGrow(max(o.left-o.memory.bytes, 0))
+}
+
+func (o *outflow) quick() bool { return o.trial == 0 && o.backlog.spooled.Len() == 0 }
+
+// CatchUp holds no memory while it waits, not even the cork's.
+func (o *outflow) CatchUp() error {
+	if o.quick() {
+		return nil
+	}
+	defer o.socket.CorkInto(&o.backlog)
+	if err := o.socket.Uncork(); err != nil {
+		return err
+	}
+	o.memory.release()
+	if o.backlog.spooled.Len() > 0 {
+		o.trial = trialChunks
+	} else {
+		o.trial--
+	}
+	err := o.backlog.drain()
+	if err != nil {
+		return err
+	}
+	from := o.q.downloads.slow
+	if o.trial == 0 {
+		from = o.q.downloads.quick
+	}
+	*o.memory, err = from.await(o.q.r.Context(), o.q.bucket, record.ChunkSize)
+	return err
+}

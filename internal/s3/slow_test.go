@@ -1,0 +1,94 @@
+package s3
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/admission"
+	"baton.example/baton/internal/record"
+)
+
+func noSpool(f *fixture) { f.spool = nil }
+
+func noise(size int) string {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return string(data)
+}
+
+func TestStalledUploadsShutNobodyOut(t *testing.T) {
+	f := start(t, oneStreamPerBucket, func(f *fixture) { f.limits.prompt = time.Millisecond })
+	large := noise(2*record.ChunkSize + 5)
+	withheld := []int{1, 5, 6, record.ChunkSize, len(large) - 1, len(large)}
+	var stalled []*socket
+	for i := range 3 * len(withheld) {
+		stalled = append(stalled, f.open(f.signed(http.MethodPut, "/files/slow", large), withheld[i%len(withheld)]))
+	}
+	f.put("quick", large[:300_000])
+	f.holds("quick", large[:300_000])
+	for i, s := range stalled {
+		_, err := io.WriteString(s, large[len(large)-withheld[i%len(withheld)]:])
+		f.must(err)
+		if got := s.reply(); got.status != http.StatusOK {
+			t.Errorf("upload %d got %d %s", i, got.status, got.code)
+		}
+		f.holds("slow", large)
+	}
+}
+
+func TestStalledDownloadsShutNobodyOut(t *testing.T) {
+	large := noise(12 << 20) // more than the sockets take
+	for name, c := range map[string]struct {
+		stalled int
+		adjust  func(*fixture)
+	}{
+		"http":     {8, func(*fixture) {}},
+		"tls":      {8, func(f *fixture) { f.secure = true }},
+		"no spool": {1, noSpool},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, c.adjust, func(f *fixture) { f.limits.bodyBytes = 2 * streamingBytes })
+			f.put("k", large)
+			var stalled []*http.Response
+			for range c.stalled {
+				response, err := f.server.Client().Do(f.signed(http.MethodGet, "/files/k", "")) //nolint:bodyclose // reply closes it
+				f.must(err)
+				stalled = append(stalled, response)
+			}
+			time.Sleep(2 * holdFor)
+			f.holds("k", large)
+			for i, response := range stalled {
+				if got := f.reply(response, nil); got.body != large {
+					t.Errorf("download %d got %d and %d bytes, which are not the file", i, got.status, len(got.body))
+				}
+			}
+		})
+	}
+}
+
+// yieldingGate admits everything, and tells of each turn that is given up.
+type yieldingGate chan struct{}
+
+func (yieldingGate) Enter(context.Context, *admission.Ticket, string) bool { return true }
+func (yieldingGate) Leave(*admission.Ticket)                               {}
+func (g yieldingGate) Yield(*admission.Ticket)                             { g <- struct{}{} }
+
+func TestARequestThatWaitsForItsClientGivesUpItsTurn(t *testing.T) {
+	yields := make(yieldingGate, 1)
+	f := start(t, func(f *fixture) { f.limits.gate = yields }, serving(func(w io.Writer) (int64, error) {
+		n, err := w.Write(make([]byte, 12<<20))
+		return int64(n), err
+	}))
+	for method, body := range map[string]string{http.MethodPut: "small", http.MethodGet: ""} {
+		f.open(f.signed(method, "/files/k", body), len(body))
+		select {
+		case <-yields:
+		case <-time.After(30 * time.Second):
+			t.Errorf("a stalled %s still has its turn", method)
+		}
+	}
+}

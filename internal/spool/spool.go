@@ -1,0 +1,193 @@
+// Package spool keeps bytes on disk while they wait for a slow client, so that they take no memory meanwhile.
+//
+// Queues share a few files, since a descriptor for each would halve the clients that a server can have. The files have
+// no names and are never synced: what they hold is worth nothing once the process has ended.
+package spool
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// slotBytes is the unit in which a file is lent out.
+	slotBytes = 1 << 20
+	// fileCount is how many writes can run at once: the kernel takes those to one file in turn.
+	fileCount = 8
+)
+
+// ErrNoRoom means that the disk is too full to lend more of it.
+var ErrNoRoom = errors.New("no room on disk to spool")
+
+// Spool is safe for concurrent use. A nil Spool has no room.
+type Spool struct {
+	files []*file
+	next  atomic.Uint32
+}
+
+type file struct {
+	*os.File
+	// mu also covers writes, each of which would otherwise take up a thread while it waited in the kernel.
+	mu   sync.Mutex
+	lent []bool // for each slot of the file; the last is true
+}
+
+// Open creates a spool in dir.
+func Open(dir string) (*Spool, error) {
+	s := new(Spool)
+	for range fileCount {
+		f, err := os.CreateTemp(dir, "spool")
+		if err == nil {
+			s.files = append(s.files, &file{File: f})
+			err = os.Remove(f.Name())
+		}
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, nil
+}
+
+// Close makes every queue fail from now on.
+func (s *Spool) Close() (err error) {
+	for _, f := range s.files {
+		err = errors.Join(err, f.Close())
+	}
+	return err
+}
+
+func (f *file) write(p []byte, offset int64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, err := f.WriteAt(p, offset)
+	return err
+}
+
+// borrow returns the lowest free slot, which keeps the file short.
+func (f *file) borrow() (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	slot := slices.Index(f.lent, false)
+	if slot >= 0 {
+		f.lent[slot] = true
+		return slot, nil
+	}
+	if err := f.checkRoom(); err != nil {
+		return 0, err
+	}
+	f.lent = append(f.lent, true)
+	return len(f.lent) - 1, nil
+}
+
+// checkRoom keeps the spool from growing into the last 1/16 of the disk, or its last 4 GiB, which is twice the store's
+// reserve. Any lent slot may still be unwritten, so all of them count against the free space, and as many
+// for each other file.
+func (f *file) checkRoom() error {
+	var disk unix.Statfs_t
+	if err := unix.Fstatfs(int(f.Fd()), &disk); err != nil {
+		return err
+	}
+	free, capacity := int64(disk.Bavail)*disk.Bsize, int64(disk.Blocks)*disk.Bsize
+	if free-fileCount*int64(len(f.lent))*slotBytes < min(max(capacity/16, 64<<20), 4<<30) {
+		return ErrNoRoom
+	}
+	return nil
+}
+
+func (f *file) giveBack(slots []int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, slot := range slots {
+		f.lent[slot] = false
+	}
+	end := len(f.lent)
+	for end > 0 && !f.lent[end-1] {
+		end--
+	}
+	if end < len(f.lent) {
+		f.lent = f.lent[:end]
+		_ = f.Truncate(int64(end) * slotBytes) // a failure only leaves the file longer than it need be
+	}
+}
+
+// Queue holds bytes from when they are written until they are read. It is for one goroutine at a time.
+type Queue struct {
+	spool *Spool
+	file  *file // nil while it has no slots
+	slots []int
+	// The unread bytes are [head, tail) of the slots, taken in order.
+	head, tail int64
+}
+
+// Queue returns an empty queue, which takes no room until it is written.
+func (s *Spool) Queue() Queue { return Queue{spool: s} }
+
+// Len returns the number of unread bytes.
+func (q *Queue) Len() int64 { return q.tail - q.head }
+
+// locate returns where a place in the queue is in the file, and as much of p as fits in its slot from there.
+func (q *Queue) locate(place int64, p []byte) (offset int64, part []byte) {
+	within := place % slotBytes
+	return int64(q.slots[place/slotBytes])*slotBytes + within, p[:min(int64(len(p)), slotBytes-within)]
+}
+
+// Write appends all of p, or fails and appends nothing.
+func (q *Queue) Write(p []byte) (int, error) {
+	for written := 0; written < len(p); {
+		place := q.tail + int64(written)
+		if place == int64(len(q.slots))*slotBytes {
+			if err := q.grow(); err != nil {
+				return 0, err
+			}
+		}
+		offset, part := q.locate(place, p[written:])
+		if err := q.file.write(part, offset); err != nil {
+			return 0, err
+		}
+		written += len(part)
+	}
+	q.tail += int64(len(p))
+	return len(p), nil
+}
+
+func (q *Queue) grow() error {
+	if q.spool == nil {
+		return ErrNoRoom
+	}
+	if len(q.slots) == 0 {
+		q.file = q.spool.files[q.spool.next.Add(1)%fileCount]
+	}
+	slot, err := q.file.borrow()
+	if err == nil {
+		q.slots = append(q.slots, slot)
+	}
+	return err
+}
+
+// Read takes the oldest bytes. Once it has taken the last, the queue's room is free for others.
+func (q *Queue) Read(p []byte) (int, error) {
+	if q.Len() == 0 {
+		return 0, io.EOF
+	}
+	offset, part := q.locate(q.head, p[:min(int64(len(p)), q.Len())])
+	n, err := q.file.ReadAt(part, offset)
+	q.head += int64(n)
+	if q.Len() == 0 {
+		q.Reset()
+	}
+	return n, err
+}
+
+// Reset empties the queue. Every queue that may hold anything must be reset in the end.
+func (q *Queue) Reset() {
+	if len(q.slots) > 0 {
+		q.file.giveBack(q.slots)
+	}
+	*q = Queue{spool: q.spool}
+}

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"baton.example/baton/internal/bench/crowd"
+	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/sigv4"
+)
+
+// startWithin starts three servers, of which s1 has a GOMEMLIMIT.
+func startWithin(t *testing.T, limit uint64) *cluster {
+	return startCluster(t, local.Options{Servers: 3, Adjust: func(p *local.Process) {
+		if p.Name == "s1" {
+			p.Command = slices.Concat([]string{"env", "-u", "BATON_CACHE", fmt.Sprint("GOMEMLIMIT=", limit)}, p.Command)
+		}
+	}})
+}
+
+// checkPeakMemory allows what a cgroup would have to: a server takes 80% of that as its limit.
+func (c *cluster) checkPeakMemory(name string, limit uint64) {
+	c.t.Helper()
+	process, err := procfs.NewProc(c.Process(name).PID)
+	must(c.t, err)
+	status, err := process.NewStatus()
+	must(c.t, err)
+	c.logf("%s held at most %d MiB", name, status.VmHWM>>20)
+	if status.VmHWM > limit*5/4 {
+		c.t.Errorf("that is more than a quarter above its limit of %d MiB", limit>>20)
+	}
+}
+
+// The slow clients' files come to twice the server's memory, and to thirty times its budget for bodies.
+func TestSlowClientsAllSucceedInLittleMemoryAndShutNobodyOut(t *testing.T) {
+	share(t)
+	const limit, clients = 256 << 20, 300
+	c := startWithin(t, limit)
+	slow := &crowd.Crowd{
+		Endpoint: c.Process("s1").Endpoint, Credentials: sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}, Bucket: "slow",
+		Uploaders: clients, Downloaders: clients, Sizes: []int{10_000, 300_000, 300_000, 1_100_000, 4_500_000}, Rate: 100_000,
+	}
+	must(t, slow.Prepare(t.Context()))
+	quick := c.user("s1")
+	must(t, quick.createBucket("quick"))
+	ended := make(chan []error, 1)
+	go func() { ended <- slow.Run(t.Context()) }()
+	for i, began := 0, time.Now(); time.Since(began) < 5*time.Second; i++ {
+		for _, bucket := range []string{"quick", "slow"} {
+			want := content(i, 300_000)
+			must(t, errors.Join(quick.put(bucket, "saved", want), quick.expect(bucket, "saved", want)))
+		}
+	}
+	slow.Hurry()
+	if failures := <-ended; len(failures) > 0 {
+		t.Errorf("%d slow transfers failed; the first: %v", len(failures), failures[0])
+	}
+	c.checkPeakMemory("s1", limit)
+}
+
+func TestCachesAndBuffersFitTheMemoryLimit(t *testing.T) {
+	share(t)
+	const limit, clients = 256 << 20, 32
+	c := startWithin(t, limit)
+	u := c.user("s1")
+	must(t, u.createBucket("busy"))
+	failures := make(chan error, clients)
+	for client := range clients {
+		go func() {
+			var err error
+			for i := 0; i < 4 && err == nil; i++ {
+				key, want := fmt.Sprint(client, "-", i), content(client, 3<<20+i)
+				err = errors.Join(u.put("busy", key, want), u.expect("busy", key, want))
+			}
+			failures <- err
+		}()
+	}
+	for range clients {
+		must(t, <-failures)
+	}
+	c.checkPeakMemory("s1", limit)
+}
