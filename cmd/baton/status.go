@@ -28,7 +28,7 @@ func statusCommand() *cobra.Command {
 
 func showStatus(w io.Writer, s *admin.Status) {
 	r := s.Routes
-	fmt.Fprintf(w, "Config:\tversion %d, at %s\n", s.Version, timeText(s.Time))
+	fmt.Fprintf(w, "Config:\tversion %d, in format %d, at %s\n", s.Version, s.Format, timeText(s.Time))
 	fmt.Fprint(w, "Settings:\t")
 	for _, name := range slices.Sorted(maps.Keys(s.Settings)) {
 		fmt.Fprintf(w, "%s=%s ", name, s.Settings[name])

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/format"
 	"baton.example/baton/internal/record"
 )
 
@@ -115,6 +116,7 @@ const (
 // Status is the cluster at a glance.
 type Status struct {
 	Version  config.Version    `json:"version"`
+	Format   format.Level      `json:"format"`
 	Time     time.Time         `json:"time"`
 	Settings map[string]string `json:"settings"`
 	Servers  []Server          `json:"servers"`

@@ -13,6 +13,7 @@ import (
 func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	now := config.TimeOf(m.rt.Now())
 	s := &admin.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []admin.Server{}, Plans: []admin.Plan{}}
+	s.Format = c.Format
 	judged := *t.health.Load()
 	for server := range c.Servers() {
 		b, _ := m.roster.last(server)
