@@ -25,7 +25,7 @@ func (d *draft) changeBucket(req *wire.BucketChange) *wire.Reply {
 		return &wire.Reply{}
 	}
 	routes := routesOf(d.config, b)
-	if slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.claimed[r.ID]; return claimed }) {
+	if !d.timed || slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.claimed[r.ID]; return claimed }) {
 		return nil
 	}
 	switch at := d.config.ClosedAt(b); req.Action {

@@ -15,7 +15,8 @@ type draft struct {
 	term    *term
 	config  *config.Config
 	health  healths
-	now     config.Time
+	now     config.Time // the cluster's time
+	timed   bool        // now no longer rests on this member's own clock. Until then nothing is dated by it.
 	elapsed time.Duration
 
 	delta    config.Delta
@@ -28,14 +29,14 @@ type draft struct {
 func (t *term) newDraft() *draft {
 	return &draft{
 		term: t, config: t.config, health: *t.health.Load(),
-		now: config.TimeOf(t.member.rt.Now()), elapsed: t.member.rt.Elapsed(),
+		timed: t.time.informed(), now: t.time.now(), elapsed: t.member.rt.Elapsed(),
 		claimed: routeSet{}, created: map[string]bool{},
 	}
 }
 
-// informed reports whether every server is known to be up or down. Placement waits for that.
+// informed reports whether the time is known, and every server is known to be up or down. Placement waits for that.
 func (d *draft) informed() bool {
-	return d.elapsed-d.term.began >= silence || !slices.Contains(d.health[1:], unknown)
+	return d.elapsed-d.term.began >= silence || d.timed && !slices.Contains(d.health[1:], unknown)
 }
 
 // untouched reports whether the draft is free for a decision that may concern any route.

@@ -73,8 +73,8 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 	m.roster.hear(from, report)
 	t.progress.credit(c, from.Server, report.Progress)
 	t.loads.credit(c, from.Server, report.Loads, m.rt.Elapsed())
-	// A server's first report may have been a long time in finding this member, and its clocks would look slow.
-	if report.Term == t.id {
+	// If the server hears no answers, its reports may be arriving late, and its clocks would look slow.
+	if report.Term != 0 {
 		t.time.hear(from.Server, report)
 	}
 	now := t.time.read()

@@ -10,6 +10,9 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
+// startOfTime is a start that has passed, however far the clocks are put back.
+const startOfTime config.Time = 1
+
 // chooseBatch picks waiting servers of which no two share a route, and which leave every route a borrower.
 // A server is passed over while a route whose bytes it may hold is on loan: that route has no two other holders to spare.
 func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
@@ -123,7 +126,7 @@ func (r *rollout) lendAll(routes []*config.Route, batch []config.ServerID) {
 
 // lend fixes a loan and opens it at once. It needs no pre-copy, since the two owners that stay can settle it.
 //
-// The hand-back goes before the route's other plans, and is due already. So other orders see the owners that the route
+// The hand-back goes before the route's other plans, and is due by any clock. So other orders see the owners that the route
 // will really have, and their windows wait behind it, where the hand-back cannot undo them.
 func (r *rollout) lend(route *config.Route, lender config.ServerID) {
 	last, p := route.Last(), r.placement()
@@ -136,10 +139,7 @@ func (r *rollout) lend(route *config.Route, lender config.ServerID) {
 			r.config.Server(lender).Name, r.config.Server(id).Name)
 		return
 	}
-	back := config.Planned{Plan: config.RedeployPlan, Start: r.now - config.Time(2*fixAhead), Owners: last.Owners, Back: true}
-	if len(route.Planned) > 0 {
-		back.Start = min(back.Start, route.Planned[0].Start-1)
-	}
+	back := config.Planned{Plan: config.RedeployPlan, Start: startOfTime, Owners: last.Owners, Back: true}
 	r.delta.Fix = append(r.delta.Fix, config.Fix{Route: route.ID, Start: r.now, Owners: owners, Loan: true})
 	r.delta.Plan = append(r.delta.Plan, config.Planning{Route: route.ID, Planned: back})
 	r.open(route, last.Num+1)

@@ -31,6 +31,10 @@ const (
 func (d *draft) review(r *config.Route, tallies []tally) {
 	settled := d.advance(r, tallies)
 	d.vouch(r, settled)
+	if !d.timed {
+		d.passed(r, d.elapsed+tick) // all that follows gives a window its start, so it waits for a later round
+		return
+	}
 	if r.Last().Closed {
 		if d.lastedFor(r, closedFor) {
 			d.renewNow(r, false)
@@ -94,7 +98,14 @@ func (d *draft) renewPeriodically(r *config.Route) {
 	every, last := d.config.Settings.RenewEvery, r.Last()
 	due, ahead := renewalDue(d.config, last.Start), config.Time(min(fixAhead, every/2))
 	start := max(due, d.now+ahead)
-	if !d.reached(r, due-ahead) || d.health.up(last.Owners) < len(last.Owners) || planIsNear(d.config, r, start) {
+	if !d.reached(r, due-ahead) {
+		// If the clocks have been put back since the last window was fixed, its start says nothing of its age.
+		if !d.lastedFor(r, every+fixAhead) {
+			return
+		}
+		start = d.now + ahead
+	}
+	if d.health.up(last.Owners) < len(last.Owners) || planIsNear(d.config, r, start) {
 		return
 	}
 	state := d.term.routes[r.ID]

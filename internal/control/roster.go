@@ -39,7 +39,7 @@ type beat struct {
 	at       time.Duration
 	usage    wire.Usage
 	traffic  *wire.Traffic
-	offset   time.Duration // of its clock from this one
+	offset   time.Duration // of its wall clock from the cluster's time
 }
 
 // roster holds the heartbeats. It outlives terms, because the disk check wants the furthest that anyone has seen.
@@ -69,7 +69,7 @@ func (r *roster) hear(from wire.Sender, report *wire.Report) {
 	if report.Term == 0 {
 		at = r.beats[from.Server].at
 	}
-	r.beats[from.Server] = beat{from, at, report.Usage, report.Traffic, time.Duration(report.Clock - config.TimeOf(r.rt.Now()))}
+	r.beats[from.Server] = beat{from, at, report.Usage, report.Traffic, time.Duration(report.Clock - report.Time.Now)}
 }
 
 // last returns the beat of the server's present boot.

@@ -111,7 +111,8 @@ func (k *timekeeper) latestEra() (era uint64) {
 }
 
 // guess returns the origin of the time that the servers carry over from earlier terms. After a start of the whole
-// cluster they have none, and it goes by the wall clocks. This member's own only breaks a tie.
+// cluster they have none. It then goes by this member's wall clock, so that it holds still while the servers come up
+// one by one, unless their clocks show that one to be wrong.
 func (k *timekeeper) guess(now time.Duration) config.Time {
 	own := config.TimeOf(k.rt.Now()) - config.Time(now)
 	var carried, walls []config.Time
@@ -126,7 +127,10 @@ func (k *timekeeper) guess(now time.Duration) config.Time {
 		slices.Sort(carried)
 		return carried[len(carried)/2] // of two, the later: a report can be late, but not early
 	}
-	return median(walls, own)
+	if middle := median(walls, own); time.Duration(middle-own).Abs() > jumpOver {
+		return middle
+	}
+	return own
 }
 
 func (k *timekeeper) steer(now time.Duration) {

@@ -82,6 +82,8 @@ func (q *request) begin() {
 // responding is called just before the response's header is sent.
 func (q *request) responding(status int) {
 	q.trace.Status, q.trace.Wait = status, time.Since(q.trace.began)
+	// Caches compare this with Last-Modified, and SDKs correct their signatures by it.
+	q.set("Date", q.Now().UTC().Format(http.TimeFormat))
 	if q.stopping() {
 		// Closing an idle connection instead would race with the client's next request.
 		q.set("Connection", "close")

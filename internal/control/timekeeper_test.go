@@ -1,0 +1,44 @@
+package control
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/wire"
+)
+
+// reportClocks has three servers report a few times, with clocks that are all so far off.
+func reportClocks(k *timekeeper, times int, off time.Duration, era uint64) {
+	for range times {
+		time.Sleep(reportEvery)
+		now := config.TimeOf(time.Now().Add(off))
+		for id := range config.ServerID(3) {
+			k.hear(id+1, &wire.Report{Clock: now, Time: wire.ClusterTime{Now: now, Era: era}})
+		}
+	}
+}
+
+func TestReportsThatWaitedOutAPauseDoNotPutTheTimeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newTimekeeper(env.Real(0))
+		reportClocks(k, 4, 0, 0)
+		reportClocks(k, 3, -time.Minute, 1)
+		if off := time.Until(k.now().Std()); off.Abs() > time.Millisecond {
+			t.Errorf("the time is %v off", off)
+		}
+	})
+}
+
+func TestTheControllersEraOvertakesThatOfAServerWhichWasCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newTimekeeper(env.Real(0))
+		reportClocks(k, 4, 0, 0)
+		reportClocks(k, 1, 0, 7)
+		if era := k.read().Era; era <= 7 {
+			t.Errorf("its era is %d", era)
+		}
+	})
+}
