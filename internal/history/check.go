@@ -11,7 +11,7 @@ import (
 const PromisedRefusal = 60 * time.Second
 
 // Check decides whether the history keeps every promise: each key behaves like one register that changes at a single
-// instant within each write, versions agree with that order, listings agree with it for each key, and no key was
+// instant within each write, no abandoned write undoes a later one, versions agree with that order, listings agree with it for each key, and no key was
 // refused for longer than maxRefusal. Nothing may be added while it runs.
 func (h *History) Check(maxRefusal time.Duration) Report {
 	var timelines []*timeline
@@ -55,7 +55,7 @@ func (t *timeline) check(report *Report) {
 		e := &t.events[i]
 		byStart[i] = e
 		conditional = conditional || e.condition != Always
-		if e.writes() && e.outcome == Unknown {
+		if e.writes() && e.outcome.Undecided() {
 			report.Unknown++
 		}
 		if e.version != 0 {
@@ -71,6 +71,9 @@ func (t *timeline) check(report *Report) {
 	reigns, v := t.reigns(byStart)
 	if v == nil {
 		v = t.checkRegister(byStart, reigns)
+	}
+	if v == nil {
+		v = t.checkAbandoned(byStart, reigns)
 	}
 	if v == nil && conditional {
 		v = t.checkConditions(byStart, reigns)

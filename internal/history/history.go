@@ -58,7 +58,13 @@ const (
 	Refused
 	// ConditionFailed says that the condition did not hold and nothing was written.
 	ConditionFailed
+	// Abandoned is an Unknown whose client closed its connection, and whose server had been told so by Op.End.
+	// Such a write may still take effect later, but not after any write that began after its End.
+	Abandoned
 )
+
+// Undecided reports whether the client never learned the outcome.
+func (o Outcome) Undecided() bool { return o == Unknown || o == Abandoned }
 
 // Op is one operation on one key. Each attempt of a plain S3 client is an Op of its own, with its own Value.
 // A call through the routing client is one Op, however many attempts it made.

@@ -21,11 +21,11 @@ func (r *reign) until() time.Duration { return r.last.start }
 func (r *reign) lasting() bool { return r.first != nil && r.from() < r.until() }
 
 // mayWrite reports whether e is a write that may have taken effect.
-func (e *event) mayWrite() bool { return e.writes() && (e.outcome == OK || e.outcome == Unknown) }
+func (e *event) mayWrite() bool { return e.writes() && (e.outcome == OK || e.outcome.Undecided()) }
 
 // deadline is the time by which e has taken effect.
 func (e *event) deadline() time.Duration {
-	if e.outcome == Unknown {
+	if e.outcome.Undecided() {
 		return never
 	}
 	return e.end

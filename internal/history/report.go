@@ -15,6 +15,7 @@ const (
 	LostWrite      Fault = "lost write"
 	StaleRead      Fault = "stale read"
 	Resurrection   Fault = "resurrection"
+	UndoneWrite    Fault = "undone write"
 	TwoWinners     Fault = "two winners"
 	VersionOrder   Fault = "version order"
 	WrongBytes     Fault = "wrong bytes"
@@ -107,7 +108,7 @@ func (t *timeline) describe(e *event) string {
 	text += [...]string{Always: "", IfAbsent: " if absent", IfMatch: " if it holds " + e.match.String()}[e.condition]
 	if e.writes() {
 		text += [...]string{OK: ": acknowledged", Unknown: ": outcome unknown", Refused: ": refused",
-			ConditionFailed: ": condition failed"}[e.outcome]
+			ConditionFailed: ": condition failed", Abandoned: ": abandoned"}[e.outcome]
 	}
 	if e.version != 0 {
 		text += ", version " + t.version(e)
