@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -157,6 +158,8 @@ func (a *attempt) outcome(err error) history.Outcome {
 		return history.OK
 	case !a.routed && (neverSent(err) || rejected(err) || errorCode(err) == slowDown):
 		return history.Refused
+	case !a.routed && a.caller.connection.direct && errors.Is(err, os.ErrDeadlineExceeded):
+		return history.Abandoned
 	default:
 		return history.Unknown
 	}

@@ -40,6 +40,9 @@ type Target struct {
 	// Timeout limits one attempt. A call of the routing client gets as long as all a plain call's attempts.
 	// Zero means DefaultTimeout.
 	Timeout time.Duration
+	// Direct says that the endpoints are Baton's servers on this machine, with no proxy. A server then knows at once when
+	// a connection is closed, so a write that has timed out must not undo a later one.
+	Direct bool
 	// Impatient makes a SlowDown from the routing client fail its call, which would otherwise be tried again.
 	Impatient bool
 	// Killed, which may be nil, reports whether an endpoint's server has been killed on purpose and is not yet back.
@@ -88,6 +91,7 @@ type connection struct {
 	endpoints []*endpoint
 	client    Client
 	timeout   time.Duration
+	direct    bool
 	impatient bool
 	killed    func(string) bool
 	pids      func() []int
@@ -102,7 +106,7 @@ func connect(t Target) (*connection, error) {
 	if err := t.Client.Validate(); err != nil {
 		return nil, err
 	}
-	c := &connection{client: t.Client, timeout: t.Timeout, impatient: t.Impatient, killed: t.Killed, pids: t.PIDs}
+	c := &connection{client: t.Client, timeout: t.Timeout, direct: t.Direct, impatient: t.Impatient, killed: t.Killed, pids: t.PIDs}
 	if c.timeout == 0 {
 		c.timeout = DefaultTimeout
 	}

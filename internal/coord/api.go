@@ -19,9 +19,11 @@ var (
 	ErrBucketNotEmpty = errors.New("the bucket is not empty")
 	ErrNoSuchKey      = errors.New("no such key")
 	ErrPrecondition   = errors.New("the condition does not hold")
-	ErrFull           = errors.New("the servers that own this key are out of disk space")
-	ErrUnavailable    = errors.New("too few servers answered")
-	ErrAbandoned      = errors.New("the client has gone")
+	// ErrConflict means that a conditional write lost to a rival. Its condition may hold, so it is worth sending again.
+	ErrConflict    = errors.New("another write to the key came first")
+	ErrFull        = errors.New("the servers that own this key are out of disk space")
+	ErrUnavailable = errors.New("too few servers answered")
+	ErrAbandoned   = errors.New("the client has gone")
 	// ErrNoSuchUpload means that the upload was never created, or has been completed, aborted or has expired.
 	ErrNoSuchUpload = errors.New("no such upload")
 	// ErrDenied means that the access key has been revoked, or has no right on the bucket that now has the name.
@@ -45,12 +47,16 @@ type Write struct {
 	// Digest, when set, is written the body in order, by other tasks while more is read. Only Describe may look at it.
 	Digest hash.Hash
 	// Describe is called once, after the body's last byte has been read and digested. If it fails, nothing is stored.
+	// The date that it returns is not used: a file has that of its version.
 	Describe func() (record.Meta, error)
 	// If, when set, must accept the present record (which is not Live if there is no file) for the write to happen.
 	// It may be called several times. The error that it returns is the write's.
 	If func(present *record.Record) error
 	// Abandoned reports whether the client has stopped waiting. It must ask the connection itself, not a cached state.
 	Abandoned func() bool
+	// Call, when set, is the client's name for a conditional write, and is the same in each of its retries.
+	// A retry with the same content succeeds if it finds that the call has taken effect.
+	Call string
 	// Reserved, when set, makes this one of several attempts that take effect once between them. It excludes If.
 	Reserved *Reservation
 }

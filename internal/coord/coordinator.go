@@ -28,6 +28,8 @@ type Options struct {
 	Feed    *feed.Feed
 	Peers   *peers.Peers
 	Control *wire.ControlPlane
+	// Now returns the cluster time. It dates files, and no other answer depends on it.
+	Now func() time.Time
 	// CatchUp waits for a config version that the controller has named.
 	CatchUp func(config.Version, time.Duration) (*config.Config, bool)
 	// CacheBytes bounds the cache of files' bytes. Zero is none.
@@ -39,7 +41,6 @@ type Coordinator struct {
 	Options
 	access *config.Key // nil unless As has confined it
 	// As copies a Coordinator, so all state is behind pointers.
-	writes  *atomic.Uint32
 	recency *recency
 	meters  *meters
 	tidying *atomic.Int32
@@ -49,16 +50,9 @@ type Coordinator struct {
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
-	c := &Coordinator{Options: o, writes: new(atomic.Uint32), tidying: new(atomic.Int32), recency: new(recency), meters: new(meters)}
+	c := &Coordinator{Options: o, tidying: new(atomic.Int32), recency: new(recency), meters: new(meters)}
 	c.cache, c.heldUp = newChunkCache(o.CacheBytes), new(atomic.Int32)
-	c.writes.Store(uint32(o.Runtime.Uint64()))
 	return c
-}
-
-// newWriteID returns an id made of the clock's seconds, this server and a serial number. Ids only break ties between
-// writes that saw the same counter. The clock leads so that a write which hung in a paused server loses such a tie.
-func (c *Coordinator) newWriteID() record.WriteID {
-	return record.WriteID(uint64(c.Runtime.Now().Unix())<<44 | uint64(c.Peers.Self%(1<<12))<<32 | uint64(c.writes.Add(1)))
 }
 
 // Config returns this server's copy of the config.

@@ -15,6 +15,8 @@ const (
 	firstTimeout = time.Second
 	// reconsider is how often a phase that is held up asks its failed servers again, or gives way to a newer config.
 	reconsider = 50 * time.Millisecond
+	// outvoteWait is how long a commit that one owner has refused waits for the other two to take it.
+	outvoteWait = 250 * time.Millisecond
 	// firstRest doubles with each chunk that a server turns away. Sending a chunk costs both ends nearly as much as storing
 	// it, so prompt repeats would keep a busy cluster busy.
 	firstRest = 200 * time.Millisecond
@@ -67,6 +69,11 @@ func (o *op) broadcast(req wire.Request) *phase {
 	return o.start(o.window.Owners[:], len(o.window.Owners), func(int) wire.Request { return req })
 }
 
+// tell sends a request that may be lost, and waits for no answer.
+func (o *op) tell(servers []config.ServerID, req wire.Request) {
+	o.start(servers, len(servers), func(int) wire.Request { return req })
+}
+
 func (p *phase) ask(i int) {
 	c, req := &p.calls[i], p.request(i)
 	timeout := firstTimeout << min(c.tries, 4)
@@ -96,6 +103,8 @@ func (p *phase) count(match func(call) bool) (n int) {
 	return n
 }
 
+func (p *phase) waiting() int { return p.count(func(c call) bool { return c.waiting }) }
+
 func (p *phase) answered(s wire.Status) int {
 	return p.count(func(c call) bool { return c.status == s })
 }
@@ -121,7 +130,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			switch {
 			case satisfied:
 				return nil
-			case p.answered(wire.BelowPromise) > 0:
+			case p.answered(wire.BelowPromise) > 0 && (p.waiting() == 0 || o.Runtime.Elapsed()-began >= outvoteWait):
 				return errBelowPromise // the other two could have made up a quorum, but not promptly
 			case hedged && p.answered(wire.BelowMark) > 0:
 				return errBelowMark
@@ -153,7 +162,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			satisfied, wake = true, o.Runtime.Elapsed()+hedge
 		}
 		switch {
-		case v == enough, satisfied && p.count(func(c call) bool { return c.waiting }) == 0:
+		case v == enough, satisfied && p.waiting() == 0:
 			return nil
 		case p.answered(wire.Full) >= config.Quorum:
 			return ErrFull

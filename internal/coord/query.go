@@ -13,6 +13,13 @@ type tally struct {
 	winner  record.Record
 	promise record.Version
 	holders []config.Voter // those that showed the winner
+	// proposed is the highest counter that the owners have heard other writes announce.
+	proposed uint64
+}
+
+// counter returns what a new version must count past. A file from format 1 has a date that is not its counter.
+func (t *tally) counter() uint64 {
+	return max(t.winner.Version.Counter, uint64(max(t.winner.Meta.Modified, 0)), t.promise.Counter, t.proposed)
 }
 
 func (t *tally) add(voter config.Voter, e *record.Entry) {
@@ -100,8 +107,9 @@ const (
 
 // question is what a pass wants from its query.
 type question struct {
-	inline inline
-	ballot record.Version
+	inline  inline
+	intent  wire.Intent
+	version record.Version
 	// confirm asks the third owner before settling for a winner that would have to be written back.
 	confirm bool
 	// room fails the query with ErrFull unless two owners can take a new file.
@@ -114,10 +122,11 @@ func (o *op) query(q question) (*tally, error) {
 	var full []config.ServerID
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Ballot: q.ballot}}
+		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.add(voter, &r.Entries[0])
+		t.proposed = max(t.proposed, r.Proposed)
 		if r.NoRoom && window.Owners.Has(voter.Server) && !slices.Contains(full, voter.Server) {
 			full = append(full, voter.Server)
 		}
@@ -130,12 +139,6 @@ func (o *op) query(q question) (*tally, error) {
 	if err == nil && q.room && len(full) >= config.Quorum {
 		err = ErrFull
 	}
-	o.counter = max(o.counter, t.winner.Version.Counter, t.promise.Counter)
+	o.counter = max(o.counter, t.counter())
 	return t, err
-}
-
-// choose returns a version above all that the request has seen.
-func (o *op) choose(id record.WriteID, attempt uint32) record.Version {
-	o.counter++
-	return record.Version{Window: o.window.Num, Counter: o.counter, Write: id, Attempt: attempt}
 }

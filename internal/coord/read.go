@@ -17,26 +17,20 @@ type reader struct {
 
 // pass returns the winner once it is confirmed, committing it first if it has to.
 func (r *reader) pass() (record.Record, error) {
-	q := question{inline: r.inline, confirm: true}
-	t, err := r.query(q)
-	if err == nil && (r.displace || t.contested()) {
-		if !r.displace && r.giveWay(r.Runtime, t.promise) {
-			return record.Record{}, errAgain
-		}
-		q = question{inline: fromAll, ballot: r.choose(r.newWriteID(), 0)}
-		t, err = r.query(q)
-	}
+	t, err := r.query(question{inline: r.inline, confirm: true})
 	if err != nil {
 		return record.Record{}, err
 	}
-	winner, confirmed := t.winner, false
-	switch {
-	case q.ballot.IsZero():
-		confirmed = t.confirmed(r.window)
-	case t.promise.Max(winner.Version).Above(q.ballot):
-		return winner, errBelowPromise
-	default:
-		winner.Version = q.ballot
+	winner, confirmed := t.winner, t.confirmed(r.window)
+	if r.displace || t.contested() {
+		if !r.displace && r.giveWay(r.Runtime, t.promise) {
+			return record.Record{}, errAgain
+		}
+		ballot := r.choose(r.newWriteID(), 0)
+		if winner, err = r.prepare(ballot); err != nil {
+			return record.Record{}, err
+		}
+		winner.Version, confirmed = ballot, false
 	}
 	if winner.LacksInline() && (r.inline != fromNobody || !confirmed) {
 		r.inline = fromAll

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
 )
 
 // keptLineage is how many conditional writes can overtake a writer before its outcome becomes indeterminate.
@@ -15,12 +16,21 @@ const keptLineage = 16
 // errOvertaken means that a later value has won, and does not say whether ours came before it.
 var errOvertaken = errors.New("a later write hides the outcome")
 
+// errReplaced means that a concurrent write with no condition has won. A write with no condition has then succeeded:
+// if it did not take effect earlier, it did so just before that one, where nobody could see it.
+var errReplaced = errors.New("a concurrent write has replaced this one")
+
 // errPropose means that the write's own value should replace the winner.
 var errPropose = errors.New("the write has yet to take effect")
 
-// beforeRounds takes the query that comes before each round of a conditional write, and leaves no promise.
+// beforeRounds makes the query that comes before each round of a conditional write, and leaves no promise.
 // It finds the counter to start from. If the winner is confirmed, that often ends the write as cheaply as a read.
-func (w *writer) beforeRounds(t *tally) error {
+func (w *writer) beforeRounds() error {
+	t, err := w.query(question{intent: wire.Propose, room: w.value.Live && !w.sent, confirm: true})
+	if err != nil {
+		return err
+	}
+	w.replaced = t.winner.Manifest
 	switch {
 	case !t.confirmed(w.window):
 		underWay := !t.promise.IsZero() && !t.winner.Version.Above(t.promise) && t.promise.Write != w.id
@@ -43,19 +53,15 @@ func (w *writer) round() error {
 	// A conditional write that loses a round goes back to a plain query, which the rival's value usually ends.
 	w.rounds = w.If == nil
 	ballot := w.choose(w.id, w.attempt)
-	t, err := w.query(question{inline: fromAll, ballot: ballot})
+	winner, err := w.prepare(ballot)
 	if err != nil {
 		return err
-	}
-	winner := t.winner
-	if t.promise.Max(winner.Version).Above(ballot) {
-		return errBelowPromise
 	}
 	outcome := w.judge(&winner)
 	switch {
 	case errors.Is(outcome, errPropose):
 		return w.propose(ballot, successionOf(&winner))
-	case errors.Is(outcome, errOvertaken), errors.Is(outcome, ErrReservationExpired):
+	case errors.Is(outcome, errOvertaken):
 		return outcome
 	}
 	// The outcome rests on the winner, so that is committed first.
@@ -67,6 +73,18 @@ func (w *writer) round() error {
 	return outcome
 }
 
+// prepare is the first half of a round: it leaves a promise on two owners, and returns the highest record.
+func (o *op) prepare(ballot record.Version) (record.Record, error) {
+	t, err := o.query(question{inline: fromAll, intent: wire.Promise, version: ballot})
+	if err == nil && t.promise.Max(t.winner.Version).Above(ballot) {
+		err = errBelowPromise
+	}
+	if err != nil {
+		o.tell(o.window.Owners[:], wire.Request{Withdraw: &wire.Withdraw{Route: o.chain.ID, Ballot: ballot}})
+	}
+	return t.winner, err
+}
+
 // successionOf returns the origins of a value and of those known to have come before it, latest first.
 func successionOf(r *record.Record) []record.Version {
 	return append([]record.Version{r.Origin}, r.Lineage...)
@@ -76,34 +94,50 @@ func successionOf(r *record.Record) []record.Version {
 func (w *writer) judge(winner *record.Record) error {
 	succession := successionOf(winner)
 	ours := slices.IndexFunc(succession, func(v record.Version) bool { return v.Write == w.id })
-	switch overtaken := w.pinned && winner.Origin.Above(w.first); {
-	case w.pinned && ours >= 0:
+	switch {
+	case ours >= 0:
 		w.value.Origin = succession[ours]
 		return nil
-	case overtaken && w.If != nil && slices.Contains(winner.Lineage, w.value.Lineage[0]):
-		// Every value since the one that we meant to replace is known, and ours is not among them.
-		if outcome := w.If(winner); outcome != nil {
-			return outcome
-		}
-		// The rival's value meets the condition too. But our blob may have been dropped as superseded by now,
-		// so it is the client that must try again.
-		return fmt.Errorf("%w: another conditional write came first", ErrUnavailable)
-	case overtaken && w.If == nil && w.bytes == nil && !succession[len(succession)-1].Above(w.first):
-		// Every value since ours was chosen is known, so it never took effect. A blob could be dropped as superseded.
-		return errPropose
-	case overtaken && !w.sent && w.Reserved != nil:
+	case !w.pinned || !winner.Origin.Above(w.first):
+		return w.test(winner)
+	case !succession[len(succession)-1].Above(w.first):
+		// Every value since ours was chosen is known, and ours is not among them.
+		return w.afterLosing(winner)
+	case w.If == nil && len(winner.Lineage) < keptLineage:
+		// The lineage is whole, so its oldest value had no condition.
+		return errReplaced
+	case !w.sent && w.Reserved != nil:
 		return ErrReservationExpired
-	case overtaken:
-		return errOvertaken
-	case w.If == nil:
+	}
+	return errOvertaken
+}
+
+// test returns errPropose, or the error with which the write's condition rejects the winner.
+func (w *writer) test(winner *record.Record) error {
+	if w.If == nil {
 		return errPropose
 	}
 	return cmp.Or(w.If(winner), errPropose)
 }
 
+// afterLosing is judge for a write that has had no effect, and whose version a later value has passed.
+// A blob that it has named may have been dropped as superseded by now, so then it is the client that must try again.
+func (w *writer) afterLosing(winner *record.Record) error {
+	outcome := w.test(winner)
+	switch {
+	case w.Reserved != nil:
+		return ErrReservationExpired // a new version would put it above writes that began after its reservation
+	case !errors.Is(outcome, errPropose), w.bytes == nil:
+		return outcome
+	case w.If != nil:
+		return ErrConflict
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, ErrConflict.Error())
+}
+
 // propose commits the write's own value in place of the first of a succession of values.
 func (w *writer) propose(ballot record.Version, succession []record.Version) error {
-	w.value.Version, w.value.Origin = ballot, ballot
+	w.originate(ballot)
 	if w.If != nil {
 		w.value.Lineage = succession[:min(len(succession), keptLineage)]
 	}

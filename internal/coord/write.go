@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/wire"
 )
 
 // writer is one attempt at a PUT or DELETE (rule 3).
@@ -23,6 +24,8 @@ type writer struct {
 	first record.Version
 	// sent says whether this attempt has sent the value, and not since learned that it lost.
 	sent bool
+	// everSent stays set. Until then no record names the bytes.
+	everSent bool
 	// rounds is set while the write has to go by ballots.
 	rounds bool
 	rivalry
@@ -30,14 +33,16 @@ type writer struct {
 	replaced *record.Manifest
 }
 
-// Write stores or deletes a file, and returns the version that readers will see.
+// Write stores or deletes a file, and returns the version that readers will see. That is zero in one rare case:
+// the write was replaced by a concurrent one before it could learn under which version, if any, it had been seen.
 func (c *Coordinator) Write(req Write) (record.Version, error) {
 	w := c.newOp(req.Bucket, record.Key{Name: req.Key}).writer(req)
 	if r := req.Reserved; r != nil {
 		w.key.Bucket, w.id, w.first, w.floor, w.pinned = r.Bucket, r.Version.Write, r.Version, r.Floor, true
-		w.value.Version, w.opened = r.Version, r.Version.Window
-		w.value.Version.Attempt = w.attempt
-		w.value.Origin = w.value.Version
+		w.opened = r.Version.Window
+		version := r.Version
+		version.Attempt = w.attempt
+		w.originate(version)
 		if _, ok := c.Feed.Await(r.Config, configWait); !ok {
 			return record.Version{}, fmt.Errorf("%w: this server is behind on the config", ErrUnavailable)
 		}
@@ -51,6 +56,7 @@ func (o *op) writer(req Write) *writer {
 }
 
 func (w *writer) write() (record.Version, error) {
+	defer w.releaseUnsent()
 	if err := w.takeBody(); err != nil {
 		return record.Version{}, err
 	}
@@ -64,8 +70,13 @@ func (w *writer) conclude() (record.Version, error) {
 		return record.Version{}, err
 	}
 	defer room.end()
+	if w.Call != "" && w.If != nil {
+		w.id = callID(w.Call, &w.value)
+	}
 	err = w.run(w.pass)
 	switch {
+	case errors.Is(err, errReplaced):
+		return record.Version{}, nil
 	case err == nil:
 		if w.replaced != nil {
 			(&multipart{w.Coordinator, w.key.Bucket, record.Upload{File: w.key.Name, ID: w.replaced.Upload}}).tidySoon()
@@ -81,14 +92,11 @@ func (w *writer) conclude() (record.Version, error) {
 
 // Reserve chooses a version for a write that has yet to be sent, so that all its attempts can share it.
 func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
-	o := c.newOp(bucket, record.Key{Name: key})
+	o, id := c.newOp(bucket, record.Key{Name: key}), c.newWriteID()
 	err = o.run(func() error {
-		if _, err := o.query(question{}); err != nil {
-			return err
-		}
-		version := o.choose(c.newWriteID(), 0)
-		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, At: config.TimeOf(c.Runtime.Now()), Config: o.config.Version}
-		return nil
+		version, _, err := o.announce(id, 0, question{})
+		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, At: config.TimeOf(c.Now()), Config: o.config.Version}
+		return err
 	})
 	return r, err
 }
@@ -127,38 +135,56 @@ func (w *writer) takeBody() (err error) {
 // It is better given up while nothing has been sent: a commit that only one owner takes has no clear outcome.
 func (w *writer) outlived() bool {
 	return w.Reserved != nil && !w.sent && w.floor < w.chain.Floor() &&
-		w.Runtime.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.Grace/2
+		w.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.Grace/2
 }
 
 func (w *writer) pass() error {
-	if w.outlived() {
+	switch {
+	case w.outlived():
 		return ErrReservationExpired
-	}
-	if w.bytes != nil {
-		w.bytes.begin()
-	}
-	if w.rounds {
+	case w.rounds:
+		w.stage()
 		return w.round()
+	case w.If != nil:
+		return w.beforeRounds()
 	}
-	t, err := w.query(question{room: w.value.Live && !w.sent, confirm: w.If != nil})
+	w.stage()
+	t, err := w.plainQuery()
 	if err != nil {
 		return err
 	}
-	switch w.replaced = t.winner.Manifest; {
-	case w.If != nil:
-		return w.beforeRounds(t)
-	case !w.pinned:
-		w.value.Version = w.choose(w.id, w.attempt)
-		w.value.Origin = w.value.Version
-	case t.promise.Above(w.value.Version):
-		w.rounds = true
+	w.replaced = t.winner.Manifest
+	if t.promise.Above(w.value.Version) {
+		w.rounds = w.pinned // otherwise it can simply choose a higher version
 		return errAgain
 	}
 	err = w.commit()
-	if errors.Is(err, errBelowPromise) {
-		w.rounds = true
-	}
+	w.rounds = errors.Is(err, errBelowPromise)
 	return err
+}
+
+// stage sends the bytes on their way, so that they travel while the query does.
+func (w *writer) stage() {
+	if w.bytes != nil {
+		w.bytes.begin()
+	}
+}
+
+// plainQuery is the query of a write with no condition. It gives the value a version, unless it must keep the one that it has.
+func (w *writer) plainQuery() (*tally, error) {
+	q := question{room: w.value.Live && !w.sent}
+	if w.pinned {
+		q.intent = wire.Propose
+		return w.query(q)
+	}
+	version, t, err := w.announce(w.id, w.attempt, q)
+	w.originate(version)
+	return t, err
+}
+
+// originate makes a version the one under which the value is first written.
+func (w *writer) originate(v record.Version) {
+	w.value.Version, w.value.Origin = v, v
 }
 
 // commit sends the value, once its bytes are safe.
@@ -168,14 +194,17 @@ func (w *writer) commit() error {
 			return err
 		}
 	}
-	// The version was chosen before this check. So however long this server is paused from here on,
-	// it has not seen what the client writes after giving up, and cannot have counted past it.
+	// Two owners have heard of the version by now. So however long this server is paused after the check,
+	// any write that begins once the client has gone counts past this one.
 	if w.Abandoned != nil && w.Abandoned() {
 		return ErrAbandoned
 	}
 	if !w.pinned {
 		w.pinned, w.first = true, w.value.Version
 	}
-	w.sent = true
+	if w.value.Live {
+		w.value.Meta.Modified = w.value.Origin.Date()
+	}
+	w.sent, w.everSent = true, true
 	return w.send(w.value)
 }

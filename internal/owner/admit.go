@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
@@ -23,6 +24,8 @@ const (
 // admission is the decision on one request.
 type admission struct {
 	wire.ScanVerdict
+	route  *config.Route
+	held   *holding // good only while the lock is held
 	span   record.Span
 	counts bool          // this server is a voter of the request's window
 	synced *store.Ticket // the answer waits for this
@@ -90,6 +93,7 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 		o.Fenced(u.Route)
 	}
 	a.Since, a.span, a.synced = v.config.Since(v.route, o.Self), v.Span, v.saved
+	a.route, a.held = v.route, v.holding
 	a.counts = window.Counts(o.Self, a.Since)
 	if how == serve {
 		v.served++
@@ -105,14 +109,14 @@ func (o *Owner) catchingUp(v view) bool {
 	return v.pulled == 0 && v.route.OwnedBefore(o.Self, o.Boot)
 }
 
-// enter admits a request and, in the same step, queues the batch that write returns, if any.
+// enter admits a request and, in the same step, queues the batch that write returns, if any. write may still refuse it.
 // It returns once all that the request may see or has written is synced.
-func (o *Owner) enter(u wire.Under, write func(admission) *store.Batch) (admission, error) {
+func (o *Owner) enter(u wire.Under, write func(*admission) *store.Batch) (admission, error) {
 	o.Feed.Await(u.Config, configWait)
 	o.mu.Lock()
 	a := o.admit(u, serve)
 	if a.Status == wire.OK && write != nil {
-		if b := write(a); b != nil {
+		if b := write(&a); b != nil {
 			a.synced = o.Store.Submit(*b)
 		}
 	}

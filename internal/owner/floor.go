@@ -17,6 +17,7 @@ func (o *Owner) applyFloor(h *holding, r *config.Route) bool {
 		return true
 	case r != nil && r.Floor() == h.Finished:
 		h.Floor = r.Floor()
+		h.proposals.dropBefore(h.Floor)
 		owners := r.Windows[0].Owners
 		h.Cursors = slices.DeleteFunc(h.Cursors, func(c sourceCursor) bool { return !owners.Has(c.Source) })
 		// This needs no write of its own: a restart finds the same Finished, and comes to the same end.

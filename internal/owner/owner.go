@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
@@ -21,10 +22,11 @@ import (
 
 // Options are the parts of a booted server that an Owner needs.
 type Options struct {
-	Store *store.Store
-	Feed  *feed.Feed // at Boot or later
-	Self  config.ServerID
-	Boot  config.Version
+	Runtime env.Runtime
+	Store   *store.Store
+	Feed    *feed.Feed // at Boot or later
+	Self    config.ServerID
+	Boot    config.Version
 	// Page is how many keys one page of a scan holds. It bounds how long a pull can wait behind a pre-copy.
 	Page int
 	// Fenced is told when a route's fence rises, and Progressed when there is something to report. Neither may block.
@@ -43,6 +45,7 @@ type Owner struct {
 
 	stagingMu sync.Mutex
 	staging   map[wire.Chunk]*store.Ticket // the chunks on their way to the disk
+	released  []record.BlobID              // the last few
 }
 
 // Open loads the routes' states. A floor that has risen is applied when its route is next looked at, for any reason.

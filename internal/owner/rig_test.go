@@ -44,7 +44,7 @@ func (r *rig) open() {
 		st, err := store.Open(store.Options{Runtime: r.process, Disk: files, Index: index, Log: slog.New(slog.DiscardHandler), Fatal: r.world.Fail})
 		if err == nil {
 			r.Owner, err = Open(Options{
-				Store: st, Feed: feed.New(r.process, r.config), Self: self, Boot: r.config.Server(self).Boot, Page: 2,
+				Runtime: r.process, Store: st, Feed: feed.New(r.process, r.config), Self: self, Boot: r.config.Server(self).Boot, Page: 2,
 				Fenced: func(config.RouteID) {}, Progressed: func() {},
 			})
 		}

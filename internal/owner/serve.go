@@ -9,17 +9,27 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-// Query answers with a key's synced entry, after making the promise that it carries.
+// Query answers with a key's synced entry, after noting the proposal or making the promise that it carries.
 func (o *Owner) Query(q *wire.Query) *wire.Reply {
-	a, err := o.enter(q.Under, func(a admission) *store.Batch {
-		if q.Ballot.IsZero() || !a.counts {
+	var proposed uint64
+	var a admission
+	var err error
+	if q.Intent == wire.Promise {
+		a, err = o.promise(q)
+	} else {
+		a, err = o.enter(q.Under, func(a *admission) *store.Batch {
+			// The proposals are read before the entry. One that is committed in between shows in the entry.
+			proposed = o.hearProposal(q, a)
 			return nil
-		}
-		return &store.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Ballot}}}
-	})
+		})
+	}
 	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
+		reply.Proposed = proposed
 		e, err := o.Store.Get(q.Key, q.Inline)
 		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
+		if q.Intent != wire.Look && e.Record.Version.Write == q.Version.Write {
+			o.committed(q.Under.Route, q.Key, e.Record.Version) // the commit has overtaken this query
+		}
 		return err
 	})
 }
@@ -42,7 +52,7 @@ func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply
 
 // Commit acknowledges once the record, or a higher one, is synced.
 func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
-	a, err := o.enter(c.Under, func(a admission) *store.Batch {
+	a, err := o.enter(c.Under, func(a *admission) *store.Batch {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
@@ -51,7 +61,11 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 	if err != nil {
 		return Failure(err)
 	}
-	if a.Status == wire.OK && a.counts && a.synced.Refused() {
+	if a.Status != wire.OK || !a.counts {
+		return a.reply()
+	}
+	o.committed(c.Under.Route, c.Key, c.Record.Version)
+	if a.synced.Refused() {
 		a.Status = wire.BelowPromise
 	}
 	return a.reply()

@@ -57,5 +57,8 @@ func (o *Owner) write(s *wire.Stage, data []byte) (bool, error) {
 	o.stagingMu.Lock()
 	delete(o.staging, c)
 	o.stagingMu.Unlock()
-	return true, err
+	if err != nil {
+		return true, err
+	}
+	return true, o.discardIfReleased(c.Key, c.Blob)
 }

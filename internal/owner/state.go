@@ -47,6 +47,7 @@ type holding struct {
 	// pulled is the last window whose pull has ended since this boot.
 	pulled       record.WindowNum
 	cursorsMoved bool
+	proposals    proposals
 
 	served   int // requests since the load was last measured
 	reported wire.RouteLoad

@@ -67,8 +67,9 @@ type WriteID uint64
 
 // Version orders the writes of one key, and serves as the ballot of a conditional write. Zero is below every write.
 type Version struct {
-	Window  WindowNum // the window in which it was chosen
-	Counter uint64    // the highest counter seen, plus one
+	Window WindowNum // the window in which it was chosen
+	// Counter is above every counter that its writer saw. Unless that takes more, it is the cluster time in Unix nanoseconds.
+	Counter uint64
 	Write   WriteID
 	// Attempt tells apart the attempts of one call, which stage different blobs. Their versions are adjacent,
 	// so no other write can take effect between two of them.
@@ -91,6 +92,9 @@ func (v Version) Max(o Version) Version {
 	}
 	return v
 }
+
+// Date is the date of a file that is first written under v. A key's dates so rise with its versions.
+func (v Version) Date() int64 { return int64(v.Counter) }
 
 // IsZero reports whether v names no write.
 func (v Version) IsZero() bool { return v == Version{} }
@@ -125,7 +129,7 @@ type Header struct{ Name, Value string }
 // Meta describes a file. Only ETag means anything below the S3 layer: conditional writes compare it.
 type Meta struct {
 	ETag     string // without quotes
-	Modified int64  // Unix nanoseconds; shown to users and never compared
+	Modified int64  // Unix nanoseconds; the coordinator sets it
 	Headers  []Header
 }
 

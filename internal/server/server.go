@@ -101,14 +101,14 @@ func (s *Server) Boot() error {
 		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
-		Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
+		Runtime: s.Runtime, Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
 		Fenced: r.changed.Fenced, Progressed: reporter.Notify,
 	})
 	if err != nil {
 		return err
 	}
 	r.coord = coord.New(coord.Options{
-		Runtime: s.Runtime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp, CacheBytes: s.CacheBytes,
+		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp, CacheBytes: s.CacheBytes,
 	})
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
@@ -178,6 +178,10 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.owner.Commit(req.Commit)
 	case req.Stage != nil:
 		return r.owner.Stage(req.Stage, req.Payload)
+	case req.Withdraw != nil:
+		return r.owner.Withdraw(req.Withdraw)
+	case req.Release != nil:
+		return r.owner.Release(req.Release)
 	case req.Fetch != nil:
 		return r.owner.Fetch(req.Fetch)
 	case req.List != nil:

@@ -25,6 +25,8 @@ type biases struct {
 	spreads map[spreadID]*spread
 	// starved says until when a coordinator's queries of a key are lost, so that bytes wait long for their record.
 	starved map[asker]time.Duration
+	// lingering says until when a coordinator's commits of a key may be on their way.
+	lingering map[asker]time.Duration
 }
 
 type asker struct {
@@ -157,6 +159,7 @@ func (s *sim) steerRequest(p *world.Packet) {
 	switch req := p.Request; {
 	case req.Commit != nil:
 		c := req.Commit
+		s.linger(p)
 		s.confine(p, spreadID{from: p.From, window: c.Under.Window, version: c.Record.Version}, c.Key, s.pLone)
 	case req.Stage != nil:
 		s.confine(p, spreadID{from: p.From, window: req.Stage.Tag, blob: req.Stage.Chunk.Blob}, req.Stage.Chunk.Key, 0)

@@ -48,6 +48,8 @@ type call struct {
 	writers   []*node
 	origins   []record.Version
 	abandoned bool
+	cleared   bool            // a version had passed the check of the socket when the client left, and has not been sent yet
+	closed    time.Duration   // when the client left without an answer
 	bucket    record.BucketID // to which it was sent
 	uploaded  time.Duration   // when its body ended
 }
@@ -324,7 +326,7 @@ func (s *sim) checkHistory() error {
 		if c.Outcome == history.Unknown {
 			c.End = s.clock()
 		}
-		h.Add(c.Op)
+		h.Add(c.asRecorded())
 	}
 	// A storm may refuse a key for as long as it lasts. The limits are checked where a single fault is in force.
 	if err := h.Check(env.Forever).Err(); err != nil {

@@ -23,8 +23,8 @@ func scriptedMutants() []scriptedMutant {
 	return []scriptedMutant{
 		{"write-back-record-only", "sim", "TestAWriteBackBringsTheBytes", "bytes: ", one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
 		{"confirmed-by-any-window", "sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
-			one("coord/read.go", "confirmed = t.confirmed(r.window)",
-				"for _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }")},
+			one("coord/read.go", "t.confirmed(r.window)\n",
+				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
 		{"promises-not-pulled", "sim", "TestAPullBringsPromises", "history: ", one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
 		{"sweep-unconfirmed", "sim", "TestTheSweepTakesNoBlobForALoneRecord", "bytes: ", one("reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},

@@ -116,6 +116,9 @@ func (s *sim) boot(n *node) {
 			s.exit(n, err)
 		}
 		n.coord = srv.Coordinator()
+		if s.ownClocks {
+			n.coord.Now = p.Now
+		}
 	})
 }
 

@@ -24,6 +24,8 @@ type profile struct {
 	tuning                   store.Tuning
 	scanPage, compactEvery   int
 	skew, syncTime           time.Duration
+	// ownClocks gives each coordinator its own wall clock in place of the cluster time, which no order may depend on.
+	ownClocks bool
 
 	length time.Duration // of the storm
 	long   time.Duration // bounds delays, pauses and outages
@@ -74,7 +76,7 @@ func drawProfile(w *world.World) profile {
 			Checkpoint: span(time.Second, 5*time.Second), Retention: span(2*time.Second, time.Minute), Scrub: 10 * time.Second,
 		},
 		scanPage: world.Pick(w, 1, 2, 0), compactEvery: world.Pick(w, 5, 0),
-		skew: span(0, 200*ms, maxSkew), syncTime: span(ms, ms, 10*ms, 40*ms),
+		skew: span(0, 200*ms, maxSkew), syncTime: span(ms, ms, 10*ms, 40*ms), ownClocks: w.Chance(0.5),
 
 		length: span(3*time.Second, 6*time.Second, 12*time.Second), long: span(500*ms, 2*time.Second, 6*time.Second),
 

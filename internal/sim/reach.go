@@ -29,6 +29,10 @@ const (
 	pagedListing       Mark = "listing of several pages"
 	loneRecord         Mark = "record sent to one owner"
 
+	abandonedAfterItsCheck Mark = "client left just after its write's check"
+	replacedUnseen         Mark = "write replaced before it learned its version"
+	blobReleased           Mark = "blob given up unsent"
+
 	uploadCompleted Mark = "multipart upload completed"
 	completedTwice  Mark = "Complete answered with another attempt's file"
 	uploadAborted   Mark = "multipart upload aborted"
@@ -91,7 +95,7 @@ const (
 func Expected() []Mark {
 	return []Mark{
 		blobWritten, largeWritten, conditionalWritten, conditionFailed, reservedTwice, reservationExpired, abandonedWrite,
-		indeterminateWrite, refusedAsFull, pagedListing, loneRecord,
+		indeterminateWrite, refusedAsFull, pagedListing, loneRecord, abandonedAfterItsCheck, blobReleased,
 		uploadCompleted, completedTwice, uploadAborted, abortLost, uploadLeft, partsRead, fileCopied,
 		redirected, belowMark, belowImplied, belowPromise, writeBack, holdRestaged, partialScan, pagedScan, collected,
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
@@ -174,6 +178,8 @@ func (s *sim) observeReply(from *node, p *world.Packet) {
 			s.reachIf(belowImplied, r != nil && !slices.Contains(config.OwnersOf(r.Windows), from.id))
 		}
 	case reply.Status != wire.OK:
+	case req.Release != nil:
+		s.reach(blobReleased)
 	case req.Hold != nil:
 		s.reachIf(holdRestaged, reply.Missing == 0)
 	case req.Collect != nil:

@@ -79,7 +79,7 @@ func newSim(w *world.World, p profile) *sim {
 		World: w, profile: p, net: world.NewNetwork(w), outside: w.NewProcess("operator"),
 		config: &config.Config{}, configs: map[config.Version]*config.Config{},
 		puts: map[string]*call{}, facts: map[record.Key]*fact{}, reached: Reached{},
-		biases: biases{spreads: map[spreadID]*spread{}, starved: map[asker]time.Duration{}},
+		biases: biases{spreads: map[spreadID]*spread{}, starved: map[asker]time.Duration{}, lingering: map[asker]time.Duration{}},
 	}
 }
 

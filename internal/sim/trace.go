@@ -144,8 +144,9 @@ func describeUnder(u wire.Under) string {
 func describeRequest(req *wire.Request) (text string) {
 	switch {
 	case req.Query != nil:
-		if text = fmt.Sprintf("query %s %s", describeUnder(req.Query.Under), req.Query.Key.Name); !req.Query.Ballot.IsZero() {
-			text += fmt.Sprint(" ballot ", versionText(req.Query.Ballot))
+		text = fmt.Sprintf("query %s %s", describeUnder(req.Query.Under), req.Query.Key.Name)
+		if q := req.Query; !q.Version.IsZero() {
+			text += fmt.Sprint([...]string{wire.Propose: " proposing ", wire.Promise: " ballot "}[q.Intent], versionText(q.Version))
 		}
 	case req.Commit != nil:
 		text = fmt.Sprintf("commit %s %s %v", describeUnder(req.Commit.Under), req.Commit.Key.Name, recordText{&req.Commit.Record})

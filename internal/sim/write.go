@@ -2,13 +2,11 @@ package sim
 
 import (
 	"errors"
-	"slices"
 
 	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/history"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/sim/world"
-	"baton.example/baton/internal/wire"
 )
 
 func (s *sim) newWrite(k *key, remove, conditional bool) *call {
@@ -70,10 +68,8 @@ func (s *sim) condition(c *call) func(*record.Record) error {
 
 func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(record.Version, error)) {
 	process := n.process
-	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c), Abandoned: func() bool {
-		s.doze(process)
-		return c.abandoned
-	}}
+	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c)}
+	w.Abandoned = func() bool { return s.clientGone(n, process, c) }
 	if c.Kind == history.Put {
 		b := &body{value: c.Value, size: c.size, rt: process}
 		if s.storming && s.Chance(s.pSlowUpload) {
@@ -98,6 +94,7 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 			s.checkSynced(c, bucket, version, began)
 			s.acknowledged(c.key, bucket, version)
 			s.countWrite(c)
+			s.reachIf(replacedUnseen, version.IsZero())
 		case errors.Is(err, coord.ErrAbandoned):
 			s.reach(abandonedWrite)
 		case errors.Is(err, coord.ErrOverQuota):
@@ -118,6 +115,10 @@ func (s *sim) writeReserved(n *node, c *call) {
 	answered := func(version record.Version, err error) {
 		switch {
 		case err != nil:
+		case version.IsZero():
+			if c.Outcome != history.OK {
+				s.answer(c, history.OK, version)
+			}
 		case first.IsZero():
 			first = version
 			s.answer(c, history.OK, version)
@@ -141,37 +142,4 @@ func (s *sim) writeReserved(n *node, c *call) {
 			})
 		}
 	})
-}
-
-// abandon pauses a write's coordinator. Its client gives up, tries elsewhere and overwrites; then the coordinator wakes.
-func (s *sim) abandon(n *node, c *call) {
-	s.during(s.UpTo(8*s.syncTime), func() {
-		resume := s.pause(n.process)
-		s.during(s.Between(0, s.long), resume)
-		s.during(s.UpTo(s.long), func() {
-			c.abandoned = true
-			s.Logf("the client abandons %v", writeText{c})
-			s.writeElsewhere(n, c.key, c.Kind == history.Delete, func(bool) {
-				s.writeElsewhere(n, c.key, s.Chance(s.pDelete), func(bool) { resume() })
-			})
-		})
-	})
-}
-
-func (s *sim) writeElsewhere(avoid *node, k *key, remove bool, done then) {
-	if n := s.coordinator(avoid); n != nil && s.storming && s.mayWrite(k) {
-		s.write(n, s.newWrite(k, remove, false), done)
-	}
-}
-
-// checkAbandoned sees every record that is sent. A version that was first sent while the client still waited cannot
-// have counted past what that client writes later. No other may ever be sent.
-func (s *sim) checkAbandoned(commit *wire.Commit) {
-	c, origin := s.puts[commit.Record.Meta.ETag], commit.Record.Origin
-	if c == nil || slices.Contains(c.origins, origin) {
-		return
-	}
-	if c.origins = append(c.origins, origin); c.abandoned {
-		s.failf(Abandoned, "%v was sent as %v after its client had gone", writeText{c}, versionText(origin))
-	}
 }

@@ -28,16 +28,27 @@ func (s *Store) DropBlob(b LooseBlob, seen record.Version) error {
 	return s.update(func(t *txn) {
 		version := t.entry(b.Key).Record.Version
 		old := t.blob(b.Key, b.ID)
-		if version != seen || !old.Loose || old.Tag > b.Tag {
-			return
+		if version == seen && old.Tag <= b.Tag {
+			t.dropLoose(b.Key, b.ID, old)
 		}
-		t.setBlob(b.Key, b.ID, old, blobRow{})
-		prefix := chunks.blob(b.Key, b.ID)
-		t.check(scanRows(t.rows.Range(prefix, prefixEnd(prefix)), func(key []byte, at *place) bool {
-			t.setChunk(b.Key, key, *at, place{})
-			return true
-		}))
 	})
+}
+
+// Discard drops a blob that no record will ever name. A crash may undo it.
+func (s *Store) Discard(k record.Key, id record.BlobID) error {
+	return s.update(func(t *txn) { t.dropLoose(k, id, t.blob(k, id)) })
+}
+
+func (t *txn) dropLoose(k record.Key, id record.BlobID, old blobRow) {
+	if !old.Loose {
+		return
+	}
+	t.setBlob(k, id, old, blobRow{})
+	prefix := chunks.blob(k, id)
+	t.check(scanRows(t.rows.Range(prefix, prefixEnd(prefix)), func(key []byte, at *place) bool {
+		t.setChunk(k, key, *at, place{})
+		return true
+	}))
 }
 
 // rename turns loose the blobs that only old names, and ties down those that next names.

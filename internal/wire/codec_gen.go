@@ -1445,6 +1445,34 @@ func (z *Hold) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Intent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Intent(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Intent) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Latest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 0
@@ -1965,8 +1993,8 @@ func (z Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Under.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Under")
@@ -1978,9 +2006,10 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Inline)
-	o, err = z.Ballot.MarshalMsg(o)
+	o = msgp.AppendUint8(o, uint8(z.Intent))
+	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Ballot")
+		err = msgp.WrapError(err, "Version")
 		return
 	}
 	return
@@ -2019,9 +2048,21 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Ballot.UnmarshalMsg(bts)
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Intent")
+				return
+			}
+			z.Intent = Intent(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Ballot")
+			err = msgp.WrapError(err, "Version")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2041,7 +2082,7 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
-	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + z.Ballot.Msgsize()
+	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Version.Msgsize()
 	return
 }
 
@@ -2180,11 +2221,84 @@ func (z *Register) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Release) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Key"
+	o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	// string "Blob"
+	o = append(o, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
+	o, err = z.Blob.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Blob")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Release) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			bts, err = z.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Blob":
+			bts, err = z.Blob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blob")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Release) Msgsize() (s int) {
+	s = 1 + 4 + z.Key.Msgsize() + 5 + z.Blob.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -2202,53 +2316,57 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.NoRoom == false {
+	if z.Proposed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.More == false {
+	if z.NoRoom == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
+	if z.More == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
 	if z.Missing == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	if z.Scan == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	if z.Watch == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.Report == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.Locate == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	if z.Held == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	if z.Cover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.Time == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2304,11 +2422,16 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendUint64(o, z.Proposed)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "NoRoom"
 			o = append(o, 0xa6, 0x4e, 0x6f, 0x52, 0x6f, 0x6f, 0x6d)
 			o = msgp.AppendBool(o, z.NoRoom)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "More"
 			o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBool(o, z.More)
@@ -2320,7 +2443,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tag")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Missing"
 			o = append(o, 0xa7, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67)
 			o = msgp.AppendUint32(o, z.Missing)
@@ -2339,7 +2462,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Changed")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -2352,7 +2475,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2370,7 +2493,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Watch.Snapshot)
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2383,7 +2506,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2395,7 +2518,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Report.Term)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -2414,7 +2537,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Locate.HasBlobs)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -2426,7 +2549,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -2438,7 +2561,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -2453,7 +2576,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -2560,6 +2683,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Entries", za0001)
 					return
 				}
+			}
+		case "p":
+			z.Proposed, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proposed")
+				return
 			}
 		case "NoRoom":
 			z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
@@ -3003,7 +3132,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 7 + msgp.BoolSize + 5 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8 + msgp.Uint32Size + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
+	s += 2 + msgp.Uint64Size + 7 + msgp.BoolSize + 5 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8 + msgp.Uint32Size + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
 	if z.Scan == nil {
 		s += msgp.NilSize
 	} else {
@@ -3457,8 +3586,8 @@ func (z ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -3480,69 +3609,77 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Fetch == nil {
+	if z.Withdraw == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Scan == nil {
+	if z.Release == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Collect == nil {
+	if z.Fetch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Ping == nil {
+	if z.Scan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Locate == nil {
+	if z.Collect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Measure == nil {
+	if z.Ping == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Tally == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Cover == nil {
+	if z.Measure == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.AskTime == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Watch == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Witness == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Register == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Report == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Bucket == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Latest == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Admin == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3641,6 +3778,52 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Withdraw"
+			o = append(o, 0xa8, 0x57, 0x69, 0x74, 0x68, 0x64, 0x72, 0x61, 0x77)
+			if z.Withdraw == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Route"
+				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+				o, err = z.Withdraw.Route.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Withdraw", "Route")
+					return
+				}
+				// string "Ballot"
+				o = append(o, 0xa6, 0x42, 0x61, 0x6c, 0x6c, 0x6f, 0x74)
+				o, err = z.Withdraw.Ballot.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Withdraw", "Ballot")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Release"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
+			if z.Release == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Key"
+				o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
+				o, err = z.Release.Key.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Release", "Key")
+					return
+				}
+				// string "Blob"
+				o = append(o, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
+				o, err = z.Release.Blob.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Release", "Blob")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Fetch == nil {
@@ -3653,7 +3836,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -3666,7 +3849,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Collect"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74)
 			if z.Collect == nil {
@@ -3679,30 +3862,30 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Ping"
 			o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x67)
 			if z.Ping == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0002Len := uint32(1)
-				var zb0002Mask uint8 /* 1 bits */
-				_ = zb0002Mask
+				zb0004Len := uint32(1)
+				var zb0004Mask uint8 /* 1 bits */
+				_ = zb0004Mask
 				if z.Ping.Busy == false {
-					zb0002Len--
-					zb0002Mask |= 0x1
+					zb0004Len--
+					zb0004Mask |= 0x1
 				}
-				// variable map header, size zb0002Len
-				o = append(o, 0x80|uint8(zb0002Len))
-				if (zb0002Mask & 0x1) == 0 { // if not omitted
+				// variable map header, size zb0004Len
+				o = append(o, 0x80|uint8(zb0004Len))
+				if (zb0004Mask & 0x1) == 0 { // if not omitted
 					// string "Busy"
 					o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
 					o = msgp.AppendBool(o, z.Ping.Busy)
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -3715,7 +3898,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Measure"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65)
 			if z.Measure == nil {
@@ -3734,7 +3917,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Tally"
 			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
 			if z.Tally == nil {
@@ -3749,7 +3932,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Tally.Limit)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -3762,7 +3945,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -3773,7 +3956,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -3799,7 +3982,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -3815,7 +3998,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -3838,7 +4021,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -3851,7 +4034,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -3864,7 +4047,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -3875,7 +4058,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -4047,6 +4230,106 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Withdraw":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Withdraw = nil
+			} else {
+				if z.Withdraw == nil {
+					z.Withdraw = new(Withdraw)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Withdraw")
+					return
+				}
+				if zb0003 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Withdraw")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Route":
+						bts, err = z.Withdraw.Route.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Withdraw", "Route")
+							return
+						}
+					case "Ballot":
+						bts, err = z.Withdraw.Ballot.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Withdraw", "Ballot")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Withdraw")
+							return
+						}
+					}
+				}
+			}
+		case "Release":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Release = nil
+			} else {
+				if z.Release == nil {
+					z.Release = new(Release)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Release")
+					return
+				}
+				if zb0004 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Release")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Key":
+						bts, err = z.Release.Key.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Release", "Key")
+							return
+						}
+					case "Blob":
+						bts, err = z.Release.Blob.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Release", "Blob")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Release")
+							return
+						}
+					}
+				}
+			}
 		case "g":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4109,18 +4392,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Ping == nil {
 					z.Ping = new(Ping)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Ping")
 					return
 				}
-				if zb0003 > zf88ce922limitMaps {
+				if zb0005 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Ping")
@@ -4170,18 +4453,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Measure == nil {
 					z.Measure = new(Measure)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Measure")
 					return
 				}
-				if zb0004 > zf88ce922limitMaps {
+				if zb0006 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Measure")
@@ -4189,20 +4472,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Buckets":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Measure", "Buckets")
 							return
 						}
-						if zb0005 > zf88ce922limitArrays {
+						if zb0007 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Measure.Buckets) >= int(zb0005) {
-							z.Measure.Buckets = (z.Measure.Buckets)[:zb0005]
+						if cap(z.Measure.Buckets) >= int(zb0007) {
+							z.Measure.Buckets = (z.Measure.Buckets)[:zb0007]
 						} else {
-							z.Measure.Buckets = make([]record.BucketID, zb0005)
+							z.Measure.Buckets = make([]record.BucketID, zb0007)
 						}
 						for za0001 := range z.Measure.Buckets {
 							bts, err = z.Measure.Buckets[za0001].UnmarshalMsg(bts)
@@ -4231,18 +4514,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Tally == nil {
 					z.Tally = new(Tally)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tally")
 					return
 				}
-				if zb0006 > zf88ce922limitMaps {
+				if zb0008 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Tally")
@@ -4298,18 +4581,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AskTime == nil {
 					z.AskTime = new(AskTime)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AskTime")
 					return
 				}
-				if zb0007 > zf88ce922limitMaps {
+				if zb0009 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AskTime")
@@ -4336,18 +4619,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0008 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -4392,18 +4675,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0009 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -4436,18 +4719,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -4520,18 +4803,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -4558,18 +4841,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0014 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -4640,6 +4923,18 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Hold.Msgsize()
+	}
+	s += 9
+	if z.Withdraw == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.Withdraw.Route.Msgsize() + 7 + z.Withdraw.Ballot.Msgsize()
+	}
+	s += 8
+	if z.Release == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 4 + z.Release.Key.Msgsize() + 5 + z.Release.Blob.Msgsize()
 	}
 	s += 2
 	if z.Fetch == nil {
@@ -6106,6 +6401,79 @@ func (z *WatchReply) Msgsize() (s int) {
 		s += msgp.BytesPrefixSize + len(z.Deltas[za0001])
 	}
 	s += 9 + msgp.BytesPrefixSize + len(z.Snapshot)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Withdraw) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Route"
+	o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	// string "Ballot"
+	o = append(o, 0xa6, 0x42, 0x61, 0x6c, 0x6c, 0x6f, 0x74)
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Withdraw) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Route":
+			bts, err = z.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+		case "Ballot":
+			bts, err = z.Ballot.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ballot")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Withdraw) Msgsize() (s int) {
+	s = 1 + 6 + z.Route.Msgsize() + 7 + z.Ballot.Msgsize()
 	return
 }
 

@@ -24,10 +24,27 @@ func NewUnder(r *config.Route, w *config.Window) Under {
 
 // Query asks for one key's entry, which comes back as the only one of Entries.
 type Query struct {
-	Under  Under
-	Key    record.Key
-	Inline bool           // include an inline body
-	Ballot record.Version // if not zero, promise it first
+	Under   Under
+	Key     record.Key
+	Inline  bool // include an inline body
+	Intent  Intent
+	Version record.Version
+}
+
+// Intent is what a Query is for.
+type Intent uint8
+
+// The intents. With Propose, the reply's Proposed is the highest counter that another write has announced.
+const (
+	Look    Intent = iota // a read
+	Propose               // a write, which announces its Version if it has one yet
+	Promise               // a round, whose ballot is the Version: the owner syncs a promise first
+)
+
+// Withdraw tells an owner that a round has given up its ballot.
+type Withdraw struct {
+	Route  config.RouteID
+	Ballot record.Version
 }
 
 // Commit asks an owner to sync a record, unless it holds a higher one.
@@ -76,6 +93,12 @@ type Hold struct {
 	Blobs   []record.Blob
 	Tag     record.WindowNum
 	Holders []config.ServerID
+}
+
+// Release tells a server that a blob's writer has given it up without ever sending a record that names it.
+type Release struct {
+	Key  record.Key
+	Blob record.BlobID
 }
 
 // Fetch asks for the bytes [From, To) of a chunk, which come back as the Payload with their blob's Tag.

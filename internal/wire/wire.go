@@ -57,20 +57,22 @@ type Request struct {
 	To   config.ServerID `msg:"t"` // a server refuses what was meant for another; 0 for any
 
 	// To a server.
-	Query   *Query   `msg:"q,omitempty"`
-	Commit  *Commit  `msg:"c,omitempty"`
-	List    *List    `msg:"l,omitempty"`
-	Stage   *Stage   `msg:"s,omitempty"`
-	Hold    *Hold    `msg:",omitempty"`
-	Fetch   *Fetch   `msg:"g,omitempty"`
-	Scan    *Scan    `msg:",omitempty"`
-	Collect *Collect `msg:",omitempty"`
-	Ping    *Ping    `msg:",omitempty"`
-	Locate  *Locate  `msg:",omitempty"`
-	Measure *Measure `msg:",omitempty"`
-	Tally   *Tally   `msg:",omitempty"`
-	Cover   *Cover   `msg:",omitempty"`
-	AskTime *AskTime `msg:",omitempty"`
+	Query    *Query    `msg:"q,omitempty"`
+	Commit   *Commit   `msg:"c,omitempty"`
+	List     *List     `msg:"l,omitempty"`
+	Stage    *Stage    `msg:"s,omitempty"`
+	Hold     *Hold     `msg:",omitempty"`
+	Withdraw *Withdraw `msg:",omitempty"`
+	Release  *Release  `msg:",omitempty"`
+	Fetch    *Fetch    `msg:"g,omitempty"`
+	Scan     *Scan     `msg:",omitempty"`
+	Collect  *Collect  `msg:",omitempty"`
+	Ping     *Ping     `msg:",omitempty"`
+	Locate   *Locate   `msg:",omitempty"`
+	Measure  *Measure  `msg:",omitempty"`
+	Tally    *Tally    `msg:",omitempty"`
+	Cover    *Cover    `msg:",omitempty"`
+	AskTime  *AskTime  `msg:",omitempty"`
 
 	// To a server or a control member.
 	Watch   *Watch   `msg:",omitempty"`
@@ -119,15 +121,16 @@ type Reply struct {
 	// Controller comes with NotLeader: where the controller is thought to be, if that is known.
 	Controller string `msg:",omitempty"`
 
-	Fence   record.WindowNum `msg:",omitempty"`  // with Redirect
-	Since   config.Version   `msg:"v,omitempty"` // the sender counts for the route's windows fixed after this
-	Entries []record.Entry   `msg:"e,omitempty"`
-	NoRoom  bool             `msg:",omitempty"` // the sender's disk takes no new files
-	More    bool             `msg:",omitempty"`
-	Tag     record.WindowNum `msg:"t,omitempty"`
-	Missing uint32           `msg:",omitempty"`
-	Version config.Version   `msg:",omitempty"`
-	Changed record.Seq       `msg:",omitempty"`
+	Fence    record.WindowNum `msg:",omitempty"`  // with Redirect
+	Since    config.Version   `msg:"v,omitempty"` // the sender counts for the route's windows fixed after this
+	Entries  []record.Entry   `msg:"e,omitempty"`
+	Proposed uint64           `msg:"p,omitempty"` // see Intent
+	NoRoom   bool             `msg:",omitempty"`  // the sender's disk takes no new files
+	More     bool             `msg:",omitempty"`
+	Tag      record.WindowNum `msg:"t,omitempty"`
+	Missing  uint32           `msg:",omitempty"`
+	Version  config.Version   `msg:",omitempty"`
+	Changed  record.Seq       `msg:",omitempty"`
 
 	Scan    *ScanReply    `msg:",omitempty"`
 	Watch   *WatchReply   `msg:",omitempty"`

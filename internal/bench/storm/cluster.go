@@ -15,7 +15,8 @@ import (
 func Target(cluster *local.Running, client bench.Client) bench.Target {
 	processes := slices.Concat(cluster.Servers, cluster.Controls)
 	return bench.Target{
-		Endpoints: cluster.Endpoints(), AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, CAFile: cluster.CAFile, Client: client, Impatient: true,
+		Endpoints: cluster.Endpoints(), AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, CAFile: cluster.CAFile,
+		Client: client, Direct: true, Impatient: true,
 		PIDs: func() (pids []int) {
 			for _, p := range processes {
 				pids = append(pids, cluster.PID(p.Name))
