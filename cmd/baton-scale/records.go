@@ -42,7 +42,7 @@ func fillCommand() *cobra.Command {
 	have := cmd.Flags().Int("have", 0, "how many records each has from earlier fills")
 	keys := cmd.Flags().Int("keys", 500, "how many each is to have")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		st, err := store.OpenDir(env.Real(0), args[0], slog.Default())
+		st, err := store.OpenDir(env.Real(0), args[0], slog.Default(), store.Tuning{})
 		if err != nil {
 			return err
 		}

@@ -5,8 +5,10 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"baton.example/baton/internal/memory"
 	"baton.example/baton/internal/monitor"
 )
 
@@ -15,6 +17,7 @@ type daemonFlags struct {
 	secretFile, monitor string
 	logLevel            slog.Level
 	logFormat           string
+	plan                memory.Plan // set by start
 	sources             *settings
 }
 
@@ -42,6 +45,12 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 	for _, overridden := range f.sources.overridden {
 		log.Warn("the command line overrides a setting", "setting", overridden)
 	}
+	limit, err := memory.Limit()
+	if err != nil {
+		return nil, nil, err
+	}
+	log.Info("keeping to a memory limit", "limit", humanize.IBytes(uint64(limit)))
+	f.plan = memory.PlanFor(limit)
 	watch := monitor.New(role, build(), log)
 	if f.monitor != "" {
 		if err := watch.Listen(f.monitor); err != nil {

@@ -39,7 +39,7 @@ type serverFlags struct {
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
-	plan                          memory.Plan
+	cacheGiven                    bool
 }
 
 func serverCommand() *cobra.Command {
@@ -52,9 +52,7 @@ func serverCommand() *cobra.Command {
 			"  BATON_NAME=s1 baton server --config /etc/baton/server.yaml",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := f.planMemory(cmd.Flags().Changed("cache")); err != nil {
-				return err
-			}
+			f.cacheGiven = cmd.Flags().Changed("cache")
 			return f.run(cmd.Context())
 		},
 	}
@@ -79,18 +77,6 @@ func serverCommand() *cobra.Command {
 	return cmd
 }
 
-func (f *serverFlags) planMemory(cacheGiven bool) error {
-	limit, err := memory.Limit()
-	if err != nil {
-		return err
-	}
-	f.plan = memory.PlanFor(limit)
-	if cacheGiven {
-		f.plan.ChunkCache = int64(f.cache)
-	}
-	return nil
-}
-
 // advertised returns the address at which others reach a port that this server listens on.
 func (f *serverFlags) advertised(listen string) (string, error) {
 	host, port, err := net.SplitHostPort(listen)
@@ -107,8 +93,9 @@ func (f *serverFlags) advertised(listen string) (string, error) {
 }
 
 // openStore treats a damaged log or index as a lost disk: the server starts empty, and fails the disk check.
-func openStore(rt env.Runtime, dir string, log *slog.Logger) (*store.Store, error) {
-	st, err := store.OpenDir(rt, dir, log)
+func openStore(rt env.Runtime, dir string, plan memory.Plan, log *slog.Logger) (*store.Store, error) {
+	tuning := store.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue}
+	st, err := store.OpenDir(rt, dir, log, tuning)
 	if !errors.Is(err, store.ErrCorrupt) {
 		return st, err
 	}
@@ -116,7 +103,7 @@ func openStore(rt env.Runtime, dir string, log *slog.Logger) (*store.Store, erro
 	if err := store.SetAside(dir); err != nil {
 		return nil, err
 	}
-	return store.OpenDir(rt, dir, log)
+	return store.OpenDir(rt, dir, log, tuning)
 }
 
 func (f *serverFlags) run(ctx context.Context) (err error) {
@@ -146,6 +133,9 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer watch.Close()
+	if f.cacheGiven {
+		f.plan.ChunkCache = int64(f.cache)
+	}
 	starting := context.AfterFunc(ctx, func() { exitSoon(log) })
 	scheme, err := f.tls.load(ctx, log)
 	if err != nil {
@@ -161,7 +151,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 
 	rt := env.Real(f.clockOffset)
-	st, err := openStore(rt, f.dir, log)
+	st, err := openStore(rt, f.dir, f.plan, log)
 	if err != nil {
 		return err
 	}

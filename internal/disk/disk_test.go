@@ -32,7 +32,7 @@ func eachDisk(t *testing.T, test func(*testing.T, FS, Index)) {
 	t.Run("real", func(t *testing.T) {
 		files, err := OpenDir(t.TempDir() + "/new/dir")
 		must(t, err)
-		index, err := OpenPebble(vfs.Default, t.TempDir(), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+		index, err := OpenPebble(vfs.Default, t.TempDir(), 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 		must(t, err)
 		test(t, files, index)
 		must(t, errors.Join(files.Close(), index.Close()))

@@ -23,7 +23,7 @@ func TestAFlushThatCannotSucceedIsFatal(t *testing.T) {
 			return nil
 		}))
 		var fatal atomic.Bool
-		index, err := OpenPebble(files, "index", slog.New(slog.DiscardHandler), func(err error) { fatal.Store(errors.Is(err, errno)) })
+		index, err := OpenPebble(files, "index", 1<<28, slog.New(slog.DiscardHandler), func(err error) { fatal.Store(errors.Is(err, errno)) })
 		must(t, err)
 		txn, err := index.Begin()
 		must(t, err)

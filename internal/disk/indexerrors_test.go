@@ -38,7 +38,7 @@ func (f failures) report(err error) {
 
 // useIndex opens an index, reads it and closes it.
 func useIndex(files vfs.FS, fatal failures) error {
-	index, err := OpenPebble(files, "index", slog.New(slog.DiscardHandler), fatal.report)
+	index, err := OpenPebble(files, "index", 1<<28, slog.New(slog.DiscardHandler), fatal.report)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func useIndex(files vfs.FS, fatal failures) error {
 
 func soundIndex(t *testing.T) *vfs.MemFS {
 	files := vfs.NewCrashableMem()
-	index, err := OpenPebble(files, "index", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	index, err := OpenPebble(files, "index", 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	must(t, err)
 	addTables(t, index, 2)
 	must(t, index.Close())
@@ -128,7 +128,7 @@ func compactWith(t *testing.T, errno syscall.Errno, fails func() bool) failures 
 		return nil
 	}))
 	fatal := make(failures, 1)
-	index, err := OpenPebble(files, "index", slog.New(slog.DiscardHandler), fatal.report)
+	index, err := OpenPebble(files, "index", 1<<28, slog.New(slog.DiscardHandler), fatal.report)
 	must(t, err)
 	t.Cleanup(func() {
 		armed.Store(false)
@@ -182,7 +182,7 @@ func TestTheFirstFlushDeletesWhatACrashLeft(t *testing.T) {
 	table, err := files.Create(leftover, vfs.WriteCategoryUnspecified)
 	must(t, err)
 	must(t, table.Close())
-	index, err := OpenPebble(files, "index", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	index, err := OpenPebble(files, "index", 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	must(t, err)
 	must(t, errors.Join(index.Flush(), index.Close()))
 	if _, err := files.Stat(leftover); !errors.Is(err, fs.ErrNotExist) {

@@ -12,10 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	cacheBytes    = 256 << 20 // filled on demand
-	memTableBytes = 16 << 20
-)
+const leastMemTableBytes = 2 << 20
 
 type pebbleIndex struct {
 	db    *pebble.DB
@@ -26,8 +23,9 @@ type pebbleIndex struct {
 }
 
 // OpenPebble opens the real index in a directory of files. fatal is told of a failure that Pebble cannot survive.
+// cacheBytes is for its blocks and memtables together, and is filled on demand.
 // The index deletes none of its files before the first Flush, by which its user shows that it has found the index sound.
-func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (Index, error) {
+func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fatal func(error)) (Index, error) {
 	if err := checkStamps(&indexFiles{FS: files}, dir); err != nil {
 		return nil, err
 	}
@@ -42,7 +40,7 @@ func OpenPebble(files vfs.FS, dir string, log *slog.Logger, fatal func(error)) (
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
 		CacheSize:          cacheBytes,
-		MemTableSize:       memTableBytes,
+		MemTableSize:       uint64(max(cacheBytes/16, leastMemTableBytes)),
 		// A stalled write stalls fences too, so let a burst pile up instead.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,

@@ -17,7 +17,7 @@ import (
 )
 
 func openAndClose(t *testing.T, dir string) error {
-	index, err := OpenPebble(vfs.Default, dir, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	index, err := OpenPebble(vfs.Default, dir, 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	if err != nil {
 		return err
 	}

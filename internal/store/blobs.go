@@ -28,20 +28,27 @@ func (s *Store) Retag(k record.Key, id record.BlobID, tag record.WindowNum) *Tic
 // A corrupt chunk is discarded, so that it is missing and wanted from then on.
 func (s *Store) ReadChunk(k record.Key, id record.BlobID, index uint32) ([]byte, record.WindowNum, error) {
 	for {
-		p, b := piece{key: k, chunk: true, blob: id, index: index}, blobRow{}
-		found, err := s.get(chunkKey(k, id, index), &p.place)
-		if found && err == nil {
-			found, err = s.get(blobs.blob(k, id), &b)
-		}
+		p, tag, err := s.findChunk(k, id, index)
 		if err != nil {
 			return nil, 0, err
-		} else if !found {
-			return nil, 0, ErrAbsent
 		}
 		if data, err := s.readPiece(p); !errors.Is(err, errMoved) {
-			return data, b.Tag, err
+			return data, tag, err
 		}
 	}
+}
+
+// findChunk returns where a chunk is, and its blob's tag.
+func (s *Store) findChunk(k record.Key, id record.BlobID, index uint32) (piece, record.WindowNum, error) {
+	p, b := piece{key: k, chunk: true, blob: id, index: index}, blobRow{}
+	found, err := s.get(chunkKey(k, id, index), &p.place)
+	if found && err == nil {
+		found, err = s.get(blobs.blob(k, id), &b)
+	}
+	if err == nil && !found {
+		err = ErrAbsent
+	}
+	return p, b.Tag, err
 }
 
 // blob returns a blob's row, which is zero if the store has none of it.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"os"
@@ -23,8 +24,8 @@ const indexRoom = 1 << 20
 
 // OpenDir opens the store in dir on the real disk, and locks it against other processes.
 // If the disk fails later, the store logs why and ends the process.
-func OpenDir(rt env.Runtime, dir string, log *slog.Logger) (*Store, error) {
-	return openDir(rt, dir, log, Tuning{}, func(err error) {
+func OpenDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Store, error) {
+	return openDir(rt, dir, log, tuning, func(err error) {
 		log.Error("stopping, since the disk cannot be trusted", "error", err)
 		os.Exit(1)
 	})
@@ -45,7 +46,7 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit f
 			awaitRoom(rt, files, log)
 		}
 	})
-	index, err := disk.OpenPebble(indexFiles, filepath.Join(dir, storeDir, indexDir), log, fatal)
+	index, err := disk.OpenPebble(indexFiles, filepath.Join(dir, storeDir, indexDir), cmp.Or(tuning.IndexCache, 256<<20), log, fatal)
 	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}

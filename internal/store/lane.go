@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// queueBytes bounds the file bytes that a lane holds in memory. Other writes are small, and bounded by the
-	// tasks that wait for them. Third copies, which nobody waits for, fill whatever room there is, so more only adds delay.
-	queueBytes = 64 << 20
 	// groupBytes and groupFrames bound the wait of the first write in a group.
 	groupBytes  = 8 << 20
 	groupFrames = 512
@@ -100,7 +97,7 @@ func (l *lane) submit(w *write) *Ticket {
 		return w.ticket.finish(ErrClosed)
 	case w.barrier && l.pending == 0:
 		return w.ticket.finish(l.s.failed())
-	case w.optional && l.pending >= queueBytes:
+	case w.optional && l.pending >= l.s.tuning.LaneQueue:
 		return w.ticket.finish(ErrBusy)
 	}
 	l.count(w.size())

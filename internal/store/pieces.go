@@ -59,12 +59,12 @@ func (t *txn) applyPiece(op *pieceOp, at place) (refused bool) {
 }
 
 // readPiece reads and checks a piece. It discards a damaged one, so that it is wanted.
-func (s *Store) readPiece(p piece) ([]byte, error) {
-	data := make([]byte, p.place.Len)
-	err := seglog.Damage(s.files.read(p.place.segment(), data, p.place.Pos.Offset()))
-	if err == nil && seglog.Sum(0, data) != p.place.Sum {
-		err = ErrCorrupt
-	}
+func (s *Store) readPiece(p piece) ([]byte, error) { return s.readPart(p, 0, p.place.Len) }
+
+// readPart is readPiece for the bytes [from, to).
+func (s *Store) readPart(p piece, from, to uint32) ([]byte, error) {
+	data := make([]byte, to-from)
+	err := seglog.Damage(s.readChecked(p.place, from, data))
 	if err == nil {
 		return data, nil
 	} else if !errors.Is(err, ErrCorrupt) {

@@ -109,7 +109,7 @@ func (r *rig) boot() (err error) {
 	files, index := r.mem.Mount(p)
 	if r.pebble != nil {
 		// Pebble may report from a thread of its own. The call that met the failure returns it too.
-		if index, err = disk.OpenPebble(r.pebble, "", log, func(error) {}); err != nil {
+		if index, err = disk.OpenPebble(r.pebble, "", 1<<28, log, func(error) {}); err != nil {
 			return err
 		}
 	}

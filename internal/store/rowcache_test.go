@@ -16,7 +16,7 @@ import (
 // Three keys fight over two slots while a writer counts up in each, twice in every transaction. No reader may see a
 // number below one that has been committed or that it has seen, nor an odd one, which was overwritten before its commit.
 func TestRowCacheNeverShowsAnOldRow(t *testing.T) {
-	index, err := disk.OpenPebble(vfs.NewMem(), "index", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	index, err := disk.OpenPebble(vfs.NewMem(), "index", 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	must(t, err)
 	cache := newRowCache(index, 2)
 	defer func() { must(t, cache.Close()) }()

@@ -53,7 +53,8 @@ type Options struct {
 	Tuning Tuning
 }
 
-// Tuning lets tests reach every path with few bytes. A zero field has the value that production uses.
+// Tuning fits a store to its memory, and lets tests reach every path with few bytes.
+// A zero field has the value of a server with plenty of memory.
 type Tuning struct {
 	// SegmentSize is the size of a small store's segments. Those of a large one are up to 32 times that.
 	SegmentSize int64
@@ -65,6 +66,11 @@ type Tuning struct {
 	Retention time.Duration
 	// Scrub is the shortest time between the starts of two passes of the scrubber in one run.
 	Scrub time.Duration
+	// IndexCache and RowCache are the bytes of Pebble's cache, and of the one in front of it.
+	IndexCache, RowCache int64
+	// LaneQueue bounds the file bytes that a lane holds in memory. Other writes are small, and bounded by the
+	// tasks that wait for them. Third copies, which nobody waits for, fill whatever room there is, so more only adds delay.
+	LaneQueue int64
 }
 
 func (t Tuning) withDefaults(capacity int64) Tuning {
@@ -73,12 +79,14 @@ func (t Tuning) withDefaults(capacity int64) Tuning {
 	t.Checkpoint = cmp.Or(t.Checkpoint, 30*time.Second)
 	t.Retention = cmp.Or(t.Retention, time.Hour)
 	t.Scrub = cmp.Or(t.Scrub, 24*time.Hour)
+	t.RowCache = cmp.Or(t.RowCache, 8*t.SegmentSize)
+	t.LaneQueue = cmp.Or(t.LaneQueue, 64<<20)
 	return t
 }
 
-// cachedRows and recentChanges are 131,072 and 65,536 in production.
-func (t Tuning) cachedRows() int64  { return max(t.SegmentSize/64, 1) }
-func (t Tuning) recentChanges() int { return int(max(t.SegmentSize/128, 1)) }
+// cachedRows and recentChanges are 131,072 and 65,536 with plenty of memory.
+func (t Tuning) cachedRows() int64  { return max(t.RowCache/512, 1) }
+func (t Tuning) recentChanges() int { return int(max(t.RowCache/1024, 1)) }
 
 // Store is safe for concurrent use.
 type Store struct {
@@ -96,6 +104,7 @@ type Store struct {
 	synced  *env.Mailbox[syncedGroup] // bounded by the lanes' queues
 	applied env.Latch                 // the applier has returned
 	files   *fileCache
+	skipped skipBuffers
 	space   *space
 	sizes   bucketSizes
 	gaps    gaps
