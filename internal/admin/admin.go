@@ -162,7 +162,7 @@ type Server struct {
 	Room        int64         `json:"room_bytes"`      // what is free, less the reserve
 	Full        bool          `json:"full"`            // it takes no new files
 	CatchingUp  bool          `json:"catching_up"`     // it was full, and has yet to fetch all that it missed
-	ClockOffset time.Duration `json:"clock_offset_ns"` // from the controller's clock
+	ClockOffset time.Duration `json:"clock_offset_ns"` // from the cluster's time
 }
 
 // MissesFiles reports whether a server that runs may lack files of its routes because its disk is or was full.

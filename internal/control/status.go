@@ -11,7 +11,7 @@ import (
 
 // status walks every route, on the task of the request that asked.
 func (m *Member) status(t *term, c *config.Config) *admin.Status {
-	now := config.TimeOf(m.rt.Now())
+	now := t.time.now()
 	s := &admin.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []admin.Server{}, Plans: []admin.Plan{}}
 	s.Format = c.Format
 	judged := *t.health.Load()
