@@ -26,6 +26,7 @@ type duty struct {
 	windows []config.Window
 	sources []config.ServerID
 	owners  config.Owners // of its window
+	loan    bool          // whether that window is one
 
 	opened record.WindowNum // the latest window that a source has said is open
 	heard  []config.Voter   // the sources that have been read to the end
@@ -38,8 +39,9 @@ type duty struct {
 // onlyTracks reports whether this server reads a source for the cursor alone, and must take nothing from it.
 // A planned owner may hold a record of an earlier window that never won. If an owner merged that after its pull,
 // the others might already have finished without it, and the floor would rise on owners that disagree (rule 7).
+// Nobody finishes a loan, so its owners take such a record. No floor would drop it, and their cursors could never pass it.
 func (d *duty) onlyTracks(self, source config.ServerID) bool {
-	return d.stage != pulling && d.owners.Has(self) && !d.owners.Has(source)
+	return d.stage != pulling && !d.loan && d.owners.Has(self) && !d.owners.Has(source)
 }
 
 type terms struct {
@@ -66,7 +68,7 @@ func (h *Handover) assign(id config.RouteID) {
 	h.Peers.Opened(w)
 	d := &duty{
 		terms:  terms{under: wire.NewUnder(r, w)},
-		opened: w.Num, owners: w.Owners, sources: h.partners(r, w), turn: math.MaxUint64,
+		opened: w.Num, owners: w.Owners, loan: w.Loan, sources: h.partners(r, w), turn: math.MaxUint64,
 	}
 	if len(d.sources) == 0 {
 		h.replace(id, old, nil)
