@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 	for i, id := range owners {
 		h := &held[i]
 		h.node = s.node(id)
-		st := s.view(h.node)
+		st := s.reliable(h.node)
 		if h.known = st != nil; h.known {
 			h.Record = s.recordOf(st, k)
 		}
@@ -81,6 +82,14 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 		}
 	}
 	return held
+}
+
+// reliable is view, but nil for a server that may be stopped at any moment.
+func (s *sim) reliable(n *node) *store.Store {
+	if s.clearedToStop(n) {
+		return nil
+	}
+	return s.view(n)
 }
 
 func plannedWindows(r *config.Route) (windows []config.Window) {

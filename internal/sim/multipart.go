@@ -231,7 +231,7 @@ func (s *sim) lostPart(k record.Key, file *record.Record, r *config.Route, destr
 	for at, b := range file.Pieces(k) {
 		if !slices.ContainsFunc(config.OwnersOf(r.Windows), func(id config.ServerID) bool {
 			n := s.node(id)
-			return n != destroyed && s.view(n) != nil && s.hasBytes(s.view(n), at, &record.Record{Blobs: []record.Blob{b}})
+			return n != destroyed && s.reliable(n) != nil && s.hasBytes(s.view(n), at, &record.Record{Blobs: []record.Blob{b}})
 		}) {
 			return true
 		}

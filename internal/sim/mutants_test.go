@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -30,6 +31,19 @@ type mutant struct {
 	// seeds is its budget: several times what it usually takes, since any change to the code reshuffles the seeds.
 	seeds int
 	edits []edit
+}
+
+// hunter returns the simulation that must catch the mutant, and the test that runs it.
+func (m mutant) hunter() (test string, run simulation) {
+	switch {
+	case m.checks == teams:
+		return "^TestTeams$", sim.RunTeams
+	case strings.HasPrefix(m.name, "redeploy-"):
+		return "^TestRedeploys$", sim.RunRedeploy
+	case strings.HasPrefix(m.name, "download-"):
+		return "^TestDownloads$", sim.RunDownloads
+	}
+	return "^TestSeeds$", sim.Run
 }
 
 // edit replaces text that occurs exactly once in a file under internal/.
@@ -69,14 +83,14 @@ func must(t *testing.T, err error) {
 
 // TestMutantsApply takes a moment. Run it after changing the product.
 func TestMutantsApply(t *testing.T) {
-	for _, m := range mutants() {
+	for _, m := range slices.Concat(mutants(), redeployMutants(), downloadMutants()) {
 		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
 	}
 }
 
 func TestMutantsAreCaught(t *testing.T) {
 	caught, slots := regexp.MustCompile(`seed (\d+): (.*)`), make(chan struct{}, atOnce)
-	for _, m := range mutants() {
+	for _, m := range slices.Concat(mutants(), redeployMutants(), downloadMutants()) {
 		t.Run(m.name, func(t *testing.T) {
 			if m.seeds = cmp.Or(m.seeds, flags.survivors); m.seeds == survives {
 				t.Skip("a known survivor")
@@ -84,10 +98,7 @@ func TestMutantsAreCaught(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
 			defer func() { <-slots }()
-			test, run := "^TestSeeds$", sim.Run
-			if m.checks == teams {
-				test, run = "^TestTeams$", sim.RunTeams
-			}
+			test, run := m.hunter()
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.overlay(t), "-vet=off", "-timeout=0", "-v", ".",
 				"-run", test, "-first", fmt.Sprint(flags.first), "-seeds", fmt.Sprint(m.seeds), "-checks", m.checks).CombinedOutput()
 			match := caught.FindSubmatch(out)

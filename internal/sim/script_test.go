@@ -129,7 +129,9 @@ func (s *script) until(what string, reached func() bool) {
 
 func (s *script) chain() *config.Route { return s.config.Route(1) }
 
-func (s *script) storedKey() record.Key { return record.Key{Bucket: s.bucketID(s.key), Name: s.key.Name} }
+func (s *script) storedKey() record.Key {
+	return record.Key{Bucket: s.bucketID(s.key), Name: s.key.Name}
+}
 
 // shows returns the key's record on one server.
 func (s *script) shows(n *node) *record.Record { return new(s.recordOf(n.store, s.storedKey())) }

@@ -19,8 +19,12 @@ import (
 	"baton.example/baton/internal/sim"
 )
 
-// teamSeeds is how many seeds TestTeams runs unless -seeds is given.
-const teamSeeds = 100
+// How many seeds the other simulations run unless -seeds is given.
+const (
+	teamSeeds     = 100
+	redeploySeeds = 100
+	downloadSeeds = 50
+)
 
 type options struct {
 	first, seeds, replay uint64
@@ -78,13 +82,26 @@ type simulation func(seed uint64, trace io.Writer) sim.Result
 func TestSeeds(t *testing.T) { runSeeds(t, sim.Run, flags.seeds, sim.Expected(), "TestReplay") }
 
 func TestTeams(t *testing.T) {
-	seeds := uint64(teamSeeds)
+	runSeeds(t, sim.RunTeams, seedsOr(teamSeeds), sim.ExpectedOfTeams(), "TestTraceTeams")
+}
+
+func TestRedeploys(t *testing.T) {
+	runSeeds(t, sim.RunRedeploy, seedsOr(redeploySeeds), sim.ExpectedOfRedeploys(), "TestTraceRedeploy")
+}
+
+func TestDownloads(t *testing.T) {
+	runSeeds(t, sim.RunDownloads, seedsOr(downloadSeeds), sim.ExpectedOfDownloads(), "TestTraceDownloads")
+}
+
+// seedsOr returns -seeds if it was given.
+func seedsOr(usual uint64) uint64 {
+	seeds := usual
 	flag.Visit(func(f *flag.Flag) {
 		if f.Name == "seeds" {
 			seeds = flags.seeds
 		}
 	})
-	runSeeds(t, sim.RunTeams, seeds, sim.ExpectedOfTeams(), "TestTraceTeams")
+	return seeds
 }
 
 func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, replay string) {
@@ -117,8 +134,10 @@ func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, r
 	}
 }
 
-func TestReplay(t *testing.T)     { trace(t, sim.Run) }
-func TestTraceTeams(t *testing.T) { trace(t, sim.RunTeams) }
+func TestReplay(t *testing.T)         { trace(t, sim.Run) }
+func TestTraceTeams(t *testing.T)     { trace(t, sim.RunTeams) }
+func TestTraceRedeploy(t *testing.T)  { trace(t, sim.RunRedeploy) }
+func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
 
 func trace(t *testing.T, run simulation) {
 	if flags.replay == 0 {
@@ -135,8 +154,13 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			run := sim.Run
-			if seed%5 == 0 {
+			switch {
+			case seed%5 == 0:
 				run = sim.RunTeams
+			case seed%7 == 0:
+				run = sim.RunRedeploy
+			case seed%11 == 0:
+				run = sim.RunDownloads
 			}
 			var first, second strings.Builder
 			traced, _, plain := run(seed, &first), run(seed, &second), run(seed, nil)
