@@ -38,19 +38,30 @@ func (z *sourceCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Source.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Source")
-		return
-	}
-	bts, err = z.Cursor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Source.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Cursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -209,19 +220,30 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Cursors", za0001)
 					return
 				}
-				if zb0003 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-					return
-				}
-				bts, err = z.Cursors[za0001].Source.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cursors", za0001, "Source")
-					return
-				}
-				bts, err = z.Cursors[za0001].Cursor.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cursors", za0001, "Cursor")
-					return
+				for zb0003 > 0 {
+					bts, err = z.Cursors[za0001].Source.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Cursors", za0001, "Source")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Cursors[za0001].Cursor.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Cursors", za0001, "Cursor")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		default:

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file state.go -o codec_gen.go -io=false -tests=false -unexported -d "limit arrays:4096 maps:64"
 //msgp:ignore holding
-//msgp:tuple sourceCursor
+//msgp:vartuple sourceCursor
 
 const (
 	statePrefix = "route/"
