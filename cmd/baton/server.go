@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/disk"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/memory"
 	"baton.example/baton/internal/monitor"
@@ -39,6 +41,8 @@ type serverFlags struct {
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
+	connections                   connectionLimits
+	watchdog                      *disk.Watchdog
 	cacheGiven                    bool
 }
 
@@ -99,7 +103,7 @@ func openStore(rt env.Runtime, dir string, plan memory.Plan, log *slog.Logger) (
 	if !errors.Is(err, store.ErrCorrupt) {
 		return st, err
 	}
-	log.Error("the stored data is damaged; starting empty; delete store.damaged once every route is complete", "error", err)
+	log.Error("the stored data is damaged; setting it aside as store.damaged and starting empty", "error", err)
 	if err := store.SetAside(dir); err != nil {
 		return nil, err
 	}
@@ -123,6 +127,9 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	endpoint, err := f.advertised(f.listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
+	}
+	if f.connections, err = limitConnections(); err != nil {
+		return err
 	}
 	key, err := secret.Load(f.secretFile)
 	if err != nil {
@@ -157,6 +164,9 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
 	watch.WatchDisk(st)
+	f.watchdog = disk.Watch(f.dir, log)
+	defer f.watchdog.Close()
+	watch.UnreadyWhile(f.watchdog.Stalled)
 	requests := watch.Requests()
 
 	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
@@ -168,7 +178,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Unsupported: exitWith(log),
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer peerLimits.Serve(peerListener, key.TLS(), node.Handle).Close()
+	defer peerLimits.Serve(netutil.LimitListener(peerListener, f.connections.peers), key.TLS(), node.Handle).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)
@@ -180,6 +190,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	starting()
 	defer exitSoon(log)
 	watch.WatchConfig(node.Coordinator().Config)
+	go deleteDamagedWhenFull(ctx, f.dir, node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
 }
 
@@ -205,8 +216,10 @@ func (f *serverFlags) serveS3(
 		ReservationKey: key.Key("reservations"), Now: node.Coordinator().Peers.ClusterTime, Log: log,
 		Multipart: node.Coordinator(), Domains: s3.Domains(node.Endpoint, f.domains),
 		Spool: spooled, Memory: &f.plan,
-		Observe: requests.Observe, Stopping: &f.leave.stopping, CutOff: node.Coordinator().Peers.CutOff,
+		Observe: requests.Observe, Stopping: &f.leave.stopping,
+		Unfit: func() bool { return node.Coordinator().Peers.CutOff() || f.watchdog.Stalled() },
 	})
+	listener = s3.LimitConnections(front, listener, min(f.connections.clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)
 	go func() { failed <- front.Serve(f.tls.secure(s3.Corkable(listener))) }()
 	watch.Ready.Store(true)

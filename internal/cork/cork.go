@@ -62,10 +62,10 @@ func (c *Conn) Uncork() error {
 }
 
 // SyscallConn is that of the TCP connection within.
-func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.Conn.(*net.TCPConn).SyscallConn() }
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.Conn.(syscall.Conn).SyscallConn() }
 
 // CloseWrite is that of the TCP connection within. With it, net/http keeps a reset from overtaking its last response.
-func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
 
 // Listener wraps each connection that l accepts.
 func (b *Buffers) Listener(l net.Listener) net.Listener { return listener{l, b} }

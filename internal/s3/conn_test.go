@@ -181,14 +181,6 @@ func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 	}
 }
 
-func TestConnectionsAreBounded(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.connections = 1 })
-	f.open(f.signed(http.MethodGet, "/", ""), 0).reply()
-	if response, err := f.server.Client().Do(f.signed(http.MethodGet, "/", "")); err == nil {
-		t.Errorf("a second connection got %+v", f.reply(response, nil))
-	}
-}
-
 // Once a body has ended, net/http reads the connection itself. A deadline on that read would cancel the context of
 // every later request on the connection.
 func TestASlowAnswerDoesNotSpoilTheConnection(t *testing.T) {

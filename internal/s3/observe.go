@@ -61,7 +61,7 @@ func (q *request) probe() bool {
 	if signed := q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil; signed && hostBucket(q.r.Host, q.Domains) != "" {
 		return false // in a bucket that the host names, the path is a key like any other
 	}
-	if path == extension.ReadyPath && (q.stopping() || q.CutOff != nil && q.CutOff()) {
+	if path == extension.ReadyPath && (q.stopping() || q.Unfit != nil && q.Unfit()) {
 		_ = q.respond(http.StatusServiceUnavailable)
 	} else {
 		_ = q.respond(http.StatusOK)

@@ -53,14 +53,14 @@ type Options struct {
 	Log            *slog.Logger
 	// Spool holds the bytes of slow clients. Without it they wait in memory.
 	Spool *spool.Spool
-	// Memory, if set, lowers the limits on bodies and connections.
+	// Memory, if set, lowers the limits on bodies.
 	Memory *memory.Plan
 	// Observe is told of every request but those of load balancers.
 	Observe func(Answer)
 	// Stopping, once set, fails the readiness check and ends each connection after its next response.
 	Stopping *atomic.Bool
-	// CutOff, if set, fails the readiness check while it reports true.
-	CutOff func() bool
+	// Unfit, if set, fails the readiness check while it reports true.
+	Unfit func() bool
 }
 
 // The limits on what one request may hold. docs/s3.md states them.
@@ -77,19 +77,18 @@ const (
 
 // limits are the bounds on what all clients together may hold, and for how long.
 type limits struct {
-	connections int64
-	header      time.Duration // for a request's whole header
-	idle        time.Duration // for any progress on a body, in either direction
-	keepAlive   time.Duration // longer than clients keep idle connections, so that they close first
-	bodyBytes   int64         // held by uploads, and again by downloads
-	admission   time.Duration // the wait for a share of bodyBytes
-	prompt      time.Duration // a client that takes longer to send a chunk is slow
-	gate        gate
+	header    time.Duration // for a request's whole header
+	idle      time.Duration // for any progress on a body, in either direction
+	keepAlive time.Duration // longer than clients keep idle connections, so that they close first
+	bodyBytes int64         // held by uploads, and again by downloads
+	admission time.Duration // the wait for a share of bodyBytes
+	prompt    time.Duration // a client that takes longer to send a chunk is slow
+	gate      gate
 }
 
 func defaultLimits() limits {
 	return limits{
-		connections: 16384, header: 20 * time.Second, idle: time.Minute, keepAlive: 2 * time.Minute,
+		header: 20 * time.Second, idle: time.Minute, keepAlive: 2 * time.Minute,
 		bodyBytes: 512 << 20, admission: 20 * time.Second, prompt: 200 * time.Millisecond,
 		gate: admission.New(runtime.GOMAXPROCS(0)),
 	}
@@ -103,7 +102,6 @@ type handler struct {
 	operations         []operation
 	refusals           *refusals
 	uploads, downloads budgets
-	connections        atomic.Int64
 }
 
 // connKey finds a request's net.Conn in its context.
@@ -118,7 +116,7 @@ func newServer(o Options, l limits) *http.Server {
 		panic("s3: credentials and a reservation key are required")
 	}
 	if o.Memory != nil {
-		l.bodyBytes, l.connections = o.Memory.Bodies, min(l.connections, o.Memory.Connections)
+		l.bodyBytes = o.Memory.Bodies
 	}
 	h := &handler{
 		Options: o, limits: l, operations: operations(),
@@ -136,15 +134,6 @@ func newServer(o Options, l limits) *http.Server {
 		Handler: h, Protocols: &protocols, DisableGeneralOptionsHandler: true,
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: l.header, IdleTimeout: l.keepAlive,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-		ConnState:   h.countConnection,
 		ErrorLog:    slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn),
-	}
-}
-
-func (h *handler) countConnection(c net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		h.connections.Add(-1)
-	} else if state == http.StateNew && h.connections.Add(1) > h.limits.connections {
-		_ = c.Close()
 	}
 }

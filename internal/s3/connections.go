@@ -1,0 +1,120 @@
+package s3
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	maxConnections = 16384
+	// While every place is taken, a connection may go crowdedIdle without a request. evictEvery is how often that is checked.
+	crowdedIdle = 500 * time.Millisecond
+	evictEvery  = 100 * time.Millisecond
+)
+
+// LimitConnections returns a listener for server that keeps at most limit connections open, and never over 16,384.
+// Further clients wait in the kernel's backlog, which takes no descriptors. So that they do not wait long, a full server
+// closes its idle connections, and each busy one after its next response. l must be a TCP listener.
+func LimitConnections(server *http.Server, l net.Listener, limit int) net.Listener {
+	limit = min(limit, maxConnections)
+	c := &connections{limit: int64(limit)}
+	handler := server.Handler
+	server.ConnState = c.track
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.full() {
+			w.Header().Set("Connection", "close")
+		}
+		handler.ServeHTTP(w, r)
+	})
+	sockets := &socketKeeper{Listener: l}
+	return &limitedListener{Listener: netutil.LimitListener(sockets, limit), sockets: sockets}
+}
+
+// connections follows the state of a server's connections.
+type connections struct {
+	limit     int64
+	open      atomic.Int64
+	idleSince sync.Map // net.Conn to time.Time, for those that have not sent a whole request header
+	evicting  atomic.Bool
+}
+
+func (c *connections) full() bool { return c.open.Load() >= c.limit }
+
+func (c *connections) track(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		c.idleSince.Store(conn, time.Now())
+		c.open.Add(1)
+		c.evictSoonIfFull()
+	case http.StateIdle:
+		c.idleSince.Store(conn, time.Now())
+	case http.StateActive:
+		c.idleSince.Delete(conn)
+	case http.StateClosed, http.StateHijacked:
+		c.idleSince.Delete(conn)
+		c.open.Add(-1)
+	}
+}
+
+func (c *connections) evictSoonIfFull() {
+	if c.full() && c.evicting.CompareAndSwap(false, true) {
+		time.AfterFunc(evictEvery, c.evict)
+	}
+}
+
+func (c *connections) evict() {
+	for key, since := range c.idleSince.Range {
+		if time.Since(since.(time.Time)) < crowdedIdle || !c.idleSince.CompareAndDelete(key, since) {
+			continue
+		}
+		conn := key.(net.Conn)
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn() // closing TLS writes, and so may wait for the client
+		}
+		_ = conn.Close()
+	}
+	c.evicting.Store(false)
+	c.evictSoonIfFull()
+}
+
+// limitedListener gives back what netutil's connections hide: the socket, which tells whether a request is abandoned.
+type limitedListener struct {
+	net.Listener
+	mu      sync.Mutex
+	sockets *socketKeeper
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	counted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &limitedConn{TCPConn: l.sockets.last, counted: counted}, nil
+}
+
+// socketKeeper remembers the connection that it accepted last.
+type socketKeeper struct {
+	net.Listener
+	last *net.TCPConn
+}
+
+func (k *socketKeeper) Accept() (net.Conn, error) {
+	conn, err := k.Listener.Accept()
+	k.last, _ = conn.(*net.TCPConn)
+	return conn, err
+}
+
+type limitedConn struct {
+	*net.TCPConn
+	counted net.Conn
+}
+
+func (c *limitedConn) Close() error { return c.counted.Close() }

@@ -1,0 +1,89 @@
+package s3
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func serveLimited(t *testing.T, limit int, handler http.HandlerFunc) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener = LimitConnections(server.Config, server.Listener, limit)
+	server.Start()
+	server.Client().Timeout = time.Minute
+	t.Cleanup(server.Close)
+	return server
+}
+
+func getAndDiscard(server *httptest.Server) error {
+	response, err := server.Client().Get(server.URL)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	return errors.Join(err, response.Body.Close())
+}
+
+// Each request outlasts the time for which an idle connection would be left open.
+func TestSurplusClientsTakeTurnsAndNoRequestIsCut(t *testing.T) {
+	t.Parallel()
+	const limit = 3
+	var serving atomic.Int32
+	server := serveLimited(t, limit, func(http.ResponseWriter, *http.Request) {
+		if n := serving.Add(1); n > limit {
+			t.Errorf("%d connections are being served", n)
+		}
+		time.Sleep(crowdedIdle + 2*evictEvery)
+		serving.Add(-1)
+	})
+	var clients sync.WaitGroup
+	for range 3 * limit {
+		clients.Go(func() {
+			if err := getAndDiscard(server); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+}
+
+func TestAFullServerMakesRoom(t *testing.T) {
+	t.Parallel()
+	const request = "GET / HTTP/1.1\r\nHost: s1\r\n\r\n"
+	server := serveLimited(t, 2, func(http.ResponseWriter, *http.Request) {})
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	closesAfterResponse := func(conn net.Conn) bool {
+		_, writeErr := io.WriteString(conn, request)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err = errors.Join(writeErr, err); err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		return response.Close
+	}
+	if closesAfterResponse(dial()) {
+		t.Error("a server with room closed a connection")
+	}
+	if !closesAfterResponse(dial()) {
+		t.Error("a full server let a connection stay")
+	}
+	dial()
+	dial()
+	if err := getAndDiscard(server); err != nil {
+		t.Errorf("behind idle connections: %v", err)
+	}
+}
