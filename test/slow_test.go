@@ -1,12 +1,16 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/prometheus/procfs"
 
 	"baton.example/baton/internal/bench/crowd"
@@ -61,6 +65,32 @@ func TestSlowClientsAllSucceedInLittleMemoryAndShutNobodyOut(t *testing.T) {
 		t.Errorf("%d slow transfers failed; the first: %v", len(failures), failures[0])
 	}
 	c.checkPeakMemory("s1", limit)
+}
+
+// The pauses make the download slow twice, within a part and across parts, and it is quick again in between.
+func TestADownloadThatPausesGetsEveryByteOfEveryPart(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3, TLS: true})
+	u := c.user("s1")
+	must(t, u.createBucket("parts"))
+	parts := [][]byte{content(1, 5<<20+1), content(2, 20<<20), content(3, 5<<20), content(4, 6<<20+7)}
+	up, err := u.sendParts("parts", "k", parts...)
+	must(t, err)
+	must(t, u.complete(up))
+	out, err := u.sdk.GetObject(t.Context(), &s3.GetObjectInput{Bucket: aws.String("parts"), Key: aws.String("k")})
+	must(t, err)
+	defer func() { _ = out.Body.Close() }()
+	for i, want := range parts {
+		if i%2 == 0 {
+			time.Sleep(time.Second)
+		}
+		got := make([]byte, len(want))
+		_, err := io.ReadFull(out.Body, got)
+		must(t, err)
+		if !bytes.Equal(got, want) {
+			t.Fatalf("part %d is wrong", i+1)
+		}
+	}
 }
 
 func TestCachesAndBuffersFitTheMemoryLimit(t *testing.T) {

@@ -41,6 +41,20 @@ func (b *body) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// TryNext makes a coordinator let go of its chunks before half of the stalls. It holds them through the others.
+func (b *body) TryNext(size int64) ([]byte, error) {
+	if b.stall > 0 && b.offset+size >= b.stallAt && b.value%2 == 0 {
+		return nil, nil
+	}
+	return b.Next(size)
+}
+
+func (b *body) Next(size int64) ([]byte, error) {
+	data := make([]byte, size)
+	_, err := io.ReadFull(b, data)
+	return data, err
+}
+
 // verifier compares a download with what was put.
 type verifier struct {
 	value  history.Value
@@ -53,3 +67,7 @@ func (v *verifier) Write(p []byte) (int, error) {
 	v.offset += int64(len(p))
 	return len(p), nil
 }
+
+// KeepingUp has half of the files fetched a chunk at a time, as for a slow client.
+func (v *verifier) KeepingUp() bool { return v.value%2 == 1 }
+func (v *verifier) CatchUp() error  { return nil }
