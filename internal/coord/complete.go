@@ -19,7 +19,8 @@ type Completion struct {
 	// Assemble is given the upload's headers and the latest part of each number. It picks the file's parts, in order
 	// of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
-	// If and Abandoned are as in a Write.
+	// If, Call and Abandoned are as in a Write.
+	Call      string
 	If        func(present *record.Record) error
 	Abandoned func() bool
 }
@@ -60,7 +61,7 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 	if err != nil {
 		return record.Record{}, err
 	}
-	w := m.op(m.File).writer(Write{Abandoned: req.Abandoned, If: func(present *record.Record) error {
+	w := m.op(m.File).writer(Write{Abandoned: req.Abandoned, Call: req.Call, If: func(present *record.Record) error {
 		if present.Manifest.Of(m.ID) {
 			return errCompleted
 		}

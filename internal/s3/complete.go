@@ -192,6 +192,9 @@ func (q *request) completeUpload() error {
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
 		},
 	}
+	if condition != nil {
+		order.Call = q.call(q.header("If-Match"))
+	}
 	var file record.Record
 	err = q.keepWaiting(func() (err error) {
 		file, err = q.Multipart.Complete(order)

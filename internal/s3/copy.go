@@ -106,6 +106,9 @@ func (q *request) copyObject() error {
 	if err != nil {
 		return err
 	}
+	if !version.IsZero() {
+		meta.Modified = version.Date() // what a read will show
+	}
 	q.set(extension.VersionHeader, version.String())
 	return q.respondXML(http.StatusOK, struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`

@@ -101,7 +101,7 @@ func (q *request) deleteOne(object keyToDelete) error {
 	}
 	write := coord.Write{Bucket: q.bucket, Key: object.Key, Abandoned: q.abandoned}
 	if object.ETag != nil {
-		write.If = ifMatch(*object.ETag)
+		write.If, write.Call = ifMatch(*object.ETag), q.call(*object.ETag)
 	}
 	_, err := q.Backend.Write(write)
 	return err

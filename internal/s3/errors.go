@@ -66,6 +66,8 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusConflict, "BucketNotEmpty", "The bucket still holds files."}
 	case errors.Is(err, coord.ErrPrecondition):
 		return &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "A condition of the request does not hold."}
+	case errors.Is(err, coord.ErrConflict):
+		return &apiError{http.StatusConflict, extension.ConflictCode, "Another write to the key came first. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrFull):
 		return &apiError{http.StatusInsufficientStorage, "InsufficientStorage", "The servers that own this key are out of disk space. Nothing was stored."}
 	case errors.Is(err, coord.ErrReservationExpired):

@@ -14,6 +14,9 @@ func (q *request) newWrite() (w coord.Write, err error) {
 	if w.If, err = q.writeCondition(); err != nil {
 		return w, err
 	}
+	if w.If != nil {
+		w.Call = q.call(q.header("If-Match"))
+	}
 	if q.r.Header[extension.ReservationHeader] == nil {
 		return w, nil
 	}
