@@ -57,10 +57,13 @@ func TestQuota(t *testing.T) {
 	sent, err := part(30_000)
 	must(t, err)
 	wantCode(t, "a file, with the room taken by a part", over, a.put("ink", "c", []byte{0}))
+	wantCode(t, "an empty file, with no byte left", over, a.put("ink", "c", nil))
+	must(t, a.put("ink", "a", make([]byte, 69_999)))
 	must(t, a.put("ink", "c", nil))
 	wantCode(t, "a fourth file", over, b.put("ink", "d", nil))
 	_, err = a.sdk.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: aws.String("d")})
 	wantCode(t, "an upload of a fourth file", over, err)
+	must(t, a.put("ink", "a", make([]byte, 70_000)))
 	_, err = a.sdk.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: bucket, Key: upload.Key, UploadId: upload.UploadId,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: sent.ETag}}},

@@ -91,7 +91,7 @@ type Listed struct {
 	Record record.Record
 }
 
-// Page is a run of a listing. Unless it is the last, Next is where the following one starts; it may hold no file.
+// Page is a run of a listing. Unless it is the last, it is full, and Next is where the following one starts.
 type Page struct {
 	Files []Listed
 	Next  string

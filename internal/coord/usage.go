@@ -50,11 +50,12 @@ func (c *Coordinator) Tally(t *wire.Tally) *wire.Reply {
 // usage has doubt while the owners of a bucket's only route disagree: how far the furthest is from the figure.
 type usage struct {
 	wire.BucketUsage
+	parts int64
 	doubt growth
 }
 
 // amount is what one server holds of one route. The store counts by bucket, so a route gets its share of that.
-type amount struct{ files, bytes float64 }
+type amount struct{ files, bytes, parts float64 }
 
 // reading is one server's amount, which has every record from before a window.
 type reading struct {
@@ -119,7 +120,7 @@ func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer pe
 				continue // the server's config is not this one
 			}
 			share := cfg.Route(reach.Route).Span.Share() / held.Share
-			a := amount{float64(held.Files) * share, float64(held.Bytes) * share}
+			a := amount{float64(held.Files) * share, float64(held.Bytes) * share, float64(held.Parts) * share}
 			if readings[reach.Route] = append(others, reading{a, answer.From, reach.Window, mixed}); len(others) == 1 {
 				second++
 			}
@@ -170,12 +171,13 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][
 			}
 			sure = sure && r.Last().Owners == r.Window(r.Settled).Owners
 		}
-		sum, heard, counted = amount{sum.files + a.files, sum.bytes + a.bytes}, heard+r.Span.Share(), counted && sure
+		sum, heard, counted = amount{sum.files + a.files, sum.bytes + a.bytes, sum.parts + a.parts}, heard+r.Span.Share(), counted && sure
 	}
 	if heard == 0 {
 		return u
 	}
 	u.Files, u.Bytes, u.Certainty = int64(math.Round(sum.files/heard)), int64(math.Round(sum.bytes/heard)), wire.Estimated
+	u.parts = int64(math.Round(sum.parts / heard))
 	if counted {
 		u.Certainty = wire.Counted
 	}
@@ -183,9 +185,13 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][
 }
 
 // agreed is for a bucket of one route. An acknowledged write is on two owners, so any two that agree have it.
+// They need not agree on the parts, since a store leaves out those that it took before it counted any. The most are believed.
 func agreed(all []amount) (amount, bool) {
 	for i, a := range all {
-		if slices.Contains(all[:i], a) {
+		if slices.ContainsFunc(all[:i], func(b amount) bool { return a.files == b.files && a.bytes == b.bytes }) {
+			for _, b := range all {
+				a.parts = max(a.parts, b.parts)
+			}
 			return a, true
 		}
 	}
@@ -194,16 +200,19 @@ func agreed(all []amount) (amount, bool) {
 
 func furthest(all []amount, from amount) (g growth) {
 	for _, a := range all {
-		g = growth{max(g.files, int64(math.Ceil(math.Abs(a.files-from.files)))), max(g.bytes, int64(math.Ceil(math.Abs(a.bytes-from.bytes))))}
+		g.files = max(g.files, int64(math.Ceil(math.Abs(a.files-from.files))))
+		g.bytes = max(g.bytes, int64(math.Ceil(math.Abs(a.bytes-from.bytes))))
 	}
+	g.records = g.files
 	return g
 }
 
 // mean is for a split bucket. A route's share is a guess, but the means add up to a third of all that the servers hold,
 // which is the bucket's size when each route is on three of them.
 func mean(all []amount) (m amount) {
+	n := float64(len(all))
 	for _, a := range all {
-		m.files, m.bytes = m.files+a.files/float64(len(all)), m.bytes+a.bytes/float64(len(all))
+		m = amount{m.files + a.files/n, m.bytes + a.bytes/n, m.parts + a.parts/n}
 	}
 	return m
 }

@@ -107,8 +107,7 @@ func (w *writer) takeBody() (err error) {
 	}
 	if w.Size > record.ChunkSize {
 		// This only spares the upload. The check that counts comes after the body, which may take hours.
-		room, err := w.takeRoom()
-		if room.end(); err != nil {
+		if err := w.checkRoom(); err != nil {
 			return err
 		}
 	}

@@ -23,21 +23,21 @@ func TestAListShowsAFolderUpToItsFirstLiveFile(t *testing.T) {
 	r.do(func() { r.Commit(deleted) })
 
 	all := []string{"p/large/00", "p/large/01", "p/large0", "p/small/00"}
-	for limit := 1; limit <= len(all); limit++ {
+	for limit := 1; limit < len(all); limit++ { // the tombstone does not count
 		var reply *wire.Reply
-		r.do(func() { reply = r.List(&wire.List{Under: u, Prefix: "p/", Delimiter: "/", Limit: limit}) })
+		r.do(func() { reply = r.List(&wire.List{Routes: []wire.Under{u}, Prefix: "p/", Delimiter: "/", Limit: limit, Files: limit + 1}) })
 		var names []string
 		for _, e := range r.want(reply, wire.OK).Entries {
 			names = append(names, e.Key.Name)
 		}
-		if !slices.Equal(names, all[:limit]) || reply.More != (limit < len(all)) {
+		if !slices.Equal(names, all[:limit+1]) || reply.More != (limit+1 < len(all)) {
 			t.Errorf("limit %d: %v, more: %v", limit, names, reply.More)
 		}
 	}
 }
 
 func TestAListSeeksPastALargeFolder(t *testing.T) {
-	run := listing{List: &wire.List{Delimiter: "/"}, span: record.Span{Bucket: 1, To: 1<<64 - 1}, limit: 10, reply: &wire.Reply{}}
+	run := listing{List: &wire.List{Delimiter: "/", Limit: 10}, spans: []record.Span{{Bucket: 1, To: 1<<64 - 1}}, reply: &wire.Reply{}}
 	read := 1
 	for read < 1000 && run.take(&record.Entry{Key: record.Key{Bucket: 1, Name: fmt.Sprintf("large/%03d", read)}, Record: record.Record{Live: true}}) {
 		read++

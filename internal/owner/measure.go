@@ -50,6 +50,7 @@ func (o *Owner) measure(id record.BucketID) wire.Held {
 		return wire.Held{}
 	}
 	held.Files, held.Bytes = o.Store.Size(id)
+	held.Parts = o.Store.Parts(id)
 	return held
 }
 

@@ -126,12 +126,11 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 	if w.limit == 0 {
 		err = q.Backend.HeadBucket(q.bucket)
 	} else {
-		err = w.run(func(s coord.Selection) (coord.Page, error) {
-			if q.r.Context().Err() != nil {
-				return coord.Page{}, coord.ErrAbandoned
-			}
-			return q.Backend.List(q.bucket, s)
-		})
+		s := w.selection()
+		s.Abandoned = func() bool { return q.r.Context().Err() != nil }
+		var page coord.Page
+		page, err = q.Backend.List(q.bucket, s)
+		w.collect(page.Files)
 	}
 	if err != nil {
 		return nil, nil, err

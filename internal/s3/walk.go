@@ -5,9 +5,6 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-// leastFetch keeps a small listing from crossing a run of tombstones a few at a time.
-const leastFetch = 128
-
 // walk collects one page of a listing, rolling keys up into common prefixes. Its prefix and delimiter are UTF-8.
 type walk struct {
 	prefix, delimiter string
@@ -33,29 +30,17 @@ func (w *walk) skip(key string) {
 	}
 }
 
-// run reads pages until it has seen one entry more than its limit, so a truncated listing always has more to come.
-func (w *walk) run(list func(coord.Selection) (coord.Page, error)) error {
-	for fetch := w.limit + 1; ; fetch = min(max(2*fetch, leastFetch), maxPageKeys+1) {
-		page, err := list(coord.Selection{Prefix: w.prefix, Delimiter: w.delimiter, From: max(w.from, w.prefix), Limit: fetch})
-		if err != nil {
-			return err
-		}
-		if w.collect(page.Files); w.truncated && w.last != "" {
-			w.skip(w.last) // back over any deleted files: one may be written again before the next page is asked for
-		}
-		if w.truncated || page.Last {
-			return nil
-		}
-		w.from = max(w.from, page.Next)
-	}
+// selection asks for one entry more than the limit, so a truncated listing always has more to come.
+func (w *walk) selection() coord.Selection {
+	return coord.Selection{Prefix: w.prefix, Delimiter: w.delimiter, From: max(w.from, w.prefix), Limit: w.limit + 1}
 }
 
+// collect takes the files of the selection. The next page begins right after this one's last entry,
+// since a file that is deleted now may be written again by then.
 func (w *walk) collect(files []coord.Listed) {
-	for i := range files {
+	w.truncated = len(files) > w.limit
+	for i := range min(len(files), w.limit) {
 		f := &files[i]
-		if w.truncated = w.count() == w.limit; w.truncated {
-			break
-		}
 		if w.last = w.commonPrefix(f.Name); w.last != "" {
 			w.prefixes = append(w.prefixes, w.last)
 		} else {
@@ -63,8 +48,6 @@ func (w *walk) collect(files []coord.Listed) {
 		}
 	}
 	if w.last != "" {
-		from := w.from
 		w.skip(w.last)
-		w.from = max(w.from, from)
 	}
 }

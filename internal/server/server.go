@@ -196,6 +196,8 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.owner.Collect(req.Collect)
 	case req.Measure != nil:
 		return r.owner.Measure(req.Measure)
+	case req.Claim != nil:
+		return r.coord.KeepClaim(req.Claim)
 	case req.Tally != nil:
 		return r.coord.Tally(req.Tally)
 	case req.Ping != nil:

@@ -254,7 +254,7 @@ func (s *sim) list(n *node, bucket string, which coord.Selection) {
 				return
 			}
 			s.listed(bucket, which, page, began)
-			if len(page.Files) > which.Limit || !page.Last && page.Next <= which.From {
+			if len(page.Files) > which.Limit || !page.Last && (page.Next <= which.From || len(page.Files) < which.Limit) {
 				s.failf(History, "a page of up to %d files from %q has %d, and goes on from %q", which.Limit, which.From, len(page.Files), page.Next)
 			}
 			if which.From = page.Next; page.Last {

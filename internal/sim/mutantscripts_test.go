@@ -27,6 +27,13 @@ func scriptedMutants() []scriptedMutant {
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
 		{"promises-not-pulled", "sim", "TestAPullBringsPromises", "history: ", one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
+		{"list-trusts-a-silent-quorum", "sim", "TestAListingTrustsNoTombstoneThatOneOwnerHides", "history: ",
+			one("coord/survey.go", "return r.hid() && !r.heardAll()", "return false")},
+		{"list-trusts-the-new-owners", "sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",
+			one("coord/candidates.go", " && config.Covered(r.windows, t.holders)", "")},
+		{"gap-ignores-a-racing-write", "store", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
+		{"claim-never-renewed", "sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("coord/claims.go", "c.tellKeepers(claim)", "")},
+
 		{"sweep-unconfirmed", "sim", "TestTheSweepTakesNoBlobForALoneRecord", "bytes: ", one("reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
 		{"superseded-by-a-lone-record", "sim", "TestALoneRecordReleasesNoBlob", "bytes: ", one("reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
 			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},

@@ -82,8 +82,10 @@ func requestMutants() []mutant {
 			"_, err := o.query(question{intent: wire.Propose})\nversion := o.choose(id, 0)")},
 		{"release-after-sending", safety, usual, one("coord/release.go", " && !w.everSent", "")},
 		{"conditional-taken-as-replaced", safety, usual, one("coord/round.go", "case w.If == nil && len(", "case len(")},
-		{"list-past-a-truncated-answer", safety, usual, one("coord/list.go", "if r.More {", "if false {")},
+		{"list-past-a-truncated-answer", safety, usual, one("coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
 		{"list-past-a-skipped-folder", safety, usual, one("coord/list.go", "} else if c.lastHeard {", "} else if false {")},
+		{"list-past-a-file-in-a-gap", safety, usual, one("store/changes.go", "t.s.gaps.cut(d.Key)", "")},
+		{"list-skips-a-split-route", safety, usual, one("coord/survey.go", "if v.Status != wire.OK {", "if v.Status != wire.OK && v.Status != wire.NoRoute {")},
 		{"delete-bucket-unfenced", safety, usual, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif ")},
 	}
 }
@@ -146,7 +148,7 @@ func multipartMutants() []mutant {
 		{"tidy-ignores-the-manifest", safety, usual, one("coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("coord/tidy.go", "if state.Live {", "if false {")},
 		{"resent-part-may-lose", safety, usual, one("coord/multipart.go", "w.counter = max(w.counter, p.Origin.Counter)", "")},
-		{"internal-names-listed", safety, usual, one("owner/list.go", " || record.Internal(name) != record.Internal(l.Prefix)", "")},
+		{"internal-names-listed", safety, usual, one("owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
 		{"uploads-never-tidied", liveness, usual, one("reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
 	}
 }
@@ -158,8 +160,8 @@ func teamMutants() []mutant {
 			"c.access.RightOn(b) == config.NoRight && (b == nil || b.ID <= 2)")},
 		{"teams-key-checked-only-at-the-door", teams, usual, one("coord/access.go", "case cfg.Key(c.access.ID) == nil:", "case false:")},
 		{"teams-configs-never-compared", teams, usual, one("coord/recency.go", "case left > recentFor/2:", "case true:")},
-		{"teams-parts-counted-twice", teams, usual, one("store/sizes.go", "sizeRow{1, 0}", "sizeRow{1, r.Size}")},
-		{"teams-writes-under-way-ignored", teams, usual, one("coord/quota.go", ".minus(m.admitted.minus(seen.ended))", "")},
+		{"teams-parts-counted-twice", teams, usual, one("store/sizes.go", "sizeRow{Files: 1}", "sizeRow{Files: 1, Bytes: r.Size}")},
+		{"teams-writes-under-way-ignored", teams, usual, one("coord/quota.go", ".minus(rivals)", "")},
 		{"teams-replacement-counts-in-full", teams, usual, one("coord/quota.go", "if present.Live {", "if present.Live && false {")},
 		{"teams-split-count-lags", teams, usual, one("owner/measure.go", "if len(shares) > 0 {", "if false {")},
 	}

@@ -75,7 +75,7 @@ func (s *sim) fillQuota() {
 	base := s.held(filesBucket)
 	for range quotaRounds {
 		if s.Err() == nil {
-			p.writeTogether(world.Pick(s.World, 1, 1, 2, s.files), &base)
+			p.writeTogether(world.Pick(s.World, 1, 1, 2, s.files), base)
 			p.checkUsage()
 		}
 	}
@@ -90,11 +90,19 @@ type change struct {
 	err     error
 }
 
+// needs returns the room that must be left for the change. A new file needs a byte, even if it is empty.
+func (c *change) needs() config.Quota {
+	if c.adds.Files > 0 {
+		return config.Quota{Files: 1, Bytes: max(c.adds.Bytes, 1)}
+	}
+	return c.adds
+}
+
 // writeTogether begins writes to several files in one instant, through one server or through any.
-// Since servers may race past the quota, base is the most that the bucket held at first or after such a race.
-func (p *prober) writeTogether(writes int, base *config.Quota) {
+// base is what the bucket held before the first round.
+func (p *prober) writeTogether(writes int, base config.Quota) {
 	quota, before := p.config.BucketNamed(filesBucket).Quota, p.held(filesBucket)
-	n, scattered := p.coordinator(nil), p.Chance(0.3)
+	n, scattered := p.coordinator(nil), p.Chance(0.6)
 	var changes []*change
 	var servers []*node
 	for _, i := range p.Perm(p.files)[:writes] {
@@ -120,10 +128,7 @@ func (p *prober) writeTogether(writes int, base *config.Quota) {
 		p.read(c.key, func() {})
 	}
 	p.finish()
-	p.checkQuota(quota, *base, before, changes, int64(len(servers)))
-	if after := p.held(filesBucket); len(servers) > 1 {
-		*base = config.Quota{Files: max(base.Files, after.Files), Bytes: max(base.Bytes, after.Bytes)}
-	}
+	p.checkQuota(quota, base, before, changes, len(servers))
 }
 
 func (s *sim) keepsStrayPart(n *node) (stray bool) {
@@ -154,33 +159,49 @@ func (s *sim) drawChange(k *key, room int64) *change {
 }
 
 // checkQuota holds a round to docs/teams.md. The history holds that a refused write changed nothing.
-func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, servers int64) {
+func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, servers int) {
 	after, fits := s.held(filesBucket), make([]int, len(changes))
 	limits := []func(config.Quota) int64{func(q config.Quota) int64 { return q.Files }, func(q config.Quota) int64 { return q.Bytes }}
 	for _, of := range limits {
-		limit, least, most := of(quota), of(before), of(before)
+		limit, most := of(quota), of(before)
 		for _, c := range changes {
-			least, most = least+min(of(c.adds), 0), most+max(of(c.adds)+of(config.Quota{Bytes: c.lingers}), 0)
+			most += max(of(c.needs())+of(config.Quota{Bytes: c.lingers}), 0)
 		}
 		for i, c := range changes {
 			// A write takes its room before it replaces anything, so only the parts of other files can be in its way.
-			if limit == 0 || of(c.adds) <= 0 || most-of(config.Quota{Bytes: c.lingers}) <= limit {
+			if limit == 0 || of(c.needs()) <= 0 || most-of(config.Quota{Bytes: c.lingers}) <= limit {
 				fits[i]++
 			}
 		}
 		if limit == 0 {
 			continue
 		}
-		if margin := max(limit, min(of(base), of(before))) + limit/100 + (servers-1)*max(limit-least, 0); of(after) > margin {
+		if margin := max(limit, min(of(base), of(before))) + limit/100; of(after) > margin {
 			s.failf(Quota, "writes through %d servers took a bucket from %+v to %+v, under a quota of %+v", servers, before, after, quota)
 		}
 		s.reachIf(withinMargin, of(after) > max(limit, of(before)))
 		s.reachIf(shrunkOverQuota, of(before) > limit && of(after) < of(before))
 	}
+	s.checkSomeoneWon(quota, before, changes, servers)
 	for i, c := range changes {
 		s.reachIf(refusedWhenCalm, errors.Is(c.err, coord.ErrOverQuota))
 		if c.err != nil && (fits[i] == len(limits) || !errors.Is(c.err, coord.ErrOverQuota)) {
 			s.failf(Quota, "%v adds %+v to %+v, under a quota of %+v, and got: %v", writeText{c.call}, c.adds, before, quota, c.err)
+		}
+	}
+}
+
+// checkSomeoneWon holds that rivals do not all keep each other out: if nothing was stored, nothing fitted.
+func (s *sim) checkSomeoneWon(quota, before config.Quota, changes []*change, servers int) {
+	fits := func(need, held, limit int64) bool { return limit == 0 || need <= 0 || held+need <= limit }
+	for _, c := range changes {
+		need := c.needs()
+		if c.err == nil || !fits(need.Files, before.Files, quota.Files) || !fits(need.Bytes, before.Bytes, quota.Bytes) {
+			continue
+		}
+		s.reachIf(lostTheRoom, servers > 1)
+		if !slices.ContainsFunc(changes, func(c *change) bool { return c.err == nil }) {
+			s.failf(Quota, "no write was stored, though %v fits beside %+v under a quota of %+v", writeText{c.call}, before, quota)
 		}
 	}
 }

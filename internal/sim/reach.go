@@ -29,6 +29,11 @@ const (
 	pagedListing       Mark = "listing of several pages"
 	loneRecord         Mark = "record sent to one owner"
 
+	listedRoutes     Mark = "several routes listed in one request"
+	listingMetSplit  Mark = "listing met a split"
+	tombstonesHidden Mark = "tombstones hidden from a listing"
+	tombstonesAsked  Mark = "listing fell back on every tombstone"
+
 	abandonedAfterItsCheck Mark = "client left just after its write's check"
 	replacedUnseen         Mark = "write replaced before it learned its version"
 	blobReleased           Mark = "blob given up unsent"
@@ -96,6 +101,7 @@ func Expected() []Mark {
 	return []Mark{
 		blobWritten, largeWritten, conditionalWritten, conditionFailed, reservedTwice, reservationExpired, abandonedWrite,
 		indeterminateWrite, refusedAsFull, pagedListing, loneRecord, abandonedAfterItsCheck, blobReleased,
+		listedRoutes, listingMetSplit, tombstonesHidden, tombstonesAsked,
 		uploadCompleted, completedTwice, uploadAborted, abortLost, uploadLeft, partsRead, fileCopied,
 		redirected, belowMark, belowImplied, belowPromise, writeBack, holdRestaged, partialScan, pagedScan, collected,
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
@@ -132,6 +138,7 @@ func (s *sim) countDelta(before *config.Config, d *config.Delta) {
 	for _, id := range d.Split {
 		if r := before.Route(id); r != nil {
 			s.reach(routeSplit)
+			s.listAcrossSplit(r)
 			s.reachIf(splitUnsettled, r.Settled < r.Last().Num)
 			s.reachIf(splitOnLoan, r.Last().Loan)
 			s.reachIf(splitWhileDown, slices.ContainsFunc(r.Last().Owners[:], func(id config.ServerID) bool { return !s.node(id).up() }))
@@ -180,6 +187,8 @@ func (s *sim) observeReply(from *node, p *world.Packet) {
 	case reply.Status != wire.OK:
 	case req.Release != nil:
 		s.reach(blobReleased)
+	case req.List != nil:
+		s.observeListing(req.List, reply.List)
 	case req.Hold != nil:
 		s.reachIf(holdRestaged, reply.Missing == 0)
 	case req.Collect != nil:

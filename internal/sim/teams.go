@@ -18,6 +18,7 @@ const (
 	staleServerAsked Mark = "revoked key sent to a server that had not heard"
 	refusedInStorm   Mark = "write over quota in a storm"
 	refusedWhenCalm  Mark = "write over quota when calm"
+	lostTheRoom      Mark = "write lost a race for room between servers"
 	withinMargin     Mark = "quota passed within its margin"
 	shrunkOverQuota  Mark = "write taken by a bucket over its quota"
 	splitCounted     Mark = "split bucket counted"
@@ -28,7 +29,7 @@ const (
 func ExpectedOfTeams() []Mark {
 	return []Mark{
 		keyServed, strangerDenied, heirDenied, revokedDenied, uploadCutShort, staleServerAsked,
-		refusedInStorm, refusedWhenCalm, withinMargin, shrunkOverQuota, splitCounted, partsCounted,
+		refusedInStorm, refusedWhenCalm, lostTheRoom, withinMargin, shrunkOverQuota, splitCounted, partsCounted,
 		disjointOwners, routeSplit, bucketRemade, powerLoss, emptyDisk, oldDisk,
 	}
 }

@@ -151,7 +151,12 @@ func describeRequest(req *wire.Request) (text string) {
 	case req.Commit != nil:
 		text = fmt.Sprintf("commit %s %s %v", describeUnder(req.Commit.Under), req.Commit.Key.Name, recordText{&req.Commit.Record})
 	case req.List != nil:
-		text = fmt.Sprintf("list %s from %q", describeUnder(req.List.Under), req.List.From)
+		text = fmt.Sprintf("list from %q", req.List.From)
+		for _, u := range req.List.Routes {
+			text += fmt.Sprintf(" (%s)", describeUnder(u))
+		}
+	case req.Claim != nil:
+		text = fmt.Sprintf("claim %+v", *req.Claim)
 	case req.Stage != nil:
 		text = fmt.Sprintf("stage blob %x/%d tag %d", req.Stage.Chunk.Blob[:2], req.Stage.Chunk.Index, req.Stage.Tag)
 	case req.Hold != nil:
@@ -188,6 +193,12 @@ func describeReply(r *wire.Reply) string {
 	for i := range r.Entries {
 		if text += fmt.Sprint(" ", recordText{&r.Entries[i].Record}); !r.Entries[i].Promise.IsZero() {
 			text += fmt.Sprint(" promise ", versionText(r.Entries[i].Promise))
+		}
+	}
+	if r.List != nil {
+		text += fmt.Sprintf(" (hid %v, more %v, next %q)", r.List.Hid, r.More, r.List.Next)
+		for _, v := range r.List.Routes {
+			text += fmt.Sprintf(" (%v, since %d)", v.Status, v.Since)
 		}
 	}
 	if r.Scan != nil {

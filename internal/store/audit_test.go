@@ -48,7 +48,7 @@ func audit(s *Store) (err error) {
 	sized := map[record.BucketID]sizeRow{}
 	for k, r := range readTable[entryRow](s, entries, keyOf, &err) {
 		if was := sized[k.Bucket]; r.Record.Live {
-			sized[k.Bucket] = sizeRow{was.Files + 1, was.Bytes + r.Record.Size}
+			sized[k.Bucket] = sizeRow{Files: was.Files + 1, Bytes: was.Bytes + r.Record.Size}
 		}
 		count(k, r.Body)
 		for _, b := range r.Record.Blobs {

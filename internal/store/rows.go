@@ -136,7 +136,8 @@ type voidRow struct {
 	Seq  record.Seq
 }
 
-type sizeRow struct{ Files, Bytes int64 }
+// sizeRow sums a bucket's live records. Parts leaves out those that were stored before it existed.
+type sizeRow struct{ Files, Bytes, Parts int64 }
 
 type segmentRow struct {
 	Size int64

@@ -20,19 +20,27 @@ func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
 	defer b.mu.Unlock()
 	b.files += more.Files
 	r := b.rows[bucket]
-	if b.rows[bucket] = (sizeRow{r.Files + more.Files, r.Bytes + more.Bytes}); b.rows[bucket] == (sizeRow{}) {
+	b.rows[bucket] = sizeRow{r.Files + more.Files, r.Bytes + more.Bytes, max(r.Parts+more.Parts, 0)}
+	if b.rows[bucket] == (sizeRow{}) {
 		delete(b.rows, bucket)
 	}
+}
+
+func (b *bucketSizes) of(bucket record.BucketID) sizeRow {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.rows[bucket]
 }
 
 // Size returns how many files and unfinished uploads the store has in a bucket, and their bytes.
 // Voided records count until they have been erased.
 func (s *Store) Size(b record.BucketID) (files, bytes int64) {
-	s.sizes.mu.Lock()
-	defer s.sizes.mu.Unlock()
-	r := s.sizes.rows[b]
+	r := s.sizes.of(b)
 	return r.Files, r.Bytes
 }
+
+// Parts returns how many parts of uploads and files the store has in a bucket.
+func (s *Store) Parts(b record.BucketID) int64 { return s.sizes.of(b).Parts }
 
 // Erasing reports whether Size still counts voided records of the bucket.
 func (s *Store) Erasing(b record.BucketID) bool {
@@ -46,16 +54,16 @@ func sizeOf(k record.Key, r *record.Record) sizeRow {
 	case !r.Live:
 		return sizeRow{}
 	case record.IsPart(k.Name):
-		return sizeRow{0, r.Size}
+		return sizeRow{Bytes: r.Size, Parts: 1}
 	case r.Manifest != nil:
-		return sizeRow{1, 0}
+		return sizeRow{Files: 1}
 	}
-	return sizeRow{1, r.Size}
+	return sizeRow{Files: 1, Bytes: r.Size}
 }
 
 func (t *txn) resize(bucket record.BucketID, old, next sizeRow) {
 	if old != next {
-		t.s.sizes.add(bucket, sizeRow{next.Files - old.Files, next.Bytes - old.Bytes})
+		t.s.sizes.add(bucket, sizeRow{next.Files - old.Files, next.Bytes - old.Bytes, next.Parts - old.Parts})
 		t.s.scratch.buckets = append(t.s.scratch.buckets, bucket)
 	}
 }
@@ -64,8 +72,8 @@ func (t *txn) saveSizes() {
 	changed := t.s.scratch.buckets
 	slices.Sort(changed)
 	for _, bucket := range slices.Compact(changed) {
-		if files, bytes := t.s.Size(bucket); files > 0 || bytes > 0 {
-			t.put(sizes.number(uint64(bucket)), &sizeRow{files, bytes})
+		if r := t.s.sizes.of(bucket); r != (sizeRow{}) {
+			t.put(sizes.number(uint64(bucket)), &r)
 		} else {
 			t.delete(sizes.number(uint64(bucket)))
 		}

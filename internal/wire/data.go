@@ -54,23 +54,6 @@ type Commit struct {
 	Record record.Record
 }
 
-// List asks for the route's first Limit entries with a prefix, from a name on, tombstones included. Inline bodies and
-// the parts of manifests are left out, and so are internal names unless the prefix is one. More says whether the answer was cut short.
-type List struct {
-	Under        Under
-	Prefix, From string
-	Delimiter    string `msg:",omitempty"`
-	Limit        int
-}
-
-// Passes returns the folder whose further entries an answer leaves out after this one, or "". One live file shows a folder.
-func (l *List) Passes(e *record.Entry) string {
-	if !e.Record.Live {
-		return ""
-	}
-	return record.Folder(e.Key.Name, l.Prefix, l.Delimiter)
-}
-
 // Chunk names one chunk of a blob.
 type Chunk struct {
 	Key   record.Key

@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/record"
 )
 
-//msgp:vartuple Held Reach BucketUsage
+//msgp:vartuple Held Reach BucketUsage Claim
 
 // Measure asks a server what it holds of some buckets. The reply has a Held for each that it can speak for.
 type Measure struct{ Buckets []record.BucketID }
@@ -17,6 +17,15 @@ type Held struct {
 	Files, Bytes int64
 	Share        float64
 	Routes       []Reach
+	Parts        int64 // of multipart uploads and files
+}
+
+// Claim tells a server of the room that one write holds in a bucket. One for no room releases the claim with its ID.
+// The reply has the sum of the bucket's other claims in Claimed.
+type Claim struct {
+	Bucket                record.BucketID
+	ID                    uint64 // random
+	Files, Bytes, Records int64
 }
 
 // Reach says that a server owns a window of a route, and has every record from before it.

@@ -71,6 +71,7 @@ type Request struct {
 	Locate   *Locate   `msg:",omitempty"`
 	Measure  *Measure  `msg:",omitempty"`
 	Tally    *Tally    `msg:",omitempty"`
+	Claim    *Claim    `msg:",omitempty"`
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
 
@@ -133,12 +134,14 @@ type Reply struct {
 	Changed  record.Seq       `msg:",omitempty"`
 
 	Scan    *ScanReply    `msg:",omitempty"`
+	List    *ListReply    `msg:",omitempty"`
 	Watch   *WatchReply   `msg:",omitempty"`
 	Witness *Sender       `msg:",omitempty"`
 	Report  *ReportReply  `msg:",omitempty"`
 	Locate  *LocateReply  `msg:",omitempty"`
 	Held    []Held        `msg:",omitempty"`
 	Usage   []BucketUsage `msg:",omitempty"`
+	Claimed *Claim        `msg:",omitempty"`
 	Cover   *CoverReply   `msg:",omitempty"`
 	Time    *ClusterTime  `msg:",omitempty"` // answers AskTime, Report and Latest
 

@@ -161,14 +161,14 @@ func (b *Backend) Read(r coord.Read) (*coord.File, error) {
 	return file, nil
 }
 
-// List counts tombstones against the limit, so pages come short or empty, as a coordinator's do.
+// List returns a page that is full unless it is the last.
 func (b *Backend) List(bucket string, s coord.Selection) (page coord.Page, err error) {
 	err = b.in(bucket, func(_ record.BucketID, records map[string]record.Record) error {
 		for _, name := range slices.Sorted(maps.Keys(records)) {
 			if name < s.From || !strings.HasPrefix(name, s.Prefix) {
 				continue
 			}
-			if s.Limit--; s.Limit < 0 {
+			if len(page.Files) == s.Limit {
 				page.Next = name
 				return nil
 			}
