@@ -44,7 +44,12 @@ func checkStamps(files vfs.FS, dir string) error {
 
 // writeStamp keeps older programs out of dir from now on.
 func writeStamp(files vfs.FS, dir string) error {
-	stamp, err := files.Create(files.PathJoin(dir, fmt.Sprintf(stampName, format.Newest)), vfs.WriteCategoryUnspecified)
+	path := files.PathJoin(dir, fmt.Sprintf(stampName, format.Newest))
+	// Create would remove the stamp first, and a crash could leave none.
+	if _, err := files.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	stamp, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
