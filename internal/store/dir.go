@@ -36,6 +36,10 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit f
 	if err != nil {
 		return nil, err
 	}
+	// This comes before Pebble, whose background work could meet the damage again and end the process at every start.
+	if err := checkNotCondemned(files); err != nil {
+		return nil, errors.Join(err, files.Close())
+	}
 	fatal := func(err error) {
 		condemn(files, err, log)
 		exit(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -174,4 +175,17 @@ func checkRightOrWanted(s *Store, f file) error {
 		return false
 	})
 	return errors.Join(problem, err)
+}
+
+// Pebble begins to compact as it opens. If it met the damage again, every start could end before the store is set aside.
+func TestACondemnedIndexIsNotOpenedAgain(t *testing.T) {
+	dir, _ := usedStore(t)
+	must(t, os.WriteFile(filepath.Join(dir, storeDir, condemnedName), nil, 0o600))
+	before := readTree(t, dir)
+	if _, err := openReal(dir, smallSegments); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("Open gives %v", err)
+	}
+	if !maps.EqualFunc(before, readTree(t, dir), bytes.Equal) {
+		t.Error("the files have changed")
+	}
 }

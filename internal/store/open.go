@@ -32,6 +32,14 @@ func condemn(d disk.FS, cause error, log *slog.Logger) {
 	}
 }
 
+func checkNotCondemned(d disk.FS) error {
+	names, err := d.List()
+	if slices.Contains(names, condemnedName) {
+		return fmt.Errorf("%w: the last run found the index damaged", ErrCorrupt)
+	}
+	return err
+}
+
 // Open recovers a store, or makes one on an empty disk, and begins a new epoch.
 // It fails with ErrCorrupt if anything that had been synced, other than file bytes, is damaged or missing.
 func Open(o Options) (*Store, error) {
@@ -64,12 +72,12 @@ func (s *Store) recover(tuning Tuning) error {
 	}
 	s.tuning = tuning.withDefaults(capacity)
 	s.index = newRowCache(s.index, s.tuning.cachedRows())
+	if err := checkNotCondemned(s.disk); err != nil {
+		return err
+	}
 	names, err := s.disk.List()
 	if err != nil {
 		return err
-	}
-	if slices.Contains(names, condemnedName) {
-		return fmt.Errorf("%w: the last run found the index damaged", ErrCorrupt)
 	}
 	s.space = &space{disk: s.disk, log: s.log, tuning: s.tuning}
 	s.view.Store(&view{voids: new(btree.Map[record.BucketID, []void])})
