@@ -3,14 +3,12 @@
 package sim_test
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -83,18 +81,15 @@ func must(t *testing.T, err error) {
 
 // TestMutantsApply takes a moment. Run it after changing the product.
 func TestMutantsApply(t *testing.T) {
-	for _, m := range slices.Concat(mutants(), redeployMutants(), downloadMutants()) {
+	for _, m := range mutants() {
 		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
 	}
 }
 
 func TestMutantsAreCaught(t *testing.T) {
 	caught, slots := regexp.MustCompile(`seed (\d+): (.*)`), make(chan struct{}, atOnce)
-	for _, m := range slices.Concat(mutants(), redeployMutants(), downloadMutants()) {
+	for _, m := range mutants() {
 		t.Run(m.name, func(t *testing.T) {
-			if m.seeds = cmp.Or(m.seeds, flags.survivors); m.seeds == survives {
-				t.Skip("a known survivor")
-			}
 			t.Parallel()
 			slots <- struct{}{}
 			defer func() { <-slots }()

@@ -44,6 +44,10 @@ func scriptedMutants() []scriptedMutant {
 		{"owner-merges-a-planned-owner", "sim", "TestAnOwnerTakesNothingFromAPlannedOwner", "has .*Live:true",
 			one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
 
+		{"proof-outlives-a-boot", "sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/lend.go", " || bootedSince(r.config, id, w)", "")},
+		{"loan-ignores-its-lender", "sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
+			one("handover/duty.go", " && !d.loan", "")},
+
 		{"serve-before-pull", "owner", "TestARestartedOwnerCountsOnlyForLaterWindowsAndPullsFirst", "got ok .*want not ready",
 			one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
 		{"cursor-survives-rollback", "owner", "TestACursorIsVoidOnceARolledBackLogHasGrownPastIt", "the scan showed",

@@ -12,12 +12,11 @@ const (
 	// Budgets, in seeds. A hunt ends at its first catch, so a large budget costs nothing unless the mutant gets away.
 	usual = 15_000
 	rare  = 100_000
-	// survives marks a mutant that the simulation does not catch, or too rarely to rely on. -survivors hunts those.
-	survives = 0
 )
 
 func mutants() []mutant {
-	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants())
+	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
+		redeployMutants(), downloadMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }
@@ -66,13 +65,9 @@ func requestMutants() []mutant {
 			one("coord/upload.go", "c.durableIn == here || c.sending != nil && c.sendingTo == here", "c.durableIn != (place{}) || c.sending != nil"),
 			one("coord/upload.go", "if c.durableIn != here {", "if c.durableIn == (place{}) {"))},
 		{"no-write-back", safety, usual, one("coord/read.go", "if confirmed {", "if confirmed || !r.displace && !t.contested() {")},
-		{"write-back-record-only", safety, survives, one("coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
-		{"confirmed-by-any-window", safety, survives, one("coord/read.go", "t.confirmed(r.window)\n",
-			"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
 		{"new-version-on-redirect", safety, usual, one("coord/write.go", "if w.pinned {", "if w.Reserved != nil {")},
 		{"no-window-in-version", safety, usual, one("coord/version.go", "Window: o.window.Num, Counter:", "Window: 1, Counter:")},
 		{"no-promise", safety, usual, one("owner/serve.go", "q.Intent == wire.Promise {", "false {")},
-		{"promises-not-pulled", safety, survives, one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 		{"read-ignores-promise", safety, usual, one("coord/query.go", "return t.promise.Above(t.winner.Version)", "return false")},
 		{"fail-without-commit", safety, usual, one("coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
 		{"abandoned-write-goes-on", "abandoned", usual, one("coord/write.go", "w.Abandoned != nil &&", "false &&")},
@@ -103,20 +98,12 @@ func forgettingMutants() []mutant {
 			one("store/litter.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
 			one("store/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
 		{"sweep-ignores-tag", safety, usual, one("reclaim/judge.go", "b.Tag >= floor || ", "")},
-		{"sweep-unconfirmed", safety, survives, one("reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
-		{"superseded-by-a-lone-record", safety, survives, one("reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
-			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},
-		{"drop-by-version", safety, survives, slices.Concat(
-			one("reclaim/judge.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
-			one("reclaim/judge.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
 		{"no-retag", safety, usual, slices.Concat(
 			one("store/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
 			one("store/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
 		{"complete-no-merge", safety, usual, one("handover/collect.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
 		{"complete-no-bytes", safety, usual, one("handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
-		{"no-barrier", safety, survives, one("handover/duty.go", "r.AllPulled == w.Num && ", "")},
 		{"scan-ahead-of-the-floor", safety, rare, one("owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
-		{"owner-merges-a-planned-owner", safety, survives, one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
 		{"forgotten-merged-back", liveness, usual, one("owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
@@ -129,11 +116,8 @@ func restartMutants() []mutant {
 			one("owner/admit.go", "return v.pulled == 0 &&", "return false &&"))},
 		{"vouch-blindly", safety, usual, one("config/apply.go", "s.Lost = e.Version", "")},
 		{"no-witnesses", "restart", usual, one("server/boot.go", "intact = false", "")},
-		{"serve-before-pull", safety, survives, one("owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
-		{"cursor-survives-rollback", safety, survives, one("owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
 		{"full-disk-stops-scans", liveness, usual, one("handover/collect.go", "errors.Is(err, store.ErrFull) &&", "false &&")},
 		{"full-disk-stops-the-server", "restart", usual, one("store/seglog/writer.go", `return fmt.Errorf("%w: %w", ErrNoRoom, err)`, `return fmt.Errorf("%w", err)`)},
-		{"rotten-lone-body-stays", liveness, survives, one("handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
 		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},
 	}
@@ -144,7 +128,6 @@ func multipartMutants() []mutant {
 	return []mutant{
 		{"abort-ignores-the-claim", safety, usual, one("coord/multipart.go", `return state.Meta.ETag != ""`, "return false")},
 		{"complete-outlives-its-upload", safety, usual, one("coord/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
-		{"claim-released-under-a-rival", safety, survives, one("coord/complete.go", "case held.alone:", "default:")},
 		{"tidy-ignores-the-manifest", safety, usual, one("coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("coord/tidy.go", "if state.Live {", "if false {")},
 		{"resent-part-may-lose", safety, usual, one("coord/multipart.go", "w.counter = max(w.counter, p.Origin.Counter)", "")},

@@ -146,6 +146,7 @@ const (
 	Abandoned Check = "abandoned" // no new version is sent for a client that has gone
 	Restart   Check = "restart"   // an intact disk opens with all that it showed, and a lost one is noticed
 	Drained   Check = "drained"   // no route needs a server whose drain has returned
+	Stopped   Check = "stopped"   // a redeploy stops only servers that are cleared, and that no request consults
 	Access    Check = "access"    // a key reaches its own buckets and no others, until it is revoked
 	Usage     Check = "usage"     // a calm bucket's count is exact
 	Quota     Check = "quota"     // a calm bucket takes what fits, and passes its quota by no more than the margin

@@ -28,7 +28,6 @@ const (
 
 type options struct {
 	first, seeds, replay uint64
-	survivors            int
 	failures             int
 	checks               string
 }
@@ -41,7 +40,6 @@ func TestMain(m *testing.M) {
 	flag.Uint64Var(&flags.seeds, "seeds", 400, "how many seeds TestSeeds runs")
 	flag.IntVar(&flags.failures, "failures", 1, "how many failing seeds end TestSeeds")
 	flag.StringVar(&flags.checks, "checks", "", "if set, TestSeeds heeds only these checks, such as value,bytes")
-	flag.IntVar(&flags.survivors, "survivors", 0, "how many seeds TestMutantsAreCaught spends on each known survivor")
 	flag.Uint64Var(&flags.replay, "seed", 0, "the seed that TestReplay traces")
 	// A run allocates fast and keeps little, so by default most of the time goes on collecting a tiny heap.
 	debug.SetGCPercent(800)
@@ -76,7 +74,7 @@ func (b *batch) add(seed uint64, r sim.Result) bool {
 	return len(b.failed) < flags.failures
 }
 
-// simulation is sim.Run or sim.RunTeams.
+// simulation is sim.Run or one of its variants.
 type simulation func(seed uint64, trace io.Writer) sim.Result
 
 func TestSeeds(t *testing.T) { runSeeds(t, sim.Run, flags.seeds, sim.Expected(), "TestReplay") }
