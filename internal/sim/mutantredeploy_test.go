@@ -8,7 +8,6 @@ func redeployMutants() []mutant {
 		{"redeploy-stops-unproven", safety, 3000, one("control/lend.go", "case !r.stillProves(route, proven[route.ID], batch):", "case false:")},
 		{"redeploy-proof-without-bytes", safety, 3000, one("admin/prove.go", "logs, wire.HasBytes)", "logs, wire.HasRecords)")},
 		{"redeploy-proof-by-one-owner", safety, 3000, one("admin/prove.go", "holders[i] >= config.Quorum", "holders[i] >= 1")},
-		{"redeploy-proof-ignores-logs", safety, 3000, one("handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
 		{"redeploy-hands-back-too-soon", safety + ",stopped", 3000, one("config/redeploy.go", " || t.Stage == Stopping", "")},
 	}
 }

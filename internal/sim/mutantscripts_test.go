@@ -45,6 +45,7 @@ func scriptedMutants() []scriptedMutant {
 			one("handover/duty.go", "return d.stage != pulling &&", "return false &&")},
 
 		{"proof-outlives-a-boot", "sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/lend.go", " || bootedSince(r.config, id, w)", "")},
+		{"proof-ignores-the-logs", "sim", "TestAProofCoversALoneRecord", "bytes: ", one("handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
 		{"loan-ignores-its-lender", "sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
 			one("handover/duty.go", " && !d.loan", "")},
 

@@ -65,3 +65,25 @@ func TestAProofEndsWithItsOwnersBoot(t *testing.T) {
 	r.finish()
 	s.failOnBreach()
 }
+
+// One owner has a lone record that the other's pull missed. Repair spreads it, and then its bytes are needed twice.
+func TestAProofCoversALoneRecord(t *testing.T) {
+	s := newScript(t)
+	_, b, c := s.owners()
+	s.block(stages().to(b))
+	noBytes := s.block(fetches())
+	unread := s.block(scans().to(c))
+	lone := s.putLone(c, false)
+
+	r := &redeployer{sim: s.sim, began: s.config.Version, holdFrom: 1}
+	r.start()
+	s.wait(aWhile)
+	unread()
+	s.until("spreading the record", func() bool { return s.valueOf(s.shows(b)) == lone.Value })
+	s.wait(aWhile)
+
+	noBytes()
+	r.holdFrom = 0
+	r.finish()
+	s.failOnBreach()
+}
