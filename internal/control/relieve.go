@@ -2,13 +2,9 @@ package control
 
 import (
 	"slices"
-	"time"
 
 	"baton.example/baton/internal/config"
 )
-
-// relieveAfter is how long a full server's fellow owner must be down before their routes move. A restart takes less.
-const relieveAfter = 5 * time.Second
 
 // relieveFull hands the places of full owners to servers with room, in the routes that cannot store new files.
 // Waiting for replace-after would refuse their writes for that long, and two full owners would refuse them for good.
@@ -17,7 +13,7 @@ func (d *draft) relieveFull() {
 	alive := func(id config.ServerID) bool { return d.health[id] == up }
 	full := func(id config.ServerID) bool { return alive(id) && d.disks()[id].Full() }
 	stuck := d.outOfRoom(full)
-	if len(stuck) == 0 || d.awaitSizes() != nil {
+	if len(stuck) == 0 || d.config.Settings.ReplaceRoutes == 0 || d.awaitSizes() != nil {
 		return
 	}
 	p := d.placement()
@@ -39,16 +35,14 @@ func (d *draft) relieveFull() {
 	}
 }
 
-// outOfRoom returns the routes that have a full owner, and another that is full too or has been down for a while.
+// outOfRoom returns the routes that have a full owner, and another that is full too or down.
 func (d *draft) outOfRoom(full func(config.ServerID) bool) routeSet {
 	stuck := routeSet{}
 	for s := range d.config.Servers() {
 		if !full(s.ID) {
 			continue
 		}
-		useless := func(id config.ServerID) bool {
-			return id != s.ID && (full(id) || d.health[id] == down && d.elapsed-d.term.servers[id].downSince >= relieveAfter)
-		}
+		useless := func(id config.ServerID) bool { return id != s.ID && (full(id) || d.health[id] == down) }
 		for route := range d.term.servers[s.ID].routes {
 			if owners := d.config.Route(route).Last().Owners; owners.Has(s.ID) && slices.ContainsFunc(owners[:], useless) {
 				stuck[route] = struct{}{}

@@ -7,6 +7,8 @@ import (
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/owner"
 	"baton.example/baton/internal/peers"
+	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/store"
 	"baton.example/baton/internal/wire"
 )
 
@@ -21,6 +23,9 @@ func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
 		missing, err := h.Store.Missing(req.Key, b)
 		for ; err == nil && len(missing) > 0 && budget > 0; missing, budget = missing[1:], budget-1 {
 			err = h.copyChunk(req.Key, b, missing[0], holders, config.Owners{})
+		}
+		if errors.Is(err, store.ErrFull) && h.wantsBlob(req.Key, b) {
+			continue
 		}
 		if err != nil && !errors.Is(err, peers.ErrNoHolder) {
 			return owner.Failure(err)
@@ -40,4 +45,12 @@ func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
 		}
 	}
 	return reply
+}
+
+// wantsBlob reports whether this server's own record names a blob. A full server need not fetch such a blob for the
+// record to be committed again: its bytes were on two servers when it was first sent, and the want that it has left
+// here keeps the floor, and so those servers, in place.
+func (h *Handover) wantsBlob(k record.Key, b record.Blob) bool {
+	e, err := h.Store.Get(k, false)
+	return err == nil && slices.Contains(e.Record.Blobs, b)
 }

@@ -57,6 +57,15 @@ func (o *Owner) current(u wire.Under) *holding {
 
 // Merge queues entries that a scan under u has brought. It returns nil if they must be discarded.
 func (o *Owner) Merge(u wire.Under, entries []record.Entry) *store.Ticket {
+	return o.merge(u, entries, false)
+}
+
+// MergeEssential is a Merge that may use the reserve of a full disk.
+func (o *Owner) MergeEssential(u wire.Under, entries []record.Entry) *store.Ticket {
+	return o.merge(u, entries, true)
+}
+
+func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *store.Ticket {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	h := o.current(u)
@@ -77,7 +86,7 @@ func (o *Owner) Merge(u wire.Under, entries []record.Entry) *store.Ticket {
 			kept = append(kept, e)
 		}
 	}
-	return o.Store.Submit(store.Batch{Merge: kept})
+	return o.Store.Submit(store.Batch{Merge: kept, Essential: essential})
 }
 
 // Advance moves a cursor, once all that it stands for is synced here. It reports false if the scan must be discarded.

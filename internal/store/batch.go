@@ -22,6 +22,8 @@ type Batch struct {
 	Merge []record.Entry
 	// Commit is a merge of a record that is refused if its version is below the key's promise.
 	Commit *record.Entry
+	// Essential lets the batch use the reserve, all but its last segment. It is for what reads wait on, never for new files.
+	Essential bool
 }
 
 // Value is a named piece of state that the layers above keep here, in one order with the records.
@@ -31,8 +33,8 @@ type Value struct {
 }
 
 // Submit queues a batch and never blocks, so a caller can order it under a lock of its own.
-// Only a batch that carries inline bodies (ErrFull, ErrBusy) or a malformed record can be turned away. Any other
-// failure is fatal. What the batch's entries and values point to must not change afterwards.
+// Only a batch that is essential or carries inline bodies (ErrFull, ErrBusy), or has a malformed record, can be
+// turned away. Any other failure is fatal. What the batch's entries and values point to must not change afterwards.
 func (s *Store) Submit(b Batch) *Ticket {
 	if len(b.Void)+len(b.Values)+len(b.Merge) == 0 && b.Commit == nil {
 		return s.lanes[journalLane].submit(&write{barrier: true})
@@ -54,7 +56,8 @@ func (s *Store) Submit(b Batch) *Ticket {
 			return finished(err)
 		}
 	}
-	if w.optional = w.frame.DataLen > 0; w.optional && s.space.refusesInline() {
+	w.optional = w.frame.DataLen > 0 && !b.Essential
+	if w.optional && s.space.refusesInline() || b.Essential && s.space.refusesEssential() {
 		return finished(ErrFull)
 	}
 	return s.journal(w)

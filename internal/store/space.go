@@ -30,6 +30,7 @@ type space struct {
 	logBytes   atomic.Int64 // in all segments
 	unmeasured atomic.Int64 // written since the last measurement
 	copied     atomic.Int64 // by compaction, since segments were last unlinked
+	ballast    atomic.Int64 // its size if it was there at the last measurement that found the reserve in use
 	closing    atomic.Bool
 
 	mu      sync.Mutex
@@ -49,6 +50,11 @@ func (s *Store) Full() bool { return s.Room() <= 0 }
 func (s *Store) Room() int64 { return s.space.offered() - s.tuning.Reserve }
 
 func (p *space) refusesInline() bool { return p.offered() < p.tuning.Reserve-p.tuning.Reserve/4 }
+
+// refusesEssential keeps one segment for fences, promises and deletes. The ballast goes when it is needed, so it counts.
+func (p *space) refusesEssential() bool {
+	return p.room()+p.ballast.Load() < p.tuning.SegmentSize && p.refusesInline()
+}
 
 // room returns what will be free once the queued writes are on disk.
 func (p *space) room() int64 { return p.free.Load() - p.unmeasured.Load() - p.queued.Load() }
@@ -78,6 +84,9 @@ func (p *space) measure() {
 		p.log.Error("cannot measure the free space", "error", err)
 		return
 	}
+	if free < p.tuning.Reserve {
+		p.ballast.Store(p.findBallast())
+	}
 	p.free.Store(free)
 	if free < p.tuning.Reserve && !p.wasFull {
 		p.log.Warn("the disk is full: refusing file bytes", "free", free, "reserve", p.tuning.Reserve)
@@ -88,9 +97,20 @@ func (p *space) measure() {
 	}
 }
 
+// findBallast returns the ballast's size, or 0 if it has been given up.
+func (p *space) findBallast() int64 {
+	f, err := p.disk.Open(ballastName)
+	if err != nil || f.Close() != nil {
+		return 0
+	}
+	return p.ballastSize()
+}
+
+func (p *space) ballastSize() int64 { return 2 * p.tuning.SegmentSize }
+
 // keepBallast makes the ballast if it is missing and there is room to spare.
 func (p *space) keepBallast() error {
-	size := 2 * p.tuning.SegmentSize
+	size := p.ballastSize()
 	if p.room() < p.tuning.Reserve+size {
 		return nil
 	}

@@ -139,3 +139,28 @@ func TestOverwritesStayWithinBounds(t *testing.T) {
 		})
 	}
 }
+
+func TestEssentialBatchesUseTheReserveAndLeaveRoomForDeletes(t *testing.T) {
+	r := started(t, 1)
+	files := r.fill(40, 500)
+	r.idle(time.Second)
+	r.mem.SetCapacity(r.diskUse() + r.tuning.Reserve/2)
+	r.idle(2 * packInterval)
+	submit := func(n int, essential bool) error {
+		small := record.Record{Version: version(1), Live: true, Size: 1000, Inline: make([]byte, 1000)}
+		return r.wait(r.Submit(Batch{Commit: &record.Entry{Key: key(n), Record: small}, Essential: essential}))
+	}
+	if err := submit(100, false); !errors.Is(err, ErrFull) {
+		t.Fatalf("a new file in the reserve gives %v", err)
+	}
+	taken := 0
+	for taken < 100 && submit(100+taken, true) == nil {
+		taken++
+	}
+	if taken < 10 || taken > 24 {
+		t.Fatalf("16 KiB and the ballast took %d essential batches of 1,000 bytes", taken)
+	}
+	for _, f := range files[:10] {
+		r.must(r.delete(f))
+	}
+}
