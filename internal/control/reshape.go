@@ -32,6 +32,11 @@ func (d *draft) rebalance(order *admin.Rebalance) (*admin.Moved, error) {
 				d.handOver(plan, p.route, d.placement().align(old, keepPlaces(old, p.owners)))
 			}
 		}
+		stuck := slices.IndexFunc(p.all, func(id config.ServerID) bool { return d.disks()[id].Full() && p.load[id] > 0 })
+		if plan.Routes == 0 && stuck >= 0 {
+			return fmt.Errorf("the disk of %s is full, and no route can leave it: add a server with room to its zone, split large buckets, or delete files",
+				d.config.Server(p.all[stuck]).Name)
+		}
 		return nil
 	})
 }

@@ -189,10 +189,12 @@ func TestARebalanceFillsNoDiskAndRelievesAFullOne(t *testing.T) {
 	withCluster(t, 3, Options{}, func(c *cluster) {
 		c.create(100)
 		c.measure(10*mib, 0)
+		c.setDisks(wire.Usage{Used: 400 * mib, Free: mib, Reserved: mib}, 2)
+		_, err := c.admin.Rebalance(admin.Rebalance{})
+		c.refused(err, "the disk of s2 is full")
 		c.boot(4, true) // in the zone of s1
 		c.boot(5, true) // in that of s2
 		c.leaveRoom(110*mib, 4)
-		c.setDisks(wire.Usage{Used: 400 * mib, Free: mib, Reserved: mib}, 2)
 		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
 		if small, full := c.naming(4), c.naming(2); small < 5 || small > 9 || full > 36 {
 			c.Errorf("a server with room for 10 routes got %d, and one with room for 36 kept %d", small, full)
