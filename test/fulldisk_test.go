@@ -8,11 +8,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"baton.example/baton/internal/local"
@@ -122,4 +125,126 @@ func TestSIGTERMEndsAServerWhoseDeviceHasNoRoom(t *testing.T) {
 	if log, err := os.ReadFile(c.Process("s1").Log); !strings.Contains(string(log), "closing takes too long") {
 		t.Errorf("closing was not held up, so nothing was tested: %v\n%s", err, log)
 	}
+}
+
+// squeeze takes a server's free space but for some of its reserve, and returns once the controller knows.
+func (c *cluster) squeeze(victims ...string) (release func()) {
+	c.t.Helper()
+	var hogs []*os.File
+	for _, victim := range victims {
+		hog, err := os.CreateTemp(c.dirOnSmallDisk(victim), "hog")
+		must(c.t, err)
+		must(c.t, os.Remove(hog.Name()))
+		var fs syscall.Statfs_t
+		must(c.t, syscall.Fstatfs(int(hog.Fd()), &fs))
+		must(c.t, syscall.Fallocate(int(hog.Fd()), 0, 0, int64(fs.Bavail)*fs.Bsize-20<<20)) //nolint:gosec // the disk is small
+		hogs = append(hogs, hog)
+	}
+	c.eventually(func() error {
+		for _, s := range c.status().Servers {
+			if slices.Contains(victims, s.Name) && !s.Full {
+				return fmt.Errorf("%s is not known to be full", s.Name)
+			}
+		}
+		return nil
+	})
+	return func() {
+		for _, hog := range hogs {
+			must(c.t, hog.Close())
+		}
+	}
+}
+
+// crumbs are small files that between them take more than a small disk's reserve.
+const (
+	crumbs    = 2500
+	crumbSize = 16 << 10
+)
+
+func crumb(i int) string { return fmt.Sprint("crumb-", i) }
+
+func eachCrumb(t *testing.T, do func(i int) error) {
+	t.Helper()
+	const workers = 8
+	errs := make([]error, workers)
+	var group sync.WaitGroup
+	for w := range workers {
+		group.Go(func() {
+			for i := w; i < crumbs && errs[w] == nil; i += workers {
+				errs[w] = do(i)
+			}
+		})
+	}
+	group.Wait()
+	must(t, errors.Join(errs...))
+}
+
+func (c *cluster) expectCrumbs(server, bucket string) {
+	c.t.Helper()
+	u, listed := c.user(server), 0
+	for pages := s3.NewListObjectsV2Paginator(u.sdk, &s3.ListObjectsV2Input{Bucket: &bucket, Prefix: new("crumb")}); pages.HasMorePages(); {
+		page, err := pages.NextPage(u.ctx)
+		must(c.t, err)
+		listed += len(page.Contents)
+	}
+	if listed != crumbs {
+		c.t.Fatalf("%s lists %d of %d files", server, listed, crumbs)
+	}
+	eachCrumb(c.t, func(i int) error { return u.expect(bucket, crumb(i), content(i, crumbSize)) })
+}
+
+func (c *cluster) fails(line, want string) {
+	c.t.Helper()
+	if _, err := c.typed(line); err == nil || !strings.Contains(err.Error(), want) {
+		c.t.Fatalf("baton %s: got %v, want an error with %q", line, err, want)
+	}
+}
+
+func TestAFullOwnerIsReportedAndServesWhenAnotherCrashes(t *testing.T) {
+	share(t)
+	const bucket = "crumbs"
+	c := startCluster(t, local.Options{Servers: 3, Adjust: onSmallDisk})
+	u := c.user("s3")
+	must(t, u.createBucket(bucket))
+	release := c.squeeze("s1")
+	eachCrumb(t, func(i int) error { return u.put(bucket, crumb(i), content(i, crumbSize)) })
+	c.prints("status", "1 route short of three")
+	c.prints("status", "disks full: [s1]")
+	c.fails("wait --until complete --timeout 3s", "disks full: [s1]")
+
+	must(t, syscall.Kill(c.PID("s2"), syscall.SIGSTOP))
+	c.expectCrumbs("s1", bucket)
+	c.expectCrumbs("s3", bucket)
+	must(t, syscall.Kill(c.PID("s2"), syscall.SIGCONT))
+
+	release()
+	c.prints("wait --until complete", "Every route is complete")
+	c.kill("s2")
+	c.prints("locate "+bucket+" "+crumb(crumbs-1), "s1 s3")
+	c.expectCrumbs("s1", bucket)
+}
+
+func TestRoutesGoOnlyWhereThereIsRoomAndLeaveFullOwners(t *testing.T) {
+	share(t)
+	const bucket = "crumbs"
+	c := startCluster(t, local.Options{Servers: 5, Adjust: onSmallDisk})
+	must(t, c.user("s1").createBucket(bucket))
+	owners := c.owners(bucket)
+	u := c.user(owners[2])
+	eachCrumb(t, func(i int) error { return u.put(bucket, crumb(i), content(i, crumbSize)) })
+
+	release := c.squeeze(c.serversBut(owners...)...)
+	c.fails("move --bucket "+bucket+" --replace 2", "no room")
+	c.fails("drain "+owners[0], "no room")
+	c.prints("split "+bucket, "is complete")
+	c.expectCrumbs(owners[0], bucket)
+	release()
+
+	defer c.squeeze(owners[0])()
+	c.kill(owners[1])
+	c.expectCrumbs(owners[2], bucket)
+	for i := range 8 { // in both halves
+		c.eventually(func() error { return u.put(bucket, fmt.Sprint("new-", i), content(i, crumbSize)) })
+	}
+	c.expectCrumbs(owners[0], bucket)
 }

@@ -8,10 +8,13 @@ import (
 
 // send is the second half of rule 3: it waits for two owners of the window to sync the record.
 // The record's bytes must already be durable on two of them.
-func (o *op) send(r record.Record) error {
+func (o *op) send(r record.Record) error { return o.sendCommit(&wire.Commit{Record: r}) }
+
+// sendCommit fills in where the commit belongs, and sends it.
+func (o *op) sendCommit(c *wire.Commit) error {
 	window := o.window
-	r.Stamp = window.Num
-	return o.broadcast(wire.Request{Commit: &wire.Commit{Under: o.under(), Key: o.key, Record: r}}).
+	c.Under, c.Key, c.Record.Stamp = o.under(), o.key, window.Num
+	return o.broadcast(wire.Request{Commit: c}).
 		quorum(func(id config.ServerID, reply *wire.Reply) bool { return window.Counts(id, reply.Since) })
 }
 
@@ -43,5 +46,5 @@ func (o *op) recommit(r record.Record) error {
 	if err := o.hold(r.Blobs, o.holders()); err != nil {
 		return err
 	}
-	return o.send(r)
+	return o.sendCommit(&wire.Commit{Record: r, WriteBack: true})
 }

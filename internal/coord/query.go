@@ -69,13 +69,14 @@ func (o *op) consult(request func(spare, best bool) wire.Request, take func(conf
 		}
 		voters = append(slices.DeleteFunc(voters, func(v config.Voter) bool { return v.Server == id }), voter)
 		take(voter, r)
-		switch {
-		case config.Covered(windows, voters):
-			return done()
-		case counted < owned:
-			return useless // it may be vouched for
+		v := needMore
+		if config.Covered(windows, voters) {
+			v = done()
 		}
-		return needMore
+		if v == needMore && (counted < owned || r.NoRoom) {
+			return useless // it may be vouched for, or find room
+		}
+		return v
 	})
 }
 
@@ -119,7 +120,7 @@ type question struct {
 func (o *op) query(q question) (*tally, error) {
 	under, key, window := o.under(), o.key, o.window
 	t := &tally{holders: make([]config.Voter, 0, 3)}
-	var full []config.ServerID
+	var room roomTally
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
 		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version}}
@@ -127,16 +128,17 @@ func (o *op) query(q question) (*tally, error) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.add(voter, &r.Entries[0])
 		t.proposed = max(t.proposed, r.Proposed)
-		if r.NoRoom && window.Owners.Has(voter.Server) && !slices.Contains(full, voter.Server) {
-			full = append(full, voter.Server)
-		}
+		room.add(window, voter.Server, !r.NoRoom)
 	}, func() verdict {
-		if q.confirm && !t.confirmed(window) || q.room && len(full) == 1 {
+		switch {
+		case q.room && room.inDoubt():
+			return needMore // a write that only one owner took would have no clear outcome
+		case q.confirm && !t.confirmed(window):
 			return wouldLike
 		}
 		return enough
 	})
-	if err == nil && q.room && len(full) >= config.Quorum {
+	if err == nil && q.room && room.lacking() {
 		err = ErrFull
 	}
 	o.counter = max(o.counter, t.counter())

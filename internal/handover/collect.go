@@ -160,43 +160,67 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 }
 
 // mergeAll syncs the entries of the routes at some places in the page. One route's trouble leaves the others alone.
-// If a route's inline bodies do not fit, the rest still goes in: its tombstones are what will make room.
 func (h *Handover) mergeAll(p *page, places []int, entries [][]record.Entry) error {
 	tickets := make([]*store.Ticket, len(places))
 	for n, i := range places {
 		if len(entries[i]) == 0 {
 			continue
 		}
-		if tickets[n] = h.merge(p.links[i].duty, entries[i]); tickets[n] == nil {
+		if tickets[n] = h.merge(p.links[i].duty, entries[i], false); tickets[n] == nil {
 			p.verdicts[i].Status = wire.NotReady
 		}
 	}
-	var again []int
 	for n, i := range places {
 		if tickets[n] == nil {
 			continue
 		}
 		err := tickets[n].Wait()
 		if errors.Is(err, store.ErrFull) && slices.ContainsFunc(entries[i], hasBody) {
-			p.links[i].cramped, entries[i], again = true, slices.DeleteFunc(entries[i], hasBody), append(again, i)
-		} else if err != nil {
+			err = h.mergeWhenFull(p, i, entries[i])
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if len(again) == 0 {
-		return nil
+	return nil
+}
+
+// mergeWhenFull merges a route's entries without the bodies that two other servers hold. The few others go into the
+// reserve in a pull, which must end, and otherwise wait. Once the reserve is spent, only entries that came without
+// a body go in: the tombstones among them are what will make room.
+func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
+	l := p.links[i]
+	merge := func(entries []record.Entry, essential bool) error {
+		ticket := h.merge(l.duty, entries, essential)
+		if ticket == nil {
+			p.verdicts[i].Status = wire.NotReady
+			return nil
+		}
+		return ticket.Wait()
 	}
-	return h.mergeAll(p, again, entries)
+	light := slices.Clone(entries)
+	h.dropSharedBodies(p.config.Route(l.duty.under.Route), p.source.id, light)
+	if !p.request.Pull && slices.ContainsFunc(light, hasBody) {
+		l.cramped, light = true, slices.DeleteFunc(light, hasBody)
+	}
+	if err := merge(light, true); !errors.Is(err, store.ErrFull) {
+		return err
+	}
+	l.cramped = true
+	return merge(slices.DeleteFunc(entries, hasBody), false)
 }
 
 func hasBody(e record.Entry) bool { return len(e.Record.Inline) > 0 }
 
 // merge queues entries unless their duty has ended. The lock keeps a pull from ending in between.
-func (h *Handover) merge(d *duty, entries []record.Entry) *store.Ticket {
+func (h *Handover) merge(d *duty, entries []record.Entry, essential bool) *store.Ticket {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if d.ended {
 		return nil
+	}
+	if essential {
+		return h.Owner.MergeEssential(d.under, entries)
 	}
 	return h.Owner.Merge(d.under, entries)
 }

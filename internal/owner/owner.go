@@ -32,6 +32,9 @@ type Options struct {
 	// Fenced is told when a route's fence rises, and Progressed when there is something to report. Neither may block.
 	Fenced     func(config.RouteID)
 	Progressed func()
+	// BorrowBodies fills in the inline bodies that entries lack from other servers. It reports whether every one that
+	// is still lacking has been overwritten on a fellow owner.
+	BorrowBodies func([]record.Entry) bool
 }
 
 // Owner is safe for concurrent use.

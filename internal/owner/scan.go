@@ -185,7 +185,10 @@ func (s *scan) fail(k record.Key) {
 	}
 }
 
-// Collect answers with the whole entries of keys that a scan showed.
+func lacksBody(e record.Entry) bool { return e.Record.LacksInline() }
+
+// Collect answers with the whole entries of keys that a scan showed. Asked under no route, it shows what this server
+// itself holds of them, and borrows no body.
 func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 	s, err := o.begin(req.Routes, follow)
 	if err != nil {
@@ -194,12 +197,21 @@ func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 	var entries []record.Entry
 	for size := 0; len(entries) < len(req.Keys) && size < o.Page*bytesPerKey; {
 		e, err := o.Store.Get(req.Keys[len(entries)], true)
-		if errors.Is(err, store.ErrCorrupt) {
-			s.fail(e.Key) // only its own route has to wait for the body to be healed
-		} else if err != nil {
+		if err != nil && (!errors.Is(err, store.ErrCorrupt) || !e.Record.LacksInline()) {
 			return Failure(err)
 		}
 		entries, size = append(entries, e), size+e.Msgsize()
+		if e.Record.LacksInline() {
+			size += int(e.Record.Size)
+		}
+	}
+	if len(req.Routes) > 0 && slices.ContainsFunc(entries, lacksBody) {
+		o.BorrowBodies(entries)
+	}
+	for _, e := range entries {
+		if lacksBody(e) {
+			s.fail(e.Key) // only its own route has to wait for the body to be healed
+		}
 	}
 	reply := s.end()
 	reply.Entries = entries

@@ -30,6 +30,10 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 		if q.Intent != wire.Look && e.Record.Version.Write == q.Version.Write {
 			o.committed(q.Under.Route, q.Key, e.Record.Version) // the commit has overtaken this query
 		}
+		// An overwritten record may go without its body, since the fellow owner's will win.
+		if errors.Is(err, store.ErrCorrupt) && e.Record.LacksInline() && o.BorrowBodies(reply.Entries) {
+			return nil
+		}
 		return err
 	})
 }
@@ -56,7 +60,7 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
-		return &store.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}}
+		return &store.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}, Essential: c.WriteBack}
 	})
 	if err != nil {
 		return Failure(err)

@@ -765,8 +765,8 @@ func (z *Collect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Under.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Under")
@@ -782,6 +782,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Record")
 		return
 	}
+	o = msgp.AppendBool(o, z.WriteBack)
 	return
 }
 
@@ -818,6 +819,14 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WriteBack, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteBack")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -832,7 +841,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + z.Record.Msgsize()
+	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + z.Record.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -4068,21 +4077,9 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Commit == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// array header, size 3
-				o = append(o, 0x93)
-				o, err = z.Commit.Under.MarshalMsg(o)
+				o, err = z.Commit.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Commit", "Under")
-					return
-				}
-				o, err = z.Commit.Key.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Commit", "Key")
-					return
-				}
-				o, err = z.Commit.Record.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Commit", "Record")
+					err = msgp.WrapError(err, "Commit")
 					return
 				}
 			}
@@ -4501,44 +4498,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Commit == nil {
 					z.Commit = new(Commit)
 				}
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Commit.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Commit")
 					return
-				}
-				for zb0002 > 0 {
-					bts, err = z.Commit.Under.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Commit", "Under")
-						return
-					}
-					if zb0002--; zb0002 == 0 {
-						break
-					}
-					bts, err = z.Commit.Key.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Commit", "Key")
-						return
-					}
-					if zb0002--; zb0002 == 0 {
-						break
-					}
-					bts, err = z.Commit.Record.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Commit", "Record")
-						return
-					}
-					if zb0002--; zb0002 == 0 {
-						break
-					}
-					for ; zb0002 > 0; zb0002-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
 				}
 			}
 		case "l":
@@ -4603,18 +4566,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Withdraw == nil {
 					z.Withdraw = new(Withdraw)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Withdraw")
 					return
 				}
-				if zb0003 > zf88ce922limitMaps {
+				if zb0002 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0002 > 0 {
+					zb0002--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Withdraw")
@@ -4653,18 +4616,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Release == nil {
 					z.Release = new(Release)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Release")
 					return
 				}
-				if zb0004 > zf88ce922limitMaps {
+				if zb0003 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0003 > 0 {
+					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Release")
@@ -4754,18 +4717,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Ping == nil {
 					z.Ping = new(Ping)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Ping")
 					return
 				}
-				if zb0005 > zf88ce922limitMaps {
+				if zb0004 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Ping")
@@ -4815,18 +4778,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Measure == nil {
 					z.Measure = new(Measure)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Measure")
 					return
 				}
-				if zb0006 > zf88ce922limitMaps {
+				if zb0005 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Measure")
@@ -4834,20 +4797,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Buckets":
-						var zb0007 uint32
-						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0006 uint32
+						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Measure", "Buckets")
 							return
 						}
-						if zb0007 > zf88ce922limitArrays {
+						if zb0006 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Measure.Buckets) >= int(zb0007) {
-							z.Measure.Buckets = (z.Measure.Buckets)[:zb0007]
+						if cap(z.Measure.Buckets) >= int(zb0006) {
+							z.Measure.Buckets = (z.Measure.Buckets)[:zb0006]
 						} else {
-							z.Measure.Buckets = make([]record.BucketID, zb0007)
+							z.Measure.Buckets = make([]record.BucketID, zb0006)
 						}
 						for za0001 := range z.Measure.Buckets {
 							bts, err = z.Measure.Buckets[za0001].UnmarshalMsg(bts)
@@ -4876,18 +4839,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Tally == nil {
 					z.Tally = new(Tally)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tally")
 					return
 				}
-				if zb0008 > zf88ce922limitMaps {
+				if zb0007 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Tally")
@@ -4960,18 +4923,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AskTime == nil {
 					z.AskTime = new(AskTime)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AskTime")
 					return
 				}
-				if zb0009 > zf88ce922limitMaps {
+				if zb0008 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AskTime")
@@ -4998,18 +4961,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0009 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -5054,18 +5017,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -5098,18 +5061,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -5182,18 +5145,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -5220,18 +5183,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -5283,7 +5246,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Commit == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Commit.Under.Msgsize() + z.Commit.Key.Msgsize() + z.Commit.Record.Msgsize()
+		s += z.Commit.Msgsize()
 	}
 	s += 2
 	if z.List == nil {

@@ -52,6 +52,8 @@ type Commit struct {
 	Under  Under
 	Key    record.Key
 	Record record.Record
+	// WriteBack says that the record is no new file: a query has shown it. So a full disk takes it too.
+	WriteBack bool
 }
 
 // Chunk names one chunk of a blob.
