@@ -30,7 +30,7 @@ func run() error {
 	slow := &crowd.Crowd{Bucket: fmt.Sprint("slow-", time.Now().UnixNano())}
 	flag.IntVar(&slow.Uploaders, "uploads", 5000, "the slow uploads at any moment")
 	flag.IntVar(&slow.Downloaders, "downloads", 5000, "the slow downloads at any moment")
-	flag.IntVar(&slow.Rate, "rate", 50_000, "each one's bytes a second")
+	flag.IntVar(&slow.Rate, "rate", 50_000, "each one's bytes a second; less for a file that would take under 5 s")
 	flag.DurationVar(&slow.Ramp, "ramp", 20*time.Second, "the time over which they start")
 	sizes := flag.String("sizes", "10000,300000,4000000", "their files' bytes; each client takes the next")
 	duration := flag.Duration("duration", 30*time.Second, "how long the quick calls are timed, before and among them")

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// lookEvery is how often a request that has a body to move is checked for a slow client.
-const lookEvery = 20 * time.Millisecond
+// lookAfter is how long a request may wait for its client and keep its turn.
+const lookAfter = 5 * time.Millisecond
 
 // turn gives up a request's turn at the gate once the request is found waiting for its client. Slow clients would
 // otherwise fill the gate, and stretch its idea of how long a request may take.
@@ -14,34 +14,42 @@ type turn struct {
 	q       *request     // nil unless the request has its turn
 	timer   *time.Timer  // nil until the request first waits
 	awaited atomic.Int32 // the poll event that the request is waiting for, or zero
-	over    atomic.Bool
+	armed   atomic.Bool  // the timer is set, or need never be again
 }
 
 // awaitClient and resume go around each call that may block on the socket.
 func (t *turn) awaitClient(event int16) {
 	t.awaited.Store(int32(event))
-	if t.timer == nil && t.q != nil {
-		t.timer = time.AfterFunc(time.Hour, t.look)
-		t.timer.Reset(lookEvery) // look uses the timer, so it must not run before that is set
+	if t.q == nil {
+		return
 	}
+	if t.timer == nil {
+		t.timer = time.AfterFunc(time.Hour, t.look) // look uses the timer, so it must not run before that is set
+	}
+	t.arm()
 }
 
 func (t *turn) resume() { t.awaited.Store(0) }
 
+func (t *turn) arm() {
+	if t.armed.CompareAndSwap(false, true) {
+		t.timer.Reset(lookAfter)
+	}
+}
+
 // look asks the socket, so that a request which is only waiting for a core keeps its turn.
 func (t *turn) look() {
-	if t.over.Load() {
-		return
-	}
 	if event := t.awaited.Load(); event != 0 && !t.q.polls(int16(event)) {
 		t.q.limits.gate.Yield(&t.q.ticket)
 		return
 	}
-	t.timer.Reset(lookEvery)
+	t.armed.Store(false)
+	if t.awaited.Load() != 0 {
+		t.arm()
+	}
 }
 
 func (t *turn) end() {
-	t.over.Store(true)
 	if t.timer != nil {
 		t.timer.Stop()
 	}

@@ -19,8 +19,12 @@ import (
 	"baton.example/baton/internal/sigv4"
 )
 
-// step is how much a slow client moves at a time.
-const step = 8 << 10
+const (
+	// step is how much a slow client moves at a time.
+	step = 8 << 10
+	// leastSeconds slows the transfers of small files further, which would otherwise be over in a moment.
+	leastSeconds = 5
+)
 
 // Crowd is a number of slow clients. Each has a connection of its own and never retries.
 type Crowd struct {
@@ -125,7 +129,7 @@ func (c *Crowd) repeat(ctx context.Context, client int, transfer func(context.Co
 
 func (c *Crowd) upload(ctx context.Context, client int) error {
 	f := c.files[client%len(c.files)]
-	return c.put(ctx, fmt.Sprint("up-", client), f, &trickle{crowd: c, from: bytes.NewReader(f.content)})
+	return c.put(ctx, fmt.Sprint("up-", client), f, c.trickle(bytes.NewReader(f.content), f))
 }
 
 func (c *Crowd) put(ctx context.Context, key string, f file, body io.Reader) error {
@@ -140,7 +144,7 @@ func (c *Crowd) put(ctx context.Context, key string, f file, body io.Reader) err
 func (c *Crowd) download(ctx context.Context, client int) error {
 	i := client % len(c.files)
 	return c.call(ctx, http.MethodGet, fmt.Sprint("down-", i), nil, 0, func(r *http.Response) error {
-		body, buffer := &trickle{crowd: c, from: r.Body}, make([]byte, step)
+		body, buffer := c.trickle(r.Body, c.files[i]), make([]byte, step)
 		for want := c.files[i].content; len(want) > 0; {
 			n, err := io.ReadFull(body, buffer[:min(step, len(want))])
 			if err != nil {
@@ -180,10 +184,15 @@ func (c *Crowd) call(ctx context.Context, method, key string, body io.Reader, si
 	return nil
 }
 
-// trickle reads at the crowd's rate.
+// trickle reads so many bytes a second.
 type trickle struct {
 	crowd *Crowd
 	from  io.Reader
+	rate  int
+}
+
+func (c *Crowd) trickle(from io.Reader, f file) *trickle {
+	return &trickle{c, from, max(min(c.Rate, len(f.content)/leastSeconds), 1)}
 }
 
 func (t *trickle) Read(p []byte) (int, error) {
@@ -191,6 +200,6 @@ func (t *trickle) Read(p []byte) (int, error) {
 		return t.from.Read(p)
 	}
 	n, err := t.from.Read(p[:min(step, len(p))])
-	time.Sleep(time.Duration(n) * time.Second / time.Duration(t.crowd.Rate))
+	time.Sleep(time.Duration(n) * time.Second / time.Duration(t.rate))
 	return n, err
 }
