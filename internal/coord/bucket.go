@@ -61,7 +61,10 @@ func (c *Coordinator) findBucket(name string) (*config.Config, *config.Bucket, e
 // HeadBucket returns nil if the bucket exists. It asks the owners, who would be fenced if it had been deleted,
 // so it needs no control plane.
 func (c *Coordinator) HeadBucket(name string) error {
-	o := c.newOp(name, record.Key{})
+	return c.newOp(name, record.Key{}).headBucket()
+}
+
+func (o *op) headBucket() error {
 	return o.run(func() error {
 		_, err := o.query(question{})
 		return err
@@ -78,7 +81,15 @@ func (c *Coordinator) change(b wire.BucketChange) (*wire.Reply, error) {
 }
 
 // CreateBucket returns once this server can serve the bucket. Any other server finds it when it is first asked.
+// Some clients create their bucket before every upload, so the owners may say that it exists, without the control plane.
 func (c *Coordinator) CreateBucket(name string) error {
+	if c.Feed.Current().BucketNamed(name) != nil {
+		o := c.newOp(name, record.Key{})
+		o.deadline = c.Runtime.Elapsed() + controlPatience
+		if o.headBucket() == nil {
+			return ErrBucketExists
+		}
+	}
 	reply, err := c.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
 	if err == nil && reply.Status == wire.Exists {
 		return ErrBucketExists
@@ -102,6 +113,7 @@ func (c *Coordinator) SetCORS(bucket string, rules []config.CORSRule) error {
 
 // DeleteBucket deletes an empty bucket. It closes the bucket, and lists it under the closed window. That fences
 // the earlier windows, so a write is either seen by the listing or can never be acknowledged.
+// The verdict on the closing then settles the race with requests that have waited too long.
 func (c *Coordinator) DeleteBucket(name string) error {
 	o := c.newOp(name, record.Key{})
 	for !o.expired() {
@@ -124,16 +136,28 @@ func (c *Coordinator) deleteIfEmpty(id record.BucketID) error {
 	if closed.Status != wire.OK {
 		return errAgain
 	}
-	// The controller declares closed windows open at once, so the listing runs under them whatever the clock says.
-	o := c.newOp("", record.Key{Bucket: id})
-	o.closing = true
-	if err := o.checkEmpty(); err != nil {
+	if err := c.condemn(closing{id, closed.Version}); err != nil {
 		// If this is lost, the controller reopens the bucket by itself.
 		_, _ = c.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
 		return err
 	}
 	reply, err := c.change(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
 	if err == nil && reply.Status == wire.Conflict {
+		return errAgain
+	}
+	return err
+}
+
+// condemn returns nil if the closed bucket is empty, and nothing can be written to it under this closing.
+func (c *Coordinator) condemn(cl closing) error {
+	// The controller declares closed windows open at once, so the listing runs under them whatever the clock says.
+	o := c.newOp("", record.Key{Bucket: cl.bucket})
+	o.closing = true
+	if err := o.checkEmpty(); err != nil {
+		return err
+	}
+	verdict, err := c.decideFate(cl, deleteBucket, o.deadline)
+	if err == nil && verdict != deleteBucket {
 		return errAgain
 	}
 	return err

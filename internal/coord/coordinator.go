@@ -122,7 +122,7 @@ func (o *op) route() error {
 		if !o.pinned {
 			o.floor = o.chain.Floor()
 		}
-		if !o.window.Closed || o.closing {
+		if !o.window.Closed || o.closing || o.outlastClosing() {
 			return nil
 		}
 		if o.expired() {

@@ -312,11 +312,7 @@ func (s *sim) recycleBucket() {
 	process := n.process
 	s.on(n, func(co *coord.Coordinator) {
 		env.Sleep(process, wait)
-		began := s.clock()
-		err := co.DeleteBucket(scratchBucket)
-		if s.Logf("%s: delete bucket %s: %v", n.name, scratchBucket, err); err == nil {
-			s.listed(scratchBucket, coord.Selection{}, coord.Page{Last: true}, began)
-		}
+		s.deleteScratch(co)
 	})
 }
 

@@ -77,6 +77,7 @@ const (
 	handedBack     Mark = "plan handed back"
 	windowClosed   Mark = "closed window"
 	bucketReopened Mark = "closed bucket reopened"
+	closedServed   Mark = "closed bucket served without the control plane"
 	bucketDeleted  Mark = "bucket deleted"
 	bucketRemade   Mark = "bucket created again"
 	vouch          Mark = "vouch"
@@ -106,7 +107,7 @@ func Expected() []Mark {
 		redirected, belowMark, belowImplied, belowPromise, writeBack, holdRestaged, partialScan, pagedScan, collected,
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
-		bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
+		closedServed, bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
 		serverDrained, serverReplaced,
 		powerLoss, everythingRestarted, restartedWhileFull,
 		diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,

@@ -68,7 +68,7 @@ var errKnownLimit = errors.New("the controller vouched for a disk whose rollback
 func Run(seed uint64, trace io.Writer) Result {
 	return run(seed, trace, drawProfile, func(s *sim) []func() {
 		if s.isDrill {
-			return []func(){s.begin, world.Pick(s.World, s.drill, s.drill, s.drill, s.restartWhileFull), s.recover}
+			return []func(){s.begin, world.Pick(s.World, s.drill, s.drill, s.drill, s.restartWhileFull, s.deleteWithoutControl), s.recover}
 		}
 		return []func(){s.begin, s.storm, s.outlastOneFault, s.recover}
 	})

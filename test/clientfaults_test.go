@@ -1,0 +1,60 @@
+//go:build awscli
+
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/local"
+)
+
+func (c *cluster) workplace(bucket string) *workplace {
+	must(c.t, c.user("s1").createBucket(bucket))
+	return &workplace{ctx: c.t.Context(), c: c, endpoint: c.Process("s1").Endpoint, bucket: bucket, home: c.t.TempDir()}
+}
+
+// Two of three servers are paused, so the copies outlast boto3's read timeout. It does not retry.
+func TestClientsWaitForALongCopy(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	w, u, body := c.workplace("films"), c.user("s1"), content(1, 100_000)
+	must(t, u.put("films", "a b", body))
+	const script = `
+import boto3, botocore.config, botocore.exceptions, sys
+s3 = boto3.client("s3", config=botocore.config.Config(read_timeout=6, retries={"total_max_attempts": 1}))
+try:
+    outcome = s3.copy_object(Bucket="films", Key="boto3", CopySource="films/" + sys.argv[1])["CopyObjectResult"]["ETag"][0]
+except botocore.exceptions.ClientError as e:
+    outcome = e.response["Error"]["Code"]
+assert outcome == sys.argv[2], outcome`
+	must(t, errors.Join(c.Pause("s2"), c.Pause("s3")))
+	var clients errgroup.Group
+	clients.Go(func() error { return w.run("python3", "-c", script, "a b", `"`) })
+	clients.Go(func() error { return w.run("python3", "-c", script, "missing", "NoSuchKey") })
+	clients.Go(func() error {
+		return w.run("aws", "s3api", "copy-object", "--bucket", "films", "--key", "aws", "--copy-source", "films/a b")
+	})
+	time.Sleep(10 * time.Second)
+	must(t, errors.Join(c.Resume("s2"), c.Resume("s3")))
+	must(t, clients.Wait())
+	must(t, errors.Join(u.expect("films", "boto3", body), u.expect("films", "aws", body)))
+}
+
+// rclone creates the bucket before it uploads.
+func TestRcloneUploadsWithoutTheControlPlane(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	w, body := c.workplace("films"), content(1, 1000)
+	must(t, c.user("s1").put("films", "first", body))
+	file := filepath.Join(t.TempDir(), "cut")
+	must(t, os.WriteFile(file, body, 0o600))
+	c.kill(c.controls()...)
+	must(t, w.run("rclone", "copyto", "--retries", "1", "--low-level-retries", "1", file, ":s3:films/cut"))
+	must(t, c.user("s2").expect("films", "cut", body))
+}
