@@ -83,6 +83,8 @@ type Read struct {
 	// Range, when set, picks the bytes to read once the record is known. It may be called several times.
 	// A length of 0 reads nothing. Without Range only the record is read.
 	Range func(*record.Record) (offset, length int64)
+	// OneChunk, when set, is asked after Range whether there is memory for only the first chunk. Otherwise more are read ahead.
+	OneChunk func() bool
 }
 
 // Listed is one file of a listing. Its record has no body.

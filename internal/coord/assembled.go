@@ -18,19 +18,19 @@ type assembled struct {
 }
 
 // openFile returns a range of a file's bytes, whether they are its own or its parts'.
-func (o *op) openFile(r *record.Record, offset, length int64) (io.WriterTo, error) {
+func (o *op) openFile(r *record.Record, offset, length int64, ahead int) (io.WriterTo, error) {
 	if offset < 0 || length > r.Size-offset {
 		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
 	}
 	if r.Manifest == nil {
-		return o.open(r, offset, length, 1)
+		return o.open(r, offset, length, ahead)
 	}
 	a := &assembled{op: o, upload: record.Upload{File: o.key.Name, ID: r.Manifest.Upload}, parts: r.Manifest.Parts, offset: offset, left: length}
 	part := a.next()
 	if err := part.route(); err != nil {
 		return nil, err
 	}
-	return a, a.openPart(part, 1)
+	return a, a.openPart(part, ahead)
 }
 
 // next moves on to the part that has the next byte, and returns a request for it.

@@ -13,7 +13,7 @@ type PacedBody interface {
 }
 
 // PacedWriter is a writer of a File's Body whose client may be slow. Its Write does not wait long, and keeps the bytes
-// somewhere else if it has to. A body starts with one chunk.
+// somewhere else if it has to.
 type PacedWriter interface {
 	// KeepingUp reports whether the caller may fetch more chunks, up to HeldChunks with those that it has.
 	KeepingUp() bool
@@ -35,6 +35,14 @@ func (b unpacedBody) Next(size int64) ([]byte, error)    { return readBody(b, si
 
 func (unpacedWriter) KeepingUp() bool { return true }
 func (unpacedWriter) CatchUp() error  { return nil }
+
+// ahead returns how many chunks a read asks for at first.
+func (r Read) ahead() int {
+	if r.OneChunk != nil && r.OneChunk() {
+		return 1
+	}
+	return readAhead
+}
 
 func pacedBody(r io.Reader) PacedBody {
 	if paced, ok := r.(PacedBody); ok {

@@ -83,7 +83,7 @@ func (c *Coordinator) Read(req Read) (*File, error) {
 		}
 		if req.Range != nil {
 			if offset, length := req.Range(&file.Record); length > 0 {
-				file.Body, err = r.openFile(&file.Record, offset, length)
+				file.Body, err = r.openFile(&file.Record, offset, length, req.ahead())
 			}
 		}
 		return err

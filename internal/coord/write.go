@@ -3,7 +3,6 @@ package coord
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/record"
@@ -111,14 +110,13 @@ func (w *writer) takeBody() (err error) {
 			return err
 		}
 	}
-	body, digest := w.Body, w.Digest
-	if w.Size <= record.ChunkSize && digest != nil {
-		body, digest = io.TeeReader(body, digest), nil // with no later chunk to read meanwhile, it is digested as it arrives
-	}
 	// A manifest can name only blobs, so no part is inline.
 	if w.Size == 0 || w.Size <= record.InlineLimit && !record.Internal(w.key.Name) {
-		w.value.Inline, err = readBody(body, w.Size)
-	} else if w.bytes, err = w.upload(body, w.Size, digest); err == nil {
+		w.value.Inline, err = readBody(w.Body, w.Size)
+		if w.Digest != nil {
+			w.Digest.Write(w.value.Inline)
+		}
+	} else if w.bytes, err = w.upload(w.Body, w.Size, w.Digest); err == nil {
 		w.value.Blobs = []record.Blob{w.bytes.blob}
 	}
 	if err != nil {

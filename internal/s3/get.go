@@ -19,6 +19,7 @@ type download struct {
 	part       uint16 // if not zero, the part to read, counted from 1 whatever numbers the upload gave
 
 	memory  share
+	unpaid  int64 // the bytes picked beyond those that pick got memory for
 	refusal error // why pick got no memory
 }
 
@@ -46,7 +47,7 @@ func (q *request) getObject() error {
 	}
 	read := coord.Read{Bucket: q.bucket, Key: q.key}
 	if q.r.Method == http.MethodGet {
-		read.Range = d.pick
+		read.Range, read.OneChunk = d.pick, d.oneChunk
 		defer d.memory.release()
 	}
 	file, err := q.Backend.Read(read)
@@ -114,8 +115,12 @@ func (d *download) pick(r *record.Record) (offset, length int64) {
 	if d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.ChunkSize)); d.refusal != nil {
 		return 0, 0
 	}
+	d.unpaid = max(length-record.ChunkSize, 0)
 	return offset, length
 }
+
+// oneChunk takes the memory to read ahead if that means no waiting, and reports true if it has not.
+func (d *download) oneChunk() bool { return !d.memory.tryGrow(d.unpaid) }
 
 func (d *download) send(file *coord.File, overrides []record.Header) error {
 	status, offset, length := d.plan(&file.Record)
