@@ -71,6 +71,9 @@ func (d *draft) createBucket(name string) *wire.Reply {
 	if d.writable(owners) < config.Quorum {
 		return notReady("a new bucket needs two servers that are up and have free space")
 	}
+	if owners, ok = d.spareResting(owners); !ok {
+		return notReady("a new bucket needs three servers besides those that are being redeployed")
+	}
 	d.created[name] = true
 	d.delta.CreateBuckets = append(d.delta.CreateBuckets, config.NewBucket{Name: name, Created: d.now, Owners: owners})
 	return &wire.Reply{}
