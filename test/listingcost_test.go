@@ -28,13 +28,13 @@ type folder struct {
 
 func fileName(i int) string { return fmt.Sprintf("dir/%07d", i) }
 
-func newFolder(b *testing.B, files int) *folder {
+func newFolder(b *testing.B, files int, settings ...string) *folder {
 	const servers = 6
 	f := &folder{b: b, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
 	port, release, err := local.FreePorts(local.PortsFor(servers))
 	f.must(err)
 	b.Cleanup(release)
-	f.Running, err = local.Start(b.Context(), local.Options{Binary: binary, Dir: b.TempDir(), Port: port, Servers: servers})
+	f.Running, err = local.Start(b.Context(), local.Options{Binary: binary, Dir: b.TempDir(), Port: port, Servers: servers, Settings: settings})
 	f.must(err)
 	b.Cleanup(f.Stop)
 	var hangUp func()
@@ -101,7 +101,7 @@ func (f *folder) delete(names []string) error {
 }
 
 func BenchmarkListingASplitBucket(b *testing.B) {
-	f := newFolder(b, 100_000)
+	f := newFolder(b, 100_000, "split-ops=0")
 	for routes := 1; routes <= 256; routes *= 2 {
 		if routes > 1 {
 			_, err := f.operator.Split(admin.Split{Bucket: "files"})

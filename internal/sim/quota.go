@@ -79,6 +79,29 @@ func (s *sim) fillQuota() {
 			p.checkUsage()
 		}
 	}
+	if s.Err() == nil && s.Chance(0.3) {
+		p.outrunAllowance()
+	}
+}
+
+// outrunAllowance gives one server an allowance, fills the bucket through another, and writes through the first again.
+func (p *prober) outrunAllowance() {
+	const room = 400 << 10 // a smaller quota allows too few records for each server to have a share
+	base := p.held(filesBucket)
+	limit := base.Bytes + room
+	p.setQuota(config.Quota{Bytes: limit})
+	p.await("setting a quota", refusalLimit, func() bool { return p.orders == 0 })
+	put := func(n *node, k *key, size int64) {
+		c := p.newChange(k, false)
+		c.resize(size)
+		p.writeRound([]*change{c}, []*node{n}, base)
+	}
+	first, small, large := p.coordinator(nil), p.keys[0], p.keys[1]
+	put(first, large, 0)
+	put(first, small, 1)
+	put(first, small, 2)
+	put(p.coordinator(first), large, limit-p.held(filesBucket).Bytes)
+	put(first, small, world.Pick(p.World, 3, 3, limit/50))
 }
 
 // change is one write of a round.
@@ -104,12 +127,23 @@ func (p *prober) writeTogether(writes int, base config.Quota) {
 	quota, before := p.config.BucketNamed(filesBucket).Quota, p.held(filesBucket)
 	n, scattered := p.coordinator(nil), p.Chance(0.6)
 	var changes []*change
-	var servers []*node
+	var through []*node
 	for _, i := range p.Perm(p.files)[:writes] {
-		c := p.drawChange(p.keys[i], max(quota.Bytes-before.Bytes, 0))
-		if changes = append(changes, c); scattered {
+		changes = append(changes, p.drawChange(p.keys[i], max(quota.Bytes-before.Bytes, 0)))
+		if scattered {
 			n = p.coordinator(nil)
 		}
+		through = append(through, n)
+	}
+	p.writeRound(changes, through, base)
+}
+
+// writeRound gives each change to its server, and checks the outcome.
+func (p *prober) writeRound(changes []*change, through []*node, base config.Quota) {
+	quota, before := p.config.BucketNamed(filesBucket).Quota, p.held(filesBucket)
+	var servers []*node
+	for i, c := range changes {
+		n := through[i]
 		if !slices.Contains(servers, n) {
 			servers = append(servers, n)
 		}
@@ -141,19 +175,29 @@ func (s *sim) keepsStrayPart(n *node) (stray bool) {
 	return stray
 }
 
-// drawChange favors the sizes that just fit, that just do not, and that a server may admit without a count.
-func (s *sim) drawChange(k *key, room int64) *change {
-	c := &change{call: s.newWrite(k, s.Chance(0.15), false)}
+// newChange returns a delete, or a put that has yet to be given its size.
+func (s *sim) newChange(k *key, isDelete bool) *change {
+	c := &change{call: s.newWrite(k, isDelete, false)}
 	if old := s.puts[etag(k.lastSeen)]; old != nil {
 		c.adds = config.Quota{Files: -1, Bytes: -old.size}
 		if old.ofParts() {
 			c.lingers = old.size
 		}
 	}
+	return c
+}
+
+func (c *change) resize(size int64) {
+	c.size = size
+	c.adds.Files, c.adds.Bytes = c.adds.Files+1, c.adds.Bytes+size
+}
+
+// drawChange favors the sizes that just fit, that just do not, and that a server may admit without a count.
+func (s *sim) drawChange(k *key, room int64) *change {
+	c := s.newChange(k, s.Chance(0.15))
 	if c.Kind == history.Put {
 		same := -c.adds.Bytes
-		c.size = world.Pick(s.World, c.size, s.Int64N(8), s.Int64N(8), same, same+room, same+room, same+room+1, same+room*2/3)
-		c.adds.Files, c.adds.Bytes = c.adds.Files+1, c.adds.Bytes+c.size
+		c.resize(world.Pick(s.World, c.size, s.Int64N(8), s.Int64N(8), same, same+room, same+room, same+room+1, same+room*2/3))
 	}
 	return c
 }
