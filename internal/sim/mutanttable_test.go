@@ -81,7 +81,7 @@ func requestMutants() []mutant {
 		{"list-past-a-skipped-folder", safety, usual, one("coord/list.go", "} else if c.lastHeard {", "} else if false {")},
 		{"list-past-a-file-in-a-gap", safety, usual, one("store/changes.go", "t.s.gaps.cut(d.Key)", "")},
 		{"list-skips-a-split-route", safety, usual, one("coord/survey.go", "if v.Status != wire.OK {", "if v.Status != wire.OK && v.Status != wire.NoRoute {")},
-		{"delete-bucket-unfenced", safety, usual, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif ")},
+		{"delete-bucket-unfenced", safety, usual, one("coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif err := error(nil); ")},
 		{"delete-bucket-without-verdict", safety, usual, one("coord/bucket.go", "verdict, err := c.decideFate(cl, deleteBucket, o.deadline)", "verdict, err := deleteBucket, error(nil)")},
 		{"closed-bucket-served-without-verdict", safety, usual, one("coord/verdict.go", "err == nil && verdict == keepBucket", "err == nil")},
 		{"closed-bucket-waits-for-control", liveness, usual, one("coord/coordinator.go", " || o.outlastClosing()", "")},
