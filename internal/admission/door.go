@@ -133,13 +133,7 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 	d.advance(now)
 	if t.state != waiting && !t.expired {
 		d.pressure.completions++
-	}
-	if t.state != waiting && !t.expired && !t.yielded {
-		ran := d.now - t.started
-		if ran < maxTenure { // anything slower was waiting for something other than this server
-			d.meanRun += (ran - d.meanRun) / 64
-		}
-		d.noise.observe(t.flow, d.now, min(ran, d.tenure()), d.now-t.arrived)
+		d.measure(t)
 	}
 	d.unlist(t)
 	d.dispatch(&d.ordinary, &d.restrained)
@@ -147,9 +141,23 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 
 // yield is for a ticket that has started. It may have left since.
 func (d *door) yield(t *Ticket, now time.Duration) {
-	t.yielded = true
+	d.advance(now)
+	d.measure(t)
 	d.unlist(t)
-	d.wake(now)
+	d.dispatch(&d.ordinary, &d.restrained)
+}
+
+// measure counts the time for which a ticket has had its turn, once.
+func (d *door) measure(t *Ticket) {
+	if t.measured {
+		return
+	}
+	t.measured = true
+	ran := d.now - t.started
+	if ran < maxTenure { // anything slower was waiting for something other than this server
+		d.meanRun += (ran - d.meanRun) / 64
+	}
+	d.noise.observe(t.flow, d.now, min(ran, d.tenure()), d.now-t.arrived)
 }
 
 func (d *door) tenure() time.Duration { return min(max(tenureFactor*d.meanRun, minTenure), maxTenure) }

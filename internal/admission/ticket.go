@@ -26,7 +26,7 @@ type Ticket struct {
 	arrived, started time.Duration
 	prev, next       *Ticket
 	delayed          bool // it was refused on arrival, and must not be told so for refusalDelay
-	yielded          bool // it has waited for its client, so its time says nothing about the server
+	measured         bool // its turn is over, and has been counted
 
 	// These do not change once decided is closed.
 	decided chan struct{}

@@ -18,7 +18,7 @@ const (
 	// freeBytes is the size up to which a body costs about as much as its connection, and is bounded with those.
 	// Small requests therefore never queue behind large ones.
 	freeBytes = 16 << 10
-	// spoolBufferBytes is what a slow client's bytes pass through, between its socket and the spool.
+	// spoolBufferBytes is what a slow download passes through, from the spool to its socket.
 	spoolBufferBytes = 8 << 10
 )
 

@@ -134,34 +134,34 @@ func oneStreamPerBucket(f *fixture) {
 }
 
 func TestWithNoRoomToSpoolUploadsAreAdmittedByBytes(t *testing.T) {
-	f := start(t, oneStreamPerBucket, noSpool)
+	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) { f.limits.admission = time.Second })
 	f.must(errors.Join(f.backend.CreateBucket("second"), f.backend.CreateBucket("third")))
 	large, medium := strings.Repeat("x", 2*streamingBytes), strings.Repeat("x", freeBytes+1)
-	hold := func(path string) *socket {
-		s := f.open(f.signed(http.MethodPut, path, large, "Expect: 100-continue"), len(large))
-		if got := s.reply(); got.status != http.StatusContinue {
-			t.Fatalf("%s was not admitted: %+v", path, got)
-		}
-		return s
-	}
-	fill := func(path string) (last *socket) {
+	// fill stalls enough uploads to take a bucket's half, and returns once the probe is refused.
+	fill := func(path, probe string) (last *socket) {
 		for range streamingBytes / record.ChunkSize {
-			last = hold(path)
+			last = f.open(f.signed(http.MethodPut, path, large), len(large)-len(medium))
+		}
+		for deadline := time.Now().Add(30 * time.Second); f.do(http.MethodPut, probe, medium).code != "SlowDown"; {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s is admitted beside %s", probe, path)
+			}
 		}
 		return last
 	}
-	first := fill("/files/large")
-	pastItsHalf := f.do(http.MethodPut, "/files/medium", medium)
-	fill("/second/large")
-	if pastAll := f.do(http.MethodPut, "/third/medium", medium); pastItsHalf.code != "SlowDown" || pastAll.code != "SlowDown" {
-		t.Errorf("got %+v and %+v", pastItsHalf, pastAll)
+	first := fill("/files/large", "/files/medium")
+	if got := f.do(http.MethodPut, "/third/medium", medium); got.status != http.StatusOK {
+		t.Errorf("one bucket has shut out another: %+v", got)
 	}
+	fill("/second/large", "/third/medium")
 	f.put("small", "never waits")
-	_, err := io.WriteString(first, large)
+	_, err := io.WriteString(first, large[len(medium):])
 	f.must(err)
 	first.reply()
 	f.holds("large", large)
-	hold("/third/large")
+	if got := f.do(http.MethodPut, "/third/medium", medium); got.status != http.StatusOK {
+		t.Errorf("once an upload has ended: %+v", got)
+	}
 }
 
 func TestDownloadsAreAdmittedByBytes(t *testing.T) {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"time"
@@ -15,6 +16,7 @@ import (
 // So an upload that waits for memory waits only for owners, and never for another client.
 type intake struct {
 	from    io.Reader
+	buffer  *bufio.Reader // in front of the body once awaitStart has been called, and then the same as from
 	ctx     context.Context
 	bucket  string
 	budgets budgets
@@ -58,17 +60,20 @@ func (in *intake) TryNext(size int64) ([]byte, error) {
 func (in *intake) Next(size int64) ([]byte, error) {
 	in.memory.release()
 	if size <= freeBytes {
-		return in.assemble(size, nil)
+		return in.assemble(size)
+	}
+	if err := in.awaitStart(); err != nil {
+		return nil, err
 	}
 	if data, err := in.TryNext(size); data != nil || err != nil {
 		return data, err
 	}
 	in.memory.release()
-	unspooled, err := in.spool(size)
+	whole, err := in.spool(size)
 	if err != nil {
 		return nil, err
 	}
-	if unspooled == nil {
+	if whole {
 		in.memory, err = in.budgets.slow.await(in.ctx, in.bucket, size)
 	} else {
 		// With no room on the disk, the chunk has to arrive in memory.
@@ -77,34 +82,47 @@ func (in *intake) Next(size int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.assemble(size, unspooled)
+	return in.assemble(size)
 }
 
-// spool reads until the spool has size bytes. If the disk refuses some, it stops there and returns those.
-func (in *intake) spool(size int64) (unspooled []byte, err error) {
-	buffer, began, wasCut := make([]byte, spoolBufferBytes), time.Now(), in.spooled.Len() > 0
+// awaitStart waits for as many of the body's first bytes as need no share. A client that is slow with those, or sends
+// none, never has memory set aside for it.
+func (in *intake) awaitStart() error {
+	if in.buffer != nil {
+		return nil
+	}
+	in.buffer = bufio.NewReaderSize(in.from, freeBytes)
+	in.from = in.buffer
+	began := time.Now()
+	_, err := in.buffer.Peek(freeBytes)
+	in.slow = time.Since(began) > in.prompt
+	return err
+}
+
+// spool reads until the spool has size bytes. It reports false if the disk has refused some, which stay unread.
+func (in *intake) spool(size int64) (whole bool, err error) {
+	began, wasCut := time.Now(), in.spooled.Len() > 0
 	for in.spooled.Len() < size {
-		n, err := in.from.Read(buffer[:min(spoolBufferBytes, size-in.spooled.Len())])
-		if err != nil {
-			return nil, err
+		if _, err := in.buffer.Peek(1); err != nil {
+			return false, err
 		}
-		if _, refusal := in.spooled.Write(buffer[:n]); refusal != nil {
-			unspooled = buffer[:n]
+		arrived, _ := in.buffer.Peek(min(in.buffer.Buffered(), int(size-in.spooled.Len()))) // cannot fail
+		if _, refusal := in.spooled.Write(arrived); refusal != nil {
 			break
 		}
+		_, _ = in.buffer.Discard(len(arrived)) // nor can this
 	}
 	in.slow = wasCut || time.Since(began) > in.prompt
-	return unspooled, nil
+	return in.spooled.Len() == size, nil
 }
 
-// assemble joins what is in the spool, what it refused, and whatever the client has yet to send.
-func (in *intake) assemble(size int64, unspooled []byte) ([]byte, error) {
+// assemble joins what is in the spool and whatever the client has yet to send.
+func (in *intake) assemble(size int64) ([]byte, error) {
 	data := make([]byte, size)
 	have, err := io.ReadFull(&in.spooled, data[:in.spooled.Len()])
 	if err != nil {
 		return nil, err
 	}
-	have += copy(data[have:], unspooled)
 	if _, err := io.ReadFull(in.from, data[have:]); err != nil {
 		return nil, err
 	}
