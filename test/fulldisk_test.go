@@ -157,8 +157,9 @@ func (c *cluster) squeeze(victims ...string) (release func()) {
 
 // crumbs are small files that between them take more than a small disk's reserve.
 const (
-	crumbs    = 2500
-	crumbSize = 16 << 10
+	crumbs      = 2500
+	crumbBucket = "crumbs"
+	crumbSize   = 16 << 10
 )
 
 func crumb(i int) string { return fmt.Sprint("crumb-", i) }
@@ -179,8 +180,9 @@ func eachCrumb(t *testing.T, do func(i int) error) {
 	must(t, errors.Join(errs...))
 }
 
-func (c *cluster) expectCrumbs(server, bucket string) {
+func (c *cluster) expectCrumbs(server string) {
 	c.t.Helper()
+	bucket := crumbBucket
 	u, listed := c.user(server), 0
 	for pages := s3.NewListObjectsV2Paginator(u.sdk, &s3.ListObjectsV2Input{Bucket: &bucket, Prefix: new("crumb")}); pages.HasMorePages(); {
 		page, err := pages.NextPage(u.ctx)
@@ -202,7 +204,7 @@ func (c *cluster) fails(line, want string) {
 
 func TestAFullOwnerIsReportedAndServesWhenAnotherCrashes(t *testing.T) {
 	share(t)
-	const bucket = "crumbs"
+	const bucket = crumbBucket
 	c := startCluster(t, local.Options{Servers: 3, Adjust: onSmallDisk})
 	u := c.user("s3")
 	must(t, u.createBucket(bucket))
@@ -213,20 +215,20 @@ func TestAFullOwnerIsReportedAndServesWhenAnotherCrashes(t *testing.T) {
 	c.fails("wait --until complete --timeout 3s", "disks full: [s1]")
 
 	must(t, syscall.Kill(c.PID("s2"), syscall.SIGSTOP))
-	c.expectCrumbs("s1", bucket)
-	c.expectCrumbs("s3", bucket)
+	c.expectCrumbs("s1")
+	c.expectCrumbs("s3")
 	must(t, syscall.Kill(c.PID("s2"), syscall.SIGCONT))
 
 	release()
 	c.prints("wait --until complete", "Every route is complete")
 	c.kill("s2")
 	c.prints("locate "+bucket+" "+crumb(crumbs-1), "s1 s3")
-	c.expectCrumbs("s1", bucket)
+	c.expectCrumbs("s1")
 }
 
 func TestRoutesGoOnlyWhereThereIsRoomAndLeaveFullOwners(t *testing.T) {
 	share(t)
-	const bucket = "crumbs"
+	const bucket = crumbBucket
 	c := startCluster(t, local.Options{Servers: 5, Adjust: onSmallDisk})
 	must(t, c.user("s1").createBucket(bucket))
 	owners := c.owners(bucket)
@@ -237,14 +239,26 @@ func TestRoutesGoOnlyWhereThereIsRoomAndLeaveFullOwners(t *testing.T) {
 	c.fails("move --bucket "+bucket+" --replace 2", "no room")
 	c.fails("drain "+owners[0], "no room")
 	c.prints("split "+bucket, "is complete")
-	c.expectCrumbs(owners[0], bucket)
+	c.expectCrumbs(owners[0])
 	release()
 
 	defer c.squeeze(owners[0])()
 	c.kill(owners[1])
-	c.expectCrumbs(owners[2], bucket)
+	c.expectCrumbs(owners[2])
 	for i := range 8 { // in both halves
 		c.eventually(func() error { return u.put(bucket, fmt.Sprint("new-", i), content(i, crumbSize)) })
 	}
-	c.expectCrumbs(owners[0], bucket)
+	c.expectCrumbs(owners[0])
+}
+
+func TestNoBucketIsCreatedWithoutRoomOnTwoServers(t *testing.T) {
+	share(t)
+	c := startSmallCluster(t, 3)
+	u := c.user("s3")
+	release := c.squeeze("s1", "s2")
+	if err := u.createBucket("bucket"); errorCode(err) != "InsufficientStorage" {
+		t.Fatalf("got %v", err)
+	}
+	release()
+	c.eventually(func() error { return u.createBucket("bucket") })
 }

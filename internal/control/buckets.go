@@ -69,7 +69,7 @@ func (d *draft) createBucket(name string) *wire.Reply {
 		return notReady("a new bucket needs three servers, of which two are up")
 	}
 	if d.writable(owners) < config.Quorum {
-		return notReady("a new bucket needs two servers that are up and have free space")
+		return &wire.Reply{Status: wire.Full}
 	}
 	if owners, ok = d.spareResting(owners); !ok {
 		return notReady("a new bucket needs three servers besides those that are being redeployed")

@@ -77,7 +77,7 @@ func TestNewBucketsAvoidFullServers(t *testing.T) {
 		c.create(20)
 		equal(c, "routes on full servers", c.naming(1)+c.naming(4), 0)
 		c.leaveRoom(0, 2, 3, 5)
-		equal(c, "the answer with one server left", c.change(wire.BucketChange{Name: "more"}).Status, wire.NotReady)
+		equal(c, "the answer with one server left", c.change(wire.BucketChange{Name: "more"}).Status, wire.Full)
 	})
 }
 

@@ -91,10 +91,15 @@ func (c *Coordinator) CreateBucket(name string) error {
 		}
 	}
 	reply, err := c.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
-	if err == nil && reply.Status == wire.Exists {
+	switch {
+	case err != nil:
+		return err
+	case reply.Status == wire.Exists:
 		return ErrBucketExists
+	case reply.Status == wire.Full:
+		return ErrFull
 	}
-	return err
+	return nil
 }
 
 // SetCORS replaces a bucket's rules.

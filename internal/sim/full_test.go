@@ -60,6 +60,12 @@ func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 	}
 }
 
+// readK asks for the bytes of the file "k" too, so that a record without its body does not pass.
+func readK(c *coord.Coordinator) error {
+	_, err := c.Read(coord.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+	return err
+}
+
 // fillUp returns once the stores have noticed.
 func (s *sim) fillUp(nodes ...*node) (mend func()) {
 	var mends []func()
@@ -123,7 +129,7 @@ func TestAWriteBackUsesTheReserve(t *testing.T) {
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Request.Scan != nil }
 	s.do(t, sound, putOf("b", "k", smallSize))
 	s.kill(dead)
-	s.do(t, sound, getOf("b", "k"))
+	s.do(t, sound, readK)
 }
 
 // A conditional write that died after its promise makes every later read commit the file again.
@@ -139,7 +145,7 @@ func TestALargeFileBehindAPromiseIsReadWithAFullOwnerAndACrash(t *testing.T) {
 		_ = sound.store.Submit(store.Batch{Merge: []record.Entry{{Key: key, Promise: promise}}}).Wait()
 	})
 	s.kill(dead)
-	s.do(t, sound, getOf("b", "k"))
+	s.do(t, sound, readK)
 }
 
 // moveToTwoThatFillUp moves bucket "b" to two servers that fill up too late for the controller to hold the move back.
@@ -212,8 +218,5 @@ func TestAFullServerKeepsNoRecordWhoseBodyOnlyOneServerHas(t *testing.T) {
 	}
 	s.kill(lone)
 	s.net.Meddle = s.meddle
-	s.do(t, other, func(c *coord.Coordinator) error {
-		_, err := c.Read(coord.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
-		return err
-	})
+	s.do(t, other, readK)
 }
