@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -90,6 +93,45 @@ func TestADownloadThatPausesGetsEveryByteOfEveryPart(t *testing.T) {
 		if !bytes.Equal(got, want) {
 			t.Fatalf("part %d is wrong", i+1)
 		}
+	}
+}
+
+// allocated returns the bytes that all the servers have allocated since they started.
+func (c *cluster) allocated() (total float64) {
+	for _, p := range c.Servers {
+		response, err := http.Get(p.Monitor + "/metrics")
+		must(c.t, err)
+		page, err := io.ReadAll(response.Body)
+		must(c.t, errors.Join(err, response.Body.Close()))
+		n, err := strconv.ParseFloat(string(regexp.MustCompile(`(?m)^go_memstats_alloc_bytes_total (.+)$`).FindSubmatch(page)[1]), 64)
+		must(c.t, err)
+		total += n
+	}
+	return total
+}
+
+func TestASmallRangeDoesNotAllocateItsChunk(t *testing.T) {
+	share(t)
+	const reads = 200
+	c := startCluster(t, local.Options{Servers: 3})
+	u, file := c.user("s1"), content(1, 2<<20)
+	must(t, errors.Join(u.createBucket("ranges"), u.put("ranges", "k", file)))
+	before := c.allocated()
+	for from := 0; from < reads*4096; from += 4096 {
+		out, err := u.sdk.GetObject(t.Context(), &s3.GetObjectInput{
+			Bucket: aws.String("ranges"), Key: aws.String("k"), Range: aws.String(fmt.Sprintf("bytes=%d-%d", from, from+4095)),
+		})
+		must(t, err)
+		got, err := io.ReadAll(out.Body)
+		must(t, errors.Join(err, out.Body.Close()))
+		if !bytes.Equal(got, file[from:from+4096]) {
+			t.Fatalf("the bytes from %d are wrong", from)
+		}
+	}
+	each := (c.allocated() - before) / reads
+	c.logf("a range of 4 KiB allocated %.0f bytes", each)
+	if each > 512<<10 {
+		t.Error("that is over half a chunk")
 	}
 }
 

@@ -25,7 +25,9 @@ func TestAListShowsAFolderUpToItsFirstLiveFile(t *testing.T) {
 	all := []string{"p/large/00", "p/large/01", "p/large0", "p/small/00"}
 	for limit := 1; limit < len(all); limit++ { // the tombstone does not count
 		var reply *wire.Reply
-		r.do(func() { reply = r.List(&wire.List{Routes: []wire.Under{u}, Prefix: "p/", Delimiter: "/", Limit: limit, Files: limit + 1}) })
+		r.do(func() {
+			reply = r.List(&wire.List{Routes: []wire.Under{u}, Prefix: "p/", Delimiter: "/", Limit: limit, Files: limit + 1})
+		})
 		var names []string
 		for _, e := range r.want(reply, wire.OK).Entries {
 			names = append(names, e.Key.Name)

@@ -2,7 +2,6 @@ package owner
 
 import (
 	"errors"
-	"fmt"
 
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/store"
@@ -77,14 +76,11 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 
 // Fetch answers with part of a chunk, having checked all of it.
 func (o *Owner) Fetch(f *wire.Fetch) *wire.Reply {
-	data, tag, err := o.Store.ReadChunk(f.Chunk.Key, f.Chunk.Blob, f.Chunk.Index)
+	data, tag, err := o.Store.ReadRange(f.Chunk.Key, f.Chunk.Blob, f.Chunk.Index, f.From, f.To)
 	if err != nil {
 		return Failure(err)
 	}
-	if f.From > f.To || int(f.To) > len(data) {
-		return wire.Fail(fmt.Errorf("bytes %d to %d lie outside a chunk of %d", f.From, f.To, len(data)))
-	}
-	return &wire.Reply{Payload: data[f.From:f.To], Tag: tag}
+	return &wire.Reply{Payload: data, Tag: tag}
 }
 
 // Locate says what this server holds of a key, for an operator. No protocol decision may rest on it.
