@@ -27,6 +27,18 @@ func scriptedMutants() []scriptedMutant {
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
 		{"promises-not-pulled", "sim", "TestAPullBringsPromises", "history: ", one("owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
+		{"second-version-unannounced", "sim", "TestAVersionThatReplacesAGuessIsAnnouncedToo", "the abandoned put has won",
+			one("coord/version.go", "\tt, err = o.query(q)\n", "")},
+		{"reservation-unannounced", "sim", "TestAWriteCountsPastAnEarlierReservation", "the reserved put has won",
+			one("coord/write.go", "version, _, err := o.announce(id, 0, question{})",
+				"_, err := o.query(question{intent: wire.Propose})\nversion := o.choose(id, 0)")},
+		{"restart-forgets-proposals", "owner", "TestARestartedOwnerTakesNoWriteUnderTheOldWindow", "got ok .*want not ready",
+			one("owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
+		{"split-forgets-proposals", "owner", "TestBothHalvesOfASplitKeepTheProposals", "shows the proposal 0",
+			one("owner/split.go", ", proposals: parent.proposals.clone()", "")},
+		{"resent-part-may-lose", "owner", "TestAttemptsAtOnePartCountPastEachOther", "shows the proposal 0",
+			one("owner/proposals.go", "if !record.IsPart(k.Name) {", "if true {")},
+
 		{"list-trusts-a-silent-quorum", "sim", "TestAListingTrustsNoTombstoneThatOneOwnerHides", "history: ",
 			one("coord/survey.go", "return r.hid() && !r.heardAll()", "return false")},
 		{"list-trusts-the-new-owners", "sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",

@@ -72,9 +72,6 @@ func requestMutants() []mutant {
 		{"fail-without-commit", safety, usual, one("coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
 		{"abandoned-write-goes-on", "abandoned", usual, one("coord/write.go", "w.Abandoned != nil &&", "false &&")},
 		{"proposals-ignored", safety, usual, one("coord/query.go", "t.promise.Counter, t.proposed)", "t.promise.Counter)")},
-		{"second-version-unannounced", safety, usual, one("coord/version.go", "\tt, err = o.query(q)\n", "")},
-		{"reservation-unannounced", safety, usual, one("coord/write.go", "version, _, err := o.announce(id, 0, question{})",
-			"_, err := o.query(question{intent: wire.Propose})\nversion := o.choose(id, 0)")},
 		{"release-after-sending", safety, usual, one("coord/release.go", " && !w.everSent", "")},
 		{"conditional-taken-as-replaced", safety, usual, one("coord/round.go", "case w.If == nil && len(", "case len(")},
 		{"list-past-a-truncated-answer", safety, usual, one("coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
@@ -133,7 +130,6 @@ func multipartMutants() []mutant {
 		{"complete-outlives-its-upload", safety, usual, one("coord/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
 		{"tidy-ignores-the-manifest", safety, usual, one("coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("coord/tidy.go", "if state.Live {", "if false {")},
-		{"resent-part-may-lose", safety, usual, one("coord/multipart.go", "w.counter = max(w.counter, p.Origin.Counter)", "")},
 		{"internal-names-listed", safety, usual, one("owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
 		{"uploads-never-tidied", liveness, usual, one("reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
 	}
