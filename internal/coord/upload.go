@@ -59,8 +59,13 @@ func readBody(body io.Reader, size int64) ([]byte, error) {
 
 // upload reads the body. Each chunk is staged and digested while later ones are read, so the slowest of the three sets the pace.
 // It returns with only the last chunk held, and leaves that to begin and seal. digest may be nil.
-func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (*upload, error) {
+func (o *op) upload(body io.Reader, size int64, digest hash.Hash) (_ *upload, err error) {
 	u := &upload{op: o}
+	defer func() {
+		if err != nil {
+			u.release()
+		}
+	}()
 	binary.LittleEndian.PutUint64(u.blob.ID[:8], o.Runtime.Uint64())
 	binary.LittleEndian.PutUint64(u.blob.ID[8:], o.Runtime.Uint64())
 	for u.blob.Size < size {
