@@ -140,10 +140,8 @@ func (d *downloader) check(download *slowDownload, err error) {
 		d.failf(History, "a download of %v ended after %d bytes with error %v, and they are not that file's",
 			recordText{&download.file}, download.offset, err)
 	}
-	k := record.Key{Bucket: d.bucketID(d.keys[0]), Name: d.keys[0].Name}
-	replaced := d.fact(k).acknowledged.Above(download.file.Version)
 	d.reachIf(downloadResumed, err == nil && download.resumed)
-	d.reachIf(downloadOvertaken, download.resumed && replaced)
+	d.reachIf(downloadOvertaken, download.resumed && d.isReplaced(&download.file))
 }
 
 // outlastHandover holds a download up until none of the servers that had the file has it any more. It must end whole.
@@ -170,9 +168,20 @@ func (d *downloader) outlastHandover() {
 	d.recover()
 
 	held = false
-	d.await("the rest of a download", refusalLimit, func() bool { return download.ended })
-	if download.err != nil {
-		d.failf(Stuck, "a download broke off because its file had moved: %v", download.err)
+	ended := d.RunUntil(refusalLimit, func() bool { return download.ended })
+	switch {
+	case ended && download.err == nil:
+		d.reach(downloadFollowed)
+	case !d.isReplaced(&download.file): // which a write that the storm held up may yet have done
+		d.failf(Stuck, "a download did not follow its file within %v: error %v\n%s", refusalLimit, download.err, d.describeRoutes())
 	}
-	d.reach(downloadFollowed)
+}
+
+// isReplaced reports whether some server has a later value of the key.
+func (d *downloader) isReplaced(file *record.Record) bool {
+	k := record.Key{Bucket: d.bucketID(d.keys[0]), Name: d.keys[0].Name}
+	return slices.ContainsFunc(d.nodes, func(n *node) bool {
+		st := d.view(n)
+		return st != nil && d.recordOf(st, k).Origin.Above(file.Origin)
+	})
 }
