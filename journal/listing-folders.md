@@ -20,8 +20,7 @@ CPU, and reading the index is 56%. [docs/other-calls.md](../docs/other-calls.md)
 went to 9,500 to 26,600 a second. A flat listing of a million files did not measurably gain on the crowded machine (186,000 and 219,000 files a second before,
 196,000 and 179,000 after), though we had expected it to, and the commit's subject says so.
 
-Tombstones are still read and sent one by one until the sweep removes them. Owners could send a hash of each run of tombstones, but they would still have to read them,
-so that would gain a factor of two at most. It was not built.
+Tombstones were still read and sent one by one, and each route was asked apart. [Both changed later](listing-past-routes-and-tombstones.md).
 
 ## A token that skipped too far
 An independent checker, with its own client, found one page among 900,000 calls that left out a file whose PUT had been acknowledged 3 ms before the page was asked for.

@@ -21,7 +21,7 @@ Their mean does: summed over the routes it is a third of all that the servers ho
 
 - "Writes that overlap are a matter of milliseconds, so they can be ignored." A client chooses when its uploads end. Eight of 2 MiB that ended together on one server
   all passed a quota of 5 MiB (commit 9f33754 has that code). A server now also counts the writes that it has admitted and that had not ended when the count began.
-  That can count one twice, so a write that only they keep out waits and asks again. Across servers the gap remains: closing it needs a ballot for each bucket.
+  That can count one twice, so a write that only they keep out waits and asks again. Across servers the gap remained, until [claims](claims-on-a-quota.md) closed it.
 - "The settled window's owners have the count." With the control plane down, a fixed window opens and never settles, and their count would freeze.
   The owners of the latest window that any has pulled are believed instead.
 - Parts counted as bytes from the start, but an upload's own record counted as nothing, so a team at its limit of files could open uploads without end. It now counts as a file,
