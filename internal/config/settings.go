@@ -24,7 +24,7 @@ type Settings struct {
 	ReplaceRoutes int64         // how many routes may be on their way off dead servers at once
 	SplitBytes    int64         // the size at which a route splits
 	SplitOps      int64         // the requests a second, at one owner, at which a route splits
-	UploadExpiry  time.Duration // the age at which an unfinished multipart upload is aborted
+	UploadExpiry  time.Duration // how long a multipart upload may be sent nothing before it is aborted
 }
 
 // DefaultSettings returns the settings of a new cluster.

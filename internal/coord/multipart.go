@@ -78,7 +78,7 @@ func (m *multipart) swap(from record.Version, w Write) (record.Version, error) {
 
 // CreateUpload begins a multipart upload, and keeps the headers for its Complete.
 func (c *Coordinator) CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error) {
-	u := record.Upload{File: key, ID: record.NewUploadID(c.Runtime.Now(), c.Runtime.Uint64())}
+	u := record.Upload{File: key, ID: record.NewUploadID(c.Peers.ClusterTime(), c.Runtime.Uint64())}
 	_, err := c.newOp(bucket, record.Key{Name: u.Name()}).writer(bodiless(record.Meta{Headers: headers})).write()
 	return u.ID, err
 }
@@ -95,6 +95,9 @@ func (c *Coordinator) WritePart(bucket string, u record.Upload, number uint16, p
 	if err != nil {
 		return err
 	}
+	renewing := &renewer{upload: m, state: state, body: req.Body}
+	renewing.renewIfDue()
+	req.Body = renewing
 	w := m.op(u.PartName(record.Part{Number: number, Attempt: c.Runtime.Uint64()})).writer(req)
 	if err := w.takeBody(); err != nil {
 		return err

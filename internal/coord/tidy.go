@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"baton.example/baton/internal/env"
@@ -14,6 +15,13 @@ const (
 	partDeleters = 8
 )
 
+// Expired reports whether an open upload with this record has been sent nothing for upload-expiry.
+// Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
+func (c *Coordinator) Expired(id record.UploadID, state *record.Record) bool {
+	now := c.Peers.Clock.Read()
+	return now.Era != 0 && id.Abandoned(state, now.Now.Std(), c.Config().Settings.UploadExpiry)
+}
+
 // Tidy ends an upload that has expired. If the upload has ended, it deletes the parts that its file does not name.
 // Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
 func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
@@ -23,10 +31,13 @@ func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
 		return err
 	}
 	if state.Live {
-		if !u.ID.Expired(c.Runtime.Now(), c.Config().Settings.UploadExpiry) {
+		if !c.Expired(u.ID, &state) {
 			return nil
 		}
-		if _, err := m.swap(state.Origin, Write{}); err != nil {
+		_, err := m.swap(state.Origin, Write{})
+		if errors.Is(err, errChanged) {
+			return nil // it has been renewed, claimed or ended meanwhile
+		} else if err != nil {
 			return err
 		}
 	}

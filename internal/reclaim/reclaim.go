@@ -36,9 +36,10 @@ type Options struct {
 	Self    config.ServerID
 	// Confirmed reads a key by rule 4.
 	Confirmed func(record.Key, time.Duration) (record.Record, error)
-	// Tidy is coord.Coordinator.Tidy.
-	Tidy func(record.BucketID, record.Upload) error
-	Log  *slog.Logger
+	// Expired and Tidy are coord.Coordinator's.
+	Expired func(record.UploadID, *record.Record) bool
+	Tidy    func(record.BucketID, record.Upload) error
+	Log     *slog.Logger
 }
 
 // pass is one walk over the garbage.

@@ -20,7 +20,7 @@ type uploadWalk struct {
 	// The upload last looked at, and what this server has of it.
 	bucket   record.BucketID
 	upload   record.Upload
-	open     bool
+	state    record.Record
 	manifest *record.Manifest
 	tidied   bool
 }
@@ -89,11 +89,11 @@ func (w *uploadWalk) visit(k record.Key) error {
 		if err != nil {
 			return err
 		}
-		w.bucket, w.upload, w.open, w.manifest, w.tidied = k.Bucket, u, state.Record.Live, file.Record.Manifest, false
+		w.bucket, w.upload, w.state, w.manifest, w.tidied = k.Bucket, u, state.Record, file.Record.Manifest, false
 	}
 	needed := w.manifest.Names(u.ID, part)
-	if w.open {
-		needed = !u.ID.Expired(w.Runtime.Now(), w.Feed.Current().Settings.UploadExpiry)
+	if w.state.Live {
+		needed = !w.Expired(u.ID, &w.state)
 	}
 	if needed || w.tidied {
 		return nil

@@ -21,13 +21,8 @@ func NewUploadID(now time.Time, random uint64) (id UploadID) {
 	return id
 }
 
-// Created returns when the upload began, by the clock of the server that created it.
+// Created returns when the upload began, by the cluster's time.
 func (id UploadID) Created() time.Time { return time.Unix(0, int64(binary.BigEndian.Uint64(id[:8]))) }
-
-// Expired reports whether the upload is older than an expiry, of which zero is none.
-func (id UploadID) Expired(now time.Time, expiry time.Duration) bool {
-	return expiry > 0 && now.Sub(id.Created()) > expiry
-}
 
 // Manifest is the body of a file that was uploaded in parts. It owns no bytes: each part stays a record of its own.
 type Manifest struct {

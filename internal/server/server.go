@@ -121,7 +121,7 @@ func (s *Server) Boot() error {
 	r.handover.Start()
 	reclaim.Start(reclaim.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Confirmed: r.coord.Confirmed, Log: s.Log,
-		Tidy: r.coord.Tidy,
+		Expired: r.coord.Expired, Tidy: r.coord.Tidy,
 	})
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil
