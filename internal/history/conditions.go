@@ -97,7 +97,24 @@ func steps(byStart []*event, reigns map[Value]*reign) []*step {
 		}
 		all = append(all, s)
 	}
-	return all
+	return withoutImpliedReads(all)
+}
+
+// withoutImpliedReads drops each read that spans another read of the same value. It can take effect at the same instant
+// as that one, so it decides nothing, and a crowd of slow reads would use up the search's slots.
+func withoutImpliedReads(byStart []*step) (kept []*step) {
+	soonest := map[Value]*step{} // of the reads that start no earlier, the first to end
+	for _, s := range slices.Backward(byStart) {
+		if !s.writes() {
+			if inner := soonest[s.value]; inner != nil && inner.by <= s.by {
+				continue
+			}
+			soonest[s.value] = s
+		}
+		kept = append(kept, s)
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 func (s *search) begin(st *step) bool {
