@@ -157,7 +157,7 @@ func TestCurrent(t *testing.T) {
 }
 
 func TestOverrides(t *testing.T) {
-	o, err := ParseOverrides([]string{"grace=1m", "look-back=2s", "grace=0s"})
+	o, err := ParseOverrides([]string{"grace=0m", "look-back=2s", "grace=0s"})
 	want := DefaultSettings()
 	want.Grace, want.LookBack = 0, 2*time.Second
 	if got := o.On(DefaultSettings()); err != nil || got != want {
@@ -165,8 +165,9 @@ func TestOverrides(t *testing.T) {
 	}
 	for bad, want := range map[string]string{
 		"gracee=1s": "one of look-back", "grace": "a duration", "grace=5": "a duration", "grace=-1s": "between", "renew-every=0s": "between",
+		"split-bytes=1,5GB": "a size", "grace=1m grace=0s": "two different values",
 	} {
-		if _, err := ParseOverrides([]string{bad}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ParseOverrides(strings.Fields(bad)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", bad, err, want)
 		}
 	}

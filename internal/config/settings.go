@@ -61,11 +61,8 @@ func counts() unit {
 
 func sizes() unit {
 	return unit{
-		"a size such as 64GiB", 1 << 60,
-		func(s string) (int64, error) {
-			n, err := humanize.ParseBytes(s)
-			return int64(min(n, math.MaxInt64)), err
-		},
+		"a size without commas, such as 64GiB or 1.5TB", 1 << 60,
+		ParseSize,
 		func(n int64) string { return strings.ReplaceAll(humanize.IBytes(uint64(n)), " ", "") },
 	}
 }
@@ -112,7 +109,7 @@ func (s Settings) Named() map[string]string {
 // Overrides are the settings that an operator gave, by name.
 type Overrides map[string]int64
 
-// ParseOverrides reads the arguments of --set, each NAME=VALUE. The last value of a name holds.
+// ParseOverrides reads the arguments of --set, each NAME=VALUE.
 func ParseOverrides(assignments []string) (Overrides, error) {
 	fields := new(Settings).fields()
 	var names []string
@@ -129,6 +126,9 @@ func ParseOverrides(assignments []string) (Overrides, error) {
 		value, err := fields[i].parse(text)
 		if err != nil {
 			return nil, fmt.Errorf("--set %q: want %s", a, fields[i].example)
+		}
+		if earlier, given := o[name]; given && earlier != value {
+			return nil, fmt.Errorf("--set gives %s two different values", name)
 		}
 		o[name] = value
 	}
