@@ -62,6 +62,9 @@ An upload now expires when it has been sent nothing for `upload-expiry`. The dat
 So a server that is receiving a part dates the upload's own record afresh, once that is older than an eighth of the expiry. By default that is 21 hours, and nearly all uploads never pay for it.
 Renewal and expiry are both conditional writes of that record, so a stale decision to expire fails.
 
+The new messages shifted one simulated run into 493 listings at once, and the history checker gave up, since it holds 256 undecided operations of a key.
+Its limit stayed. It now skips a read that spans another read of the same value, which adds no constraint.
+
 ## Restarts
 
 **Probation** counted every renewal since the last complete window. A loan never completes, so on a long one the seventeenth restart had to wait, however far apart they were, and each later one twice as long

@@ -61,22 +61,22 @@ func TestDatesFollowTheWritesUnderSkew(t *testing.T) {
 	})
 
 	t.Run("a changed file is modified", func(t *testing.T) {
-		get := func(since string) *http.Response {
+		get := func(since string) (status int, modified string) {
 			request := c.signed("s2", http.MethodHead, bucket+"/page", nil)
 			request.Header.Set("If-Modified-Since", since)
 			response, err := http.DefaultClient.Do(request)
 			must(t, err)
 			must(t, response.Body.Close())
-			return response
+			return response.StatusCode, response.Header.Get("Last-Modified")
 		}
 		must(t, fastest.put(bucket, "page", content(1, 100)))
-		cached := get(time.Unix(0, 0).UTC().Format(http.TimeFormat)).Header.Get("Last-Modified")
-		if got := get(cached).StatusCode; got != http.StatusNotModified {
+		_, cached := get(time.Unix(0, 0).UTC().Format(http.TimeFormat))
+		if got, _ := get(cached); got != http.StatusNotModified {
 			t.Errorf("the unchanged file: status %d", got)
 		}
 		time.Sleep(1050 * time.Millisecond) // HTTP's dates are in whole seconds
 		must(t, slowest.put(bucket, "page", content(2, 100)))
-		if got := get(cached).StatusCode; got != http.StatusOK {
+		if got, _ := get(cached); got != http.StatusOK {
 			t.Errorf("the changed file: status %d", got)
 		}
 	})
