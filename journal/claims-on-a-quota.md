@@ -37,5 +37,6 @@ Adding an overhead to every file would make `baton usage` disagree with the sum 
 A store of format 1 has no count of its parts, and reading them all would slow its first start. It counts from zero and never goes below, which errs in the team's favor.
 
 ## What the stricter check showed
-The simulator counts the seeds in which a bucket passes its quota within the margin, and fails if none does. With claims none of 600 did. It had been reaching that
-mark by the races, and hardly ever by a stale allowance, which is the case that the margin exists for. Now it leads a third of its runs there: 21 of 100 seeds reach it.
+The simulator counts the seeds in which a bucket passes its quota within the margin, and fails if none does. With claims none of 600 did. Races no longer pass a quota,
+and its quotas were too small to give each server a share of the records, so no allowance was ever spent. It now leads some runs to a stale allowance under a larger quota,
+and 21 of 100 seeds reach the mark.

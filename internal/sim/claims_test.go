@@ -25,13 +25,13 @@ func withQuota(t *testing.T, bytes int64) *script {
 	return s
 }
 
-// race begins a put on each server in one instant, and returns how many were stored.
-func (s *script) race(servers []*node, name func(*node) string, size int) (stored int) {
+// race begins a put of 1,000 bytes on each server in one instant, and returns how many were stored.
+func (s *script) race(servers []*node, name func(*node) string) (stored int) {
 	s.t.Helper()
 	ended := 0
 	for _, n := range servers {
 		s.on(n, func(c *coord.Coordinator) {
-			if err := putOf(filesBucket, name(n), size)(c); err == nil {
+			if err := putOf(filesBucket, name(n), 1000)(c); err == nil {
 				stored++
 			} else if !errors.Is(err, coord.ErrOverQuota) {
 				s.t.Error(err)
@@ -54,7 +54,7 @@ func TestRacingWritesFillAQuotaExactly(t *testing.T) {
 				owner.process.Pause()
 				others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == owner })
 				began := s.Elapsed()
-				if stored := s.race(others, ownName, 1000); stored != room || s.Elapsed()-began > 2*time.Second {
+				if stored := s.race(others, ownName); stored != room || s.Elapsed()-began > 2*time.Second {
 					t.Errorf("%d were stored in %v of fake time", stored, s.Elapsed()-began)
 				}
 			})
@@ -64,32 +64,32 @@ func TestRacingWritesFillAQuotaExactly(t *testing.T) {
 
 func TestRacingWritesOfOneFileAllFit(t *testing.T) {
 	s := withQuota(t, 1500)
-	if stored := s.race(s.nodes, func(*node) string { return "k" }, 1000); stored != len(s.nodes) {
+	if stored := s.race(s.nodes, func(*node) string { return "k" }); stored != len(s.nodes) {
 		t.Errorf("%d of %d were stored", stored, len(s.nodes))
 	}
 }
 
-// holdUp leaves a write that has its room unable to commit, until the function that it returns is called.
-func (s *script) holdUp(n *node, size int) (lift func()) {
+// holdUp leaves a put of 1,000 bytes that has its room unable to commit, until the function that it returns is called.
+func (s *script) holdUp(n *node) (lift func()) {
 	held, reached := true, false
 	s.net.Meddle = func(p *world.Packet) {
 		if held && commits().from(n)(p) {
 			p.Reset, reached = true, true
 		}
 	}
-	s.on(n, func(c *coord.Coordinator) { _ = putOf(filesBucket, n.name, size)(c) })
+	s.on(n, func(c *coord.Coordinator) { _ = putOf(filesBucket, n.name, 1000)(c) })
 	s.until("taking the room", func() bool { return reached })
 	return func() { held = false }
 }
 
 func TestASlowWriteKeepsItsRoom(t *testing.T) {
 	s := withQuota(t, 1500)
-	lift := s.holdUp(s.outsider(), 1000)
+	lift := s.holdUp(s.outsider())
 	s.outside.Go(func() {
 		s.outside.NewSignal().Wait(10 * time.Second)
 		lift()
 	})
-	if s.race([]*node{s.outsider()}, ownName, 1000) != 0 {
+	if s.race([]*node{s.outsider()}, ownName) != 0 {
 		t.Error("another write took it")
 	}
 }
@@ -97,10 +97,10 @@ func TestASlowWriteKeepsItsRoom(t *testing.T) {
 func TestADeadServerHoldsNoRoom(t *testing.T) {
 	s := withQuota(t, 1500)
 	n := s.outsider()
-	s.holdUp(n, 1000)
+	s.holdUp(n)
 	s.kill(n)
 	began := s.Elapsed()
-	if stored := s.race([]*node{s.outsider()}, ownName, 1000); stored != 1 || s.Elapsed()-began > 5*time.Second {
+	if stored := s.race([]*node{s.outsider()}, ownName); stored != 1 || s.Elapsed()-began > 5*time.Second {
 		t.Errorf("%d were stored in %v of fake time", stored, s.Elapsed()-began)
 	}
 }
