@@ -64,14 +64,15 @@ func (d *draft) createBucket(name string) *wire.Reply {
 	case d.created[name] || !d.informed():
 		return nil
 	}
-	owners, ok := d.placement().forBucket()
+	owners, ok := d.placement().ForNew()
 	if !ok {
 		return notReady("a new bucket needs three servers, of which two are up")
 	}
 	if d.writable(owners) < config.Quorum {
 		return &wire.Reply{Status: wire.Full}
 	}
-	if owners, ok = d.spareResting(owners); !ok {
+	owners, ok = d.spareResting(owners)
+	if !ok {
 		return notReady("a new bucket needs three servers besides those that are being redeployed")
 	}
 	d.created[name] = true

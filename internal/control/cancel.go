@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // cancel undoes a plan, route by route. The outcome is kept with the plan, so that a repeat changes nothing.
@@ -17,7 +18,7 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 		return nil, err
 	case plan.Cancelled != nil:
 		return describeCancelled(plan), nil
-	case plan.Server != 0 && d.health[plan.Server] != up && len(d.term.servers[plan.Server].routes) == 0:
+	case plan.Server != 0 && d.health[plan.Server] != place.Up && len(d.term.servers[plan.Server].routes) == 0:
 		return nil, fmt.Errorf("plan %v has drained %s, which is now down: start it first", plan.ID, d.config.Server(plan.Server).Name)
 	}
 	outcome := config.Cancellation{Start: d.now + config.Time(fixAhead)}
@@ -60,7 +61,8 @@ func (d *draft) otherDrains(plan *config.Plan) (leaves config.Time, later config
 		if p.Server != plan.Server || p.Cancelled != nil || p.ID == plan.ID || p.ID < plan.ID && d.term.pending[p.ID] == 0 {
 			continue
 		}
-		if leaves = min(cmp.Or(leaves, p.Start), p.Start); p.ID > plan.ID {
+		leaves = min(cmp.Or(leaves, p.Start), p.Start)
+		if p.ID > plan.ID {
 			later = p.ID
 		}
 	}
@@ -80,9 +82,9 @@ func (d *draft) undo(r *config.Route, plan *config.Plan, h config.Handover, gone
 		outcome.HandedBack++
 	default:
 		owners := ownersAt(r, outcome.Start)
-		for place, id := range h.From {
+		for slot, id := range h.From {
 			if gone(id) {
-				h.From[place] = h.To[place]
+				h.From[slot] = h.To[slot]
 			}
 		}
 		back := handBack(owners, h)
@@ -98,8 +100,8 @@ func (d *draft) undo(r *config.Route, plan *config.Plan, h config.Handover, gone
 // handBack reverses what is left of a handover. What later plans have changed stays as it is.
 func handBack(owners config.Owners, h config.Handover) config.Owners {
 	for i, id := range h.To {
-		if place := slices.Index(owners[:], id); place >= 0 && !owners.Has(h.From[i]) {
-			owners[place] = h.From[i]
+		if slot := slices.Index(owners[:], id); slot >= 0 && !owners.Has(h.From[i]) {
+			owners[slot] = h.From[i]
 		}
 	}
 	return owners

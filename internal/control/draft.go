@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/record"
 )
 
@@ -14,16 +15,17 @@ import (
 type draft struct {
 	term    *term
 	config  *config.Config
-	health  healths
+	health  place.Healths
 	now     config.Time // the cluster's time
 	timed   bool        // now no longer rests on this member's own clock. Until then nothing is dated by it.
 	elapsed time.Duration
 
-	delta    config.Delta
-	claimed  routeSet
-	created  map[string]bool // bucket names
-	placer   *placer         // nil until needed
-	reported disks           // nil until needed
+	delta      config.Delta
+	claimed    routeSet
+	created    map[string]bool // bucket names
+	placer     *place.Placer   // nil until needed
+	reservedIn *place.Placer   // the placer whose rooms allow for the moves that are planned or under way
+	reported   disks           // nil until needed
 }
 
 func (t *term) newDraft() *draft {
@@ -36,27 +38,28 @@ func (t *term) newDraft() *draft {
 
 // informed reports whether the time is known, and every server is known to be up or down. Placement waits for that.
 func (d *draft) informed() bool {
-	return d.elapsed-d.term.began >= silence || d.timed && !slices.Contains(d.health[1:], unknown)
+	return d.elapsed-d.term.began >= silence || d.timed && !slices.Contains(d.health[1:], place.Unknown)
 }
 
-// untouched reports whether the draft is free for a decision that may concern any route.
-func (d *draft) untouched() bool {
+// isFree reports whether the draft is free for a decision that may concern any route.
+func (d *draft) isFree() bool {
 	return len(d.claimed)+len(d.delta.PutPlans)+len(d.delta.Boots)+len(d.delta.Leave)+len(d.delta.GiveUp) == 0 &&
 		d.delta.Redeploy == nil && d.informed()
 }
 
-// chores takes one kind of decision that nobody has asked for just now. They wait for a draft in which no route is claimed.
-func (d *draft) chores() {
-	if !d.untouched() {
+// maintain takes one kind of decision that nobody has ordered, such as replacing a dead server. These wait for a draft in which no route is claimed.
+func (d *draft) maintain() {
+	if !d.isFree() {
 		return
 	}
-	if d.splitAsPlanned(); !d.untouched() || d.elapsed-d.term.chored < choreEvery {
+	d.splitAsPlanned()
+	if !d.isFree() || d.elapsed-d.term.maintained < maintainEvery {
 		return
 	}
-	d.term.chored = d.elapsed
-	for _, chore := range []func(){d.replace, d.relieveFull, d.splitOutgrown} {
-		if d.untouched() {
-			chore()
+	d.term.maintained = d.elapsed
+	for _, task := range []func(){d.replace, d.relieveFull, d.splitOutgrown} {
+		if d.isFree() {
+			task()
 		}
 	}
 }
@@ -64,7 +67,8 @@ func (d *draft) chores() {
 // decide puts the requests to the draft, and returns those that it has a reply for and those that must wait.
 func (d *draft) decide(requests []*request) (decided, deferred []*request) {
 	for _, r := range requests {
-		if r.reply = r.decide(d); r.reply != nil {
+		r.reply = r.decide(d)
+		if r.reply != nil {
 			decided = append(decided, r)
 		} else {
 			deferred = append(deferred, r)
@@ -87,10 +91,10 @@ func (d *draft) reviewDirty() []config.RouteID {
 	t.dirty = routeSet{}
 	for _, id := range ids {
 		r := d.config.Route(id)
-		tallies := t.progress.of(id, r)
+		windows := t.progress.of(id, r)
 		// A claimed route changes in this delta, which makes it dirty again.
 		if _, claimed := d.claimed[id]; r != nil && !claimed {
-			d.review(r, tallies)
+			d.review(r, windows)
 		}
 	}
 	return ids

@@ -2,6 +2,7 @@ package control
 
 import (
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // raiseFormat takes the cluster to the next level, once every process speaks that.
@@ -14,7 +15,7 @@ func (t *term) raiseFormat() {
 	health := *t.health.Load()
 	for s := range t.config.Servers() {
 		// The config keeps for ever the servers that have been drained and switched off.
-		gone := s.Leaves != 0 && len(t.servers[s.ID].routes) == 0 && int(s.ID) < len(health) && health[s.ID] == down
+		gone := s.Leaves != 0 && len(t.servers[s.ID].routes) == 0 && int(s.ID) < len(health) && health[s.ID] == place.Down
 		if s.Formats.Newest < next && !gone {
 			return
 		}

@@ -31,7 +31,7 @@ func (m *Member) Handle(req *wire.Request) *wire.Reply {
 		return m.report(t, req.From, req.Report)
 	case req.Witness != nil:
 		return m.read(func(c *config.Config) *wire.Reply {
-			return &wire.Reply{Version: c.Version, Witness: m.roster.witness(c.Server(req.Witness.Server))}
+			return &wire.Reply{Version: c.Version, Witness: m.heartbeats.witness(c.Server(req.Witness.Server))}
 		})
 	case req.Latest != nil:
 		return m.read(func(c *config.Config) *wire.Reply {
@@ -70,9 +70,9 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 	if c.Server(from.Server) == nil {
 		return wire.Fail(fmt.Errorf("server %d has not registered", from.Server))
 	}
-	m.roster.hear(from, report)
-	t.progress.credit(c, from.Server, report.Progress)
-	t.loads.credit(c, from.Server, report.Loads, m.rt.Elapsed())
+	m.heartbeats.hear(from, report)
+	t.progress.add(c, from.Server, report.Progress)
+	t.loads.add(c, from.Server, report.Loads, m.rt.Elapsed())
 	// If the server hears no answers, its reports may be arriving late, and its clocks would look slow.
 	if report.Term != 0 {
 		t.time.hear(from.Server, report)
@@ -106,25 +106,25 @@ func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply 
 	case admin.CommandQuota:
 		return order(t, from, payload, (*draft).setQuota)
 	case admin.CommandKeys:
-		return inquire(m, payload, listKeys)
+		return query(m, payload, listKeys)
 	case admin.CommandStatus:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
 	case admin.CommandRoutes:
-		return inquire(m, payload, func(c *config.Config, query admin.RoutesQuery) (*admin.RoutesPage, error) {
+		return query(m, payload, func(c *config.Config, query admin.RoutesQuery) (*admin.RoutesPage, error) {
 			return listRoutes(c, t.time.now(), query)
 		})
 	case admin.CommandOverview:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.overview(t, c)) })
 	case admin.CommandChanges:
-		return inquire(m, payload, listChanges)
+		return query(m, payload, listChanges)
 	case admin.CommandProgress:
-		return inquire(m, payload, t.planProgress)
+		return query(m, payload, t.planProgress)
 	}
 	return wire.Fail(fmt.Errorf("the controller has no command %q", from.Command))
 }
 
-// inquire runs a command that only reads.
-func inquire[Args, Result any](m *Member, payload []byte, run func(*config.Config, Args) (*Result, error)) *wire.Reply {
+// query runs a command that only reads.
+func query[Args, Result any](m *Member, payload []byte, run func(*config.Config, Args) (*Result, error)) *wire.Reply {
 	var args Args
 	if err := json.Unmarshal(payload, &args); err != nil {
 		return wire.Fail(err)
@@ -139,7 +139,7 @@ func order[Args, Result any](t *term, from *wire.Admin, payload []byte, run func
 		return wire.Fail(err)
 	}
 	return t.requests.submit(func(d *draft) *wire.Reply {
-		if !d.untouched() {
+		if !d.isFree() {
 			return nil
 		}
 		before := d.delta.Msgsize()

@@ -81,7 +81,8 @@ func (l *fakeLedger) Read(after config.Version, wait time.Duration) (deltas [][]
 			deltas, grown = l.deltas[after:], l.grown
 		}
 	}
-	if l.set(read); len(deltas) == 0 && snapshot == nil {
+	l.set(read)
+	if len(deltas) == 0 && snapshot == nil {
 		select {
 		case <-grown:
 			l.set(read)

@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
@@ -97,7 +98,7 @@ func among(servers []config.ServerID, windows []config.Window) (owners []config.
 func (r *rollout) stillProves(route *config.Route, n record.WindowNum, batch []config.ServerID) bool {
 	w := route.Window(n)
 	return w != nil && n <= route.Settled && len(among(batch, route.Windows[n-route.Floor():])) == 0 &&
-		!slices.ContainsFunc(w.Owners[:], func(id config.ServerID) bool { return r.health[id] != up || bootedSince(r.config, id, w) })
+		!slices.ContainsFunc(w.Owners[:], func(id config.ServerID) bool { return r.health[id] != place.Up || bootedSince(r.config, id, w) })
 }
 
 func (r *rollout) ask(route *config.Route, leaving []config.ServerID) {
@@ -130,11 +131,11 @@ func (r *rollout) lendAll(routes []*config.Route, batch []config.ServerID) {
 // will really have, and their windows wait behind it, where the hand-back cannot undo them.
 func (r *rollout) lend(route *config.Route, lender config.ServerID) {
 	last, p := route.Last(), r.placement()
-	owners := p.forMove(last.Owners, 1, lender, 0, cargo{})
-	if slices.ContainsFunc(owners[:], func(id config.ServerID) bool { return !last.Owners.Has(id) && p.health[id] != up }) {
+	owners := p.ForMove(last.Owners, 1, lender, 0, place.Need{})
+	if slices.ContainsFunc(owners[:], func(id config.ServerID) bool { return !last.Owners.Has(id) && p.Health[id] != place.Up }) {
 		return // nobody can borrow it yet
 	}
-	if id := p.room.lacking(last.Owners, owners, cargo{}); id != 0 {
+	if id := p.Room.Lacking(last.Owners, owners, place.Need{}); id != 0 {
 		r.waitFor("a server with free space to borrow the routes of %s (the disk of %s is full)",
 			r.config.Server(lender).Name, r.config.Server(id).Name)
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/wire"
 )
 
@@ -23,13 +24,10 @@ const (
 // errUnmeasured puts off an order that goes by the routes' sizes.
 var errUnmeasured = errors.New("the servers have not reported their loads yet")
 
-// load is what a route costs each of its owners.
-type load struct{ bytes, ops float64 }
-
 // reading is the last load that one server reported for a route.
 type reading struct {
 	server config.ServerID
-	load
+	place.Load
 }
 
 // loads holds the routes' sizes and traffic, as reported in this term.
@@ -39,8 +37,8 @@ type loads struct {
 	outgrown map[config.RouteID]time.Duration // the routes that are too large or too hot, and when each may split
 }
 
-// credit records a report. c is no older than the reporter's config.
-func (l *loads) credit(c *config.Config, server config.ServerID, reported []wire.RouteLoad, now time.Duration) {
+// add records a report. c is no older than the reporter's config.
+func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.RouteLoad, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, news := range reported {
@@ -51,7 +49,7 @@ func (l *loads) credit(c *config.Config, server config.ServerID, reported []wire
 		owners := config.OwnersOf(r.Windows)
 		l.readings[r.ID] = append(
 			slices.DeleteFunc(l.readings[r.ID], func(old reading) bool { return old.server == server || !slices.Contains(owners, old.server) }),
-			reading{server, load{float64(news.Bytes + news.Files*recordBytes), news.Ops}})
+			reading{server, place.Load{Bytes: float64(news.Bytes + news.Files*recordBytes), Ops: news.Ops}})
 
 		if _, listed := l.outgrown[r.ID]; !hasOutgrown(c, r, l.combine(r)) {
 			delete(l.outgrown, r.ID)
@@ -63,31 +61,32 @@ func (l *loads) credit(c *config.Config, server config.ServerID, reported []wire
 
 // hasOutgrown splits a hot route only down to one server's part of its bucket. Or else one hot key, which no split
 // can divide, would shred the bucket.
-func hasOutgrown(c *config.Config, r *config.Route, l load) bool {
+func hasOutgrown(c *config.Config, r *config.Route, l place.Load) bool {
 	s := c.Settings
-	return r.CanSplit() && (s.SplitBytes > 0 && l.bytes > float64(s.SplitBytes) ||
-		s.SplitOps > 0 && l.ops > float64(s.SplitOps) && r.Span.Share()*float64(c.ServerCount()) > 1)
+	return r.CanSplit() && (s.SplitBytes > 0 && l.Bytes > float64(s.SplitBytes) ||
+		s.SplitOps > 0 && l.Ops > float64(s.SplitOps) && r.Span.Share()*float64(c.ServerCount()) > 1)
 }
 
 // combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
 // copying. It takes the middle size: an owner's estimate is off while it gains or drops another route of the bucket.
-func (l *loads) combine(r *config.Route) (sum load) {
+func (l *loads) combine(r *config.Route) (sum place.Load) {
 	sizes := make([]float64, 0, len(config.Owners{}))
 	for _, reading := range l.readings[r.ID] {
 		if r.Windows[0].Owners.Has(reading.server) {
-			sizes = append(sizes, reading.bytes)
+			sizes = append(sizes, reading.Bytes)
 		}
 		if r.Last().Owners.Has(reading.server) {
-			sum.ops = max(sum.ops, reading.ops)
+			sum.Ops = max(sum.Ops, reading.Ops)
 		}
 	}
-	if slices.Sort(sizes); len(sizes) > 0 {
-		sum.bytes = sizes[len(sizes)/2]
+	slices.Sort(sizes)
+	if len(sizes) > 0 {
+		sum.Bytes = sizes[len(sizes)/2]
 	}
 	return sum
 }
 
-func (l *loads) of(r *config.Route) load {
+func (l *loads) of(r *config.Route) place.Load {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.combine(r)
@@ -112,7 +111,7 @@ func (l *loads) forget(id config.RouteID, halves []*config.Route) {
 	defer l.mu.Unlock()
 	for _, half := range halves {
 		for _, r := range l.readings[id] {
-			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, load{r.bytes / 2, r.ops / 2}})
+			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, place.Load{Bytes: r.Bytes / 2, Ops: r.Ops / 2}})
 		}
 	}
 	delete(l.readings, id)

@@ -45,13 +45,13 @@ type Options struct {
 
 // Member is one member of the control plane.
 type Member struct {
-	opts   Options
-	rt     env.Runtime
-	tasks  *env.Group
-	feed   *feed.Feed
-	roster *roster
-	wake   env.Signal
-	term   atomic.Pointer[term] // nil unless it is the controller
+	opts       Options
+	rt         env.Runtime
+	tasks      *env.Group
+	feed       *feed.Feed
+	heartbeats *heartbeats
+	wake       env.Signal
+	term       atomic.Pointer[term] // nil unless it is the controller
 
 	compacting atomic.Bool
 	// Only the task that follows the ledger touches these, and only it calls Apply.
@@ -65,7 +65,7 @@ func Start(opts Options) *Member {
 	opts.CompactEvery = cmp.Or(opts.CompactEvery, compactDeltas)
 	m := &Member{
 		opts: opts, rt: opts.Runtime, tasks: env.NewGroup(opts.Runtime),
-		feed: feed.New(opts.Runtime, &config.Config{}), roster: newRoster(opts.Runtime),
+		feed: feed.New(opts.Runtime, &config.Config{}), heartbeats: newHeartbeats(opts.Runtime),
 	}
 	m.wake = m.tasks.NewSignal()
 	m.tasks.Go(m.run)
@@ -161,7 +161,8 @@ func (m *Member) catchUp() error {
 	latest, err := m.opts.Ledger.Latest()
 	for err == nil && m.Config().Version < latest {
 		var more bool
-		if more, err = m.follow(time.Second); err == nil && !more {
+		more, err = m.follow(time.Second)
+		if err == nil && !more {
 			err = fmt.Errorf("version %d has not arrived", m.Config().Version+1)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // move plans one boundary.
@@ -31,7 +32,7 @@ func (d *draft) move(m *admin.Move) (*admin.Moved, error) {
 			return err
 		}
 		replace := max(m.Replace, 1)
-		if need, have := len(config.Owners{})+replace, len(d.placement().all); have < need {
+		if need, have := len(config.Owners{})+replace, len(d.placement().Servers); have < need {
 			return fmt.Errorf("replacing %d of a route's owners needs %d servers, and the cluster has %d", replace, need, have)
 		}
 		plan.Kind, plan.Skipped = config.Move, skipped
@@ -39,16 +40,16 @@ func (d *draft) move(m *admin.Move) (*admin.Moved, error) {
 			plan.End = plan.Start + config.Time(m.For)
 		}
 		for _, r := range routes {
-			var c cargo
+			var c place.Need
 			if m.For == 0 { // a loan copies no old bytes
-				c = d.cargoOf(r)
+				c = d.needOf(r)
 			}
 			p, old := d.mover(), ownersAt(r, plan.Start)
-			next := p.forMove(old, replace, from, to, c)
-			if id := p.room.lacking(old, next, c); id != 0 {
+			next := p.ForMove(old, replace, from, to, c)
+			if id := p.Room.Lacking(old, next, c); id != 0 {
 				return d.noRoom(r, id, c)
 			}
-			p.room.take(old, next, c)
+			p.Room.Take(old, next, c)
 			d.handOver(plan, r, next)
 		}
 		return nil

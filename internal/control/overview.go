@@ -25,7 +25,7 @@ func (m *Member) overview(t *term, c *config.Config) (*admin.Overview, error) {
 	o.Boundaries = boundaries(c, config.TimeOf(o.Time))
 	var all wire.Traffic
 	for _, s := range o.Servers {
-		if b, _ := m.roster.last(c.Server(s.ID)); s.Health == admin.Up && b.traffic != nil {
+		if b, _ := m.heartbeats.last(c.Server(s.ID)); s.Health == admin.Up && b.traffic != nil {
 			all.Add(b.traffic)
 			o.ByServer[s.Name] = describeTraffic(b.traffic)
 		}
@@ -85,7 +85,8 @@ func (t *timeline) addRoute(r *config.Route, now config.Time) {
 	count := func(w config.Window, state admin.State) {
 		switch b := t.row(t.causeOf(&w, before), w.Start); {
 		case state == admin.Settled:
-			if b.Settled++; r.Last().Loan {
+			b.Settled++
+			if r.Last().Loan {
 				b.OnLoan++
 			}
 		case state == admin.Open:
@@ -168,7 +169,8 @@ func (t *timeline) addPlan(p *config.Plan) {
 	case p.End != 0:
 		back = p.Routes
 	}
-	if complete(out, moved); back > 0 {
+	complete(out, moved)
+	if back > 0 {
 		complete(t.row(cause{p.ID, admin.CauseHandBack}, backAt), back)
 	}
 }

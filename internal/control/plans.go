@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 const (
@@ -37,7 +38,8 @@ func (d *draft) makePlan(o admin.Order, fill func(*config.Plan) error) (*admin.M
 		return nil, err
 	}
 	plan := config.Plan{ID: d.config.LastPlan + 1, Token: o.Token, Start: start}
-	if err = fill(&plan); err == nil && !o.DryRun {
+	err = fill(&plan)
+	if err == nil && !o.DryRun {
 		err = d.makeRoomForPlan(len(plan.Handovers))
 	}
 	if err != nil || o.DryRun {
@@ -54,19 +56,16 @@ func (d *draft) makePlan(o admin.Order, fill func(*config.Plan) error) (*admin.M
 
 // handOver adds to a plan that r passes to the given owners at its start.
 func (d *draft) handOver(plan *config.Plan, r *config.Route, to config.Owners) {
-	note(plan, config.Handover{Span: r.Span, From: ownersAt(r, plan.Start), To: to}, d.term.loads.of(r).bytes)
+	note(plan, config.Handover{Span: r.Span, From: ownersAt(r, plan.Start), To: to}, d.term.loads.of(r).Bytes)
 }
 
 // note adds the handover of a route of the given size to a plan. A loan copies no old bytes.
 func note(plan *config.Plan, h config.Handover, bytes float64) {
 	plan.Handovers, plan.Routes = append(plan.Handovers, h), plan.Routes+1
 	if plan.End == 0 {
-		plan.Bytes += int64(bytes) * int64(newcomers(h.From, h.To))
+		plan.Bytes += int64(bytes) * int64(place.Newcomers(h.From, h.To))
 	}
 }
-
-// newcomers counts the owners in next that are not in old.
-func newcomers(old, next config.Owners) int { return len(slices.DeleteFunc(next[:], old.Has)) }
 
 // checkRoom refuses to plan more for routes that have too many plans.
 func (d *draft) checkRoom(routes []*config.Route) error {

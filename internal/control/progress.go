@@ -10,8 +10,8 @@ import (
 	"baton.example/baton/internal/wire"
 )
 
-// tally says which of a window's owners, by their place in Owners, have pulled for it and which have finished it.
-type tally struct {
+// windowProgress says which of a window's owners, by their place in Owners, have pulled for it and which have finished it.
+type windowProgress struct {
 	window           record.WindowNum
 	pulled, finished [len(config.Owners{})]bool
 }
@@ -33,37 +33,37 @@ func wanted(r *config.Route, n record.WindowNum) bool {
 // progress holds what servers have reported in this term about the windows that are under way.
 type progress struct {
 	mu      sync.Mutex
-	tallies map[config.RouteID][]tally
+	windows map[config.RouteID][]windowProgress
 	news    routeSet
 }
 
-// credit records a report. c is no older than the reporter's config.
-func (p *progress) credit(c *config.Config, server config.ServerID, reported []wire.RouteProgress) {
+// add records a report. c is no older than the reporter's config.
+func (p *progress) add(c *config.Config, server config.ServerID, reported []wire.RouteProgress) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, news := range reported {
 		r := c.Route(news.Route)
-		if t, place := p.tallyOf(r, news.Pulled, server); t != nil {
-			t.pulled[place] = true
+		if t, slot := p.entryOf(r, news.Pulled, server); t != nil {
+			t.pulled[slot] = true
 		}
-		if t, place := p.tallyOf(r, news.Finished, server); t != nil {
-			t.finished[place] = true
+		if t, slot := p.entryOf(r, news.Finished, server); t != nil {
+			t.finished[slot] = true
 		}
 	}
 }
 
-// tallyOf returns nil unless the window is wanted and the server owns it.
-func (p *progress) tallyOf(r *config.Route, n record.WindowNum, server config.ServerID) (*tally, int) {
+// entryOf returns nil unless the window is wanted and the server owns it.
+func (p *progress) entryOf(r *config.Route, n record.WindowNum, server config.ServerID) (*windowProgress, int) {
 	if !wanted(r, n) || !r.Window(n).Owners.Has(server) {
 		return nil, 0
 	}
-	i := slices.IndexFunc(p.tallies[r.ID], func(t tally) bool { return t.window == n })
+	i := slices.IndexFunc(p.windows[r.ID], func(t windowProgress) bool { return t.window == n })
 	if i < 0 {
-		i = len(p.tallies[r.ID])
-		p.tallies[r.ID] = append(p.tallies[r.ID], tally{window: n})
+		i = len(p.windows[r.ID])
+		p.windows[r.ID] = append(p.windows[r.ID], windowProgress{window: n})
 	}
 	p.news[r.ID] = struct{}{}
-	return &p.tallies[r.ID][i], slices.Index(r.Window(n).Owners[:], server)
+	return &p.windows[r.ID][i], slices.Index(r.Window(n).Owners[:], server)
 }
 
 // collect moves the routes with news into a set.
@@ -76,24 +76,24 @@ func (p *progress) collect(into routeSet) {
 	}
 }
 
-// of returns a route's tallies, after dropping those that are no longer wanted. r is nil if it has been deleted.
-func (p *progress) of(id config.RouteID, r *config.Route) []tally {
+// of returns a route's windows, after dropping those that are no longer wanted. r is nil if it has been deleted.
+func (p *progress) of(id config.RouteID, r *config.Route) []windowProgress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	kept := slices.DeleteFunc(p.tallies[id], func(t tally) bool { return !wanted(r, t.window) })
+	kept := slices.DeleteFunc(p.windows[id], func(t windowProgress) bool { return !wanted(r, t.window) })
 	if len(kept) == 0 {
-		delete(p.tallies, id)
+		delete(p.windows, id)
 		return nil
 	}
-	p.tallies[id] = kept
+	p.windows[id] = kept
 	return slices.Clone(kept)
 }
 
 // advance settles and completes windows, and returns the settled window as it will then be.
-func (d *draft) advance(r *config.Route, tallies []tally) record.WindowNum {
+func (d *draft) advance(r *config.Route, windows []windowProgress) record.WindowNum {
 	settled, last := r.Settled, r.Last()
-	var final tally
-	for _, t := range tallies {
+	var final windowProgress
+	for _, t := range windows {
 		// What was pulled onto disks that are written off is gone.
 		if count(t.pulled) >= config.Quorum && r.Window(t.window).Quorum() == config.Quorum {
 			settled = max(settled, t.window)

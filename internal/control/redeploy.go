@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 const (
@@ -63,7 +64,8 @@ func (d *draft) redeploy(step *admin.RedeployStep) (*admin.RedeployState, error)
 	d.term.driver = driverState{d.elapsed, d.term.driver.steps + 1}
 	// From here on the draft's other decisions see who is resting. A placer that it has already does not.
 	d.delta.Redeploy, d.placer = r.Redeploy, nil
-	switch r.record(step); {
+	r.record(step)
+	switch {
 	case r.Ended:
 	case step.Action == admin.StepAbort:
 		r.Ended = true
@@ -89,7 +91,7 @@ func (r *rollout) begin() error {
 // serversUp counts those that can borrow.
 func (r *rollout) serversUp() (n int) {
 	for s := range r.config.Servers() {
-		if r.health[s.ID] == up && s.Leaves == 0 {
+		if r.health[s.ID] == place.Up && s.Leaves == 0 {
 			n++
 		}
 	}
@@ -110,13 +112,13 @@ func (r *rollout) record(step *admin.RedeployStep) {
 }
 
 func (r *rollout) isBack(t config.Turn) bool {
-	return t.Stopped != 0 && r.config.Server(t.Server).Boot > t.Stopped && r.health[t.Server] == up
+	return t.Stopped != 0 && r.config.Server(t.Server).Boot > t.Stopped && r.health[t.Server] == place.Up
 }
 
 func (r *rollout) advance(step *admin.RedeployStep) {
 	for i := range r.Turns {
 		t := &r.Turns[i]
-		isDown, leaves := r.health[t.Server] == down, r.config.Server(t.Server).Leaves != 0
+		isDown, leaves := r.health[t.Server] == place.Down, r.config.Server(t.Server).Leaves != 0
 		switch {
 		case t.Stage == config.Lent && t.Stopped != 0 && isDown:
 			r.set([]config.ServerID{t.Server}, config.Stopping) // a failed restart left it down, so there is nothing to stop
@@ -126,7 +128,7 @@ func (r *rollout) advance(step *admin.RedeployStep) {
 	}
 	var missing []config.ServerID
 	for s := range r.config.Servers() {
-		if r.health[s.ID] != up && len(r.term.servers[s.ID].routes) > 0 {
+		if r.health[s.ID] != place.Up && len(r.term.servers[s.ID].routes) > 0 {
 			missing = append(missing, s.ID)
 		}
 	}
@@ -160,7 +162,8 @@ func (r *rollout) at(stage config.Stage) (servers []config.ServerID) {
 func (r *rollout) set(servers []config.ServerID, stage config.Stage) {
 	for i := range r.Turns {
 		if t := &r.Turns[i]; slices.Contains(servers, t.Server) {
-			if t.Stage = stage; stage == config.Stopping {
+			t.Stage = stage
+			if stage == config.Stopping {
 				t.Stopped = r.config.Server(t.Server).Boot
 			}
 		}
@@ -208,10 +211,10 @@ func (d *draft) allResting() (servers []config.ServerID) {
 }
 
 // placeable is the servers' health as placement should see it: one that is resting is as good as down.
-func (d *draft) placeable() healths {
+func (d *draft) placeable() place.Healths {
 	h := slices.Clone(d.health)
 	for _, id := range d.allResting() {
-		h[id] = down
+		h[id] = place.Down
 	}
 	return h
 }

@@ -235,11 +235,13 @@ func TestARedeployResumesFromAnyStep(t *testing.T) {
 			defer interrupt()
 			left := steps
 			_, err := f.operator.Redeploy(ctx, admin.Redeploy{Restart: restart, Timeout: time.Minute, Progress: func(*admin.RedeployState) {
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					interrupt()
 				}
 			}})
-			if ended = err == nil; ended {
+			ended = err == nil
+			if ended {
 				return
 			} else if !errors.Is(err, context.Canceled) {
 				f.Fatalf("after %d steps: %v", steps, err)

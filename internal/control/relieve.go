@@ -4,34 +4,35 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // relieveFull hands the places of full owners to servers with room, in the routes that cannot store new files.
 // Waiting for replace-after would refuse their writes for that long, and two full owners would refuse them for good.
 func (d *draft) relieveFull() {
 	start := d.now + config.Time(fixAhead)
-	alive := func(id config.ServerID) bool { return d.health[id] == up }
+	alive := func(id config.ServerID) bool { return d.health[id] == place.Up }
 	full := func(id config.ServerID) bool { return alive(id) && d.disks()[id].Full() }
 	stuck := d.outOfRoom(full)
 	if len(stuck) == 0 || d.config.Settings.ReplaceRoutes == 0 || d.awaitSizes() != nil {
 		return
 	}
 	p := d.placement()
-	takers := slices.DeleteFunc(slices.Clone(p.all), func(id config.ServerID) bool { return p.health[id] != up || p.room[id] <= 0 })
+	takers := slices.DeleteFunc(slices.Clone(p.Servers), func(id config.ServerID) bool { return p.Health[id] != place.Up || p.Room[id] <= 0 })
 	var e *evictor
 	for _, id := range stuck.sorted() {
 		r := d.config.Route(id)
 		if r.Last().Closed || !serves(d.config, r, alive) || len(r.Planned) > 2*maxPlanned {
 			continue
 		}
-		parcel := d.parcelOf(r, start)
-		if d.writable(parcel.owners) >= config.Quorum || !p.room.suffice(takers, parcel.cargo) {
+		item := d.routeItem(r, start)
+		if d.writable(item.Owners) >= config.Quorum || !p.Room.Suffice(takers, item.Need) {
 			continue // help is on its way, or there is none
 		}
 		if e == nil {
 			e = d.newEvictor(start, full)
 		}
-		e.evict(parcel)
+		e.evict(item)
 	}
 }
 
@@ -42,7 +43,7 @@ func (d *draft) outOfRoom(full func(config.ServerID) bool) routeSet {
 		if !full(s.ID) {
 			continue
 		}
-		useless := func(id config.ServerID) bool { return id != s.ID && (full(id) || d.health[id] == down) }
+		useless := func(id config.ServerID) bool { return id != s.ID && (full(id) || d.health[id] == place.Down) }
 		for route := range d.term.servers[s.ID].routes {
 			if owners := d.config.Route(route).Last().Owners; owners.Has(s.ID) && slices.ContainsFunc(owners[:], useless) {
 				stuck[route] = struct{}{}
@@ -50,18 +51,4 @@ func (d *draft) outOfRoom(full func(config.ServerID) bool) routeSet {
 		}
 	}
 	return stuck
-}
-
-// suffice reports whether two of the servers, present owners or not, could hold the cargo and take new files.
-func (r rooms) suffice(servers []config.ServerID, c cargo) bool {
-	found := 0
-	for _, id := range servers {
-		if r.fits(id, c) {
-			found++
-		}
-		if found == config.Quorum {
-			return true
-		}
-	}
-	return false
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // massOutage is the fewest servers whose loss can be a mass outage. They must also be a third of those with routes.
@@ -25,7 +26,8 @@ func (d *draft) departures() (drained, dead []bool) {
 		if len(state.routes) == 0 || drained[s.ID] {
 			continue
 		}
-		if withRoutes++; d.health[s.ID] == down && !d.resting(s.ID) {
+		withRoutes++
+		if d.health[s.ID] == place.Down && !d.resting(s.ID) {
 			missing++
 			dead[s.ID] = d.elapsed-state.downSince >= d.config.Settings.ReplaceAfter
 		}
@@ -75,23 +77,23 @@ func (d *draft) replace() {
 	}
 	start, room := d.now+config.Time(fixAhead), d.config.Settings.ReplaceRoutes
 	isDead, isDrained := func(id config.ServerID) bool { return dead[id] }, func(id config.ServerID) bool { return drained[id] }
-	alive := func(id config.ServerID) bool { return d.health[id] == up }
-	var waiting []*parcel
+	alive := func(id config.ServerID) bool { return d.health[id] == place.Up }
+	var waiting []*place.Item
 	for _, id := range affected.sorted() {
 		switch r := d.config.Route(id); {
 		case !serves(d.config, r, alive) || len(r.Planned) > 2*maxPlanned:
 		case retains(r, start, isDead) || retains(r, start, isDrained):
-			waiting = append(waiting, d.parcelOf(r, start))
+			waiting = append(waiting, d.routeItem(r, start))
 		case slices.ContainsFunc(config.OwnersOf(r.Windows), isDead):
 			room--
 		}
 	}
-	slices.SortStableFunc(waiting, func(p, q *parcel) int {
-		return cmp.Compare(copies(d.config, p.route, alive), copies(d.config, q.route, alive))
+	slices.SortStableFunc(waiting, func(p, q *place.Item) int {
+		return cmp.Compare(copies(d.config, p.Route, alive), copies(d.config, q.Route, alive))
 	})
 	var e *evictor
 	for _, p := range waiting {
-		capped := !retains(p.route, start, isDrained)
+		capped := !retains(p.Route, start, isDrained)
 		if capped && room <= 0 {
 			continue
 		}
@@ -119,19 +121,19 @@ func retains(r *config.Route, at config.Time, such func(config.ServerID) bool) b
 // evictor takes servers out of routes from one start on.
 type evictor struct {
 	*draft
-	scales   *scales
+	layout   *place.Layout
 	start    config.Time
 	incoming []float64 // the bytes that it has sent to each server
 	gone     func(config.ServerID) bool
 }
 
 func (d *draft) newEvictor(start config.Time, gone func(config.ServerID) bool) *evictor {
-	return &evictor{d, d.weigh(), start, make([]float64, len(d.health)), gone}
+	return &evictor{d, d.routeLayout(), start, make([]float64, len(d.health)), gone}
 }
 
 // evict reports whether it changed the route's plans.
-func (e *evictor) evict(p *parcel) bool {
-	r := p.route
+func (e *evictor) evict(p *place.Item) bool {
+	r := p.Route
 	steps := stepsOf(r)
 	for i := range steps {
 		s := &steps[i]
@@ -140,31 +142,31 @@ func (e *evictor) evict(p *parcel) bool {
 			s.Start = min(s.Start, e.start)
 		}
 		// Whoever would have made way for a server that is gone stays. So a borrower takes a lost lender's place.
-		for place, id := range s.Owners {
-			if e.gone(id) && !s.Owners.Has(s.from[place]) {
-				s.Owners[place] = s.from[place]
+		for slot, id := range s.Owners {
+			if e.gone(id) && !s.Owners.Has(s.from[slot]) {
+				s.Owners[slot] = s.from[slot]
 			}
 		}
 	}
 	after := *r
 	after.Planned = e.arrange(r, steps)
 	before := ownersAt(&after, e.start)
-	p.owners = before
-	for place, id := range before {
+	p.Owners = before
+	for slot, id := range before {
 		if !e.gone(id) {
 			continue
 		}
 		// What a server is about to receive counts far more than what it has, so that all of them share the copying.
-		to := e.scales.successor(p, place, func(id config.ServerID) float64 {
-			return e.incoming[id] + p.bytes + e.scales.held[id].bytes/10
+		to := e.layout.Successor(p, slot, func(id config.ServerID) float64 {
+			return e.incoming[id] + p.Bytes + e.layout.Held[id].Bytes/10
 		})
 		if to != 0 {
-			e.incoming[to] += p.bytes
-			e.scales.hand(p, place, to)
+			e.incoming[to] += p.Bytes
+			e.layout.Assign(p, slot, to)
 		}
 	}
-	if p.owners != before {
-		steps = append(steps, step{config.Planned{Start: e.start, Owners: p.owners}, before})
+	if p.Owners != before {
+		steps = append(steps, step{config.Planned{Start: e.start, Owners: p.Owners}, before})
 	}
 	e.reschedule(r, steps)
 	_, changed := e.claimed[r.ID]

@@ -19,7 +19,7 @@ func replacing(routes int64) Options {
 // leavingNow returns the routes that are on their way off a server.
 func (c *cluster) leavingNow(id config.ServerID) (routes []*config.Route) {
 	for r := range c.config().Routes() {
-		if Names(r, id) && !ownersAt(r, endOfTime).Has(id) {
+		if r.Names(id) && !ownersAt(r, endOfTime).Has(id) {
 			routes = append(routes, r)
 		}
 	}
@@ -99,7 +99,7 @@ func TestLosingAnyPartyToALoanEndsIt(t *testing.T) {
 			dead := map[string]config.ServerID{"lender": old[0], "borrower": lent[0], "other owner": old[1]}[party]
 			c.kill(dead)
 			time.Sleep(2 * time.Minute)
-			if r := c.route(); Names(r, dead) || len(r.Windows) > 1 || len(r.Planned) > 0 || party == "lender" && r.Last().Owners != lent {
+			if r := c.route(); r.Names(dead) || len(r.Windows) > 1 || len(r.Planned) > 0 || party == "lender" && r.Last().Owners != lent {
 				c.Errorf("after losing the %s, %s: %+v", party, name(dead), r)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // rebalance plans the moves that even out the servers. Routes that have plans of their own are left to them.
@@ -17,38 +18,28 @@ func (d *draft) rebalance(order *admin.Rebalance) (*admin.Moved, error) {
 		}
 		plan.Kind = config.Rebalance
 		p := d.placement()
-		if i := slices.IndexFunc(p.all, func(id config.ServerID) bool { return p.health[id] != up && p.load[id] > 0 }); i >= 0 {
-			return fmt.Errorf("%s is down or being redeployed: wait for it, or drain it first", d.config.Server(p.all[i]).Name)
+		if i := slices.IndexFunc(p.Servers, func(id config.ServerID) bool { return p.Health[id] != place.Up && p.Count[id] > 0 }); i >= 0 {
+			return fmt.Errorf("%s is down or being redeployed: wait for it, or drain it first", d.config.Server(p.Servers[i]).Name)
 		}
-		var parcels []*parcel
+		var items []*place.Item
 		for r := range d.config.Routes() {
 			if len(r.Planned) == 0 && !slices.ContainsFunc(r.Last().Owners[:], d.leaving) {
-				parcels = append(parcels, d.parcelOf(r, endOfTime))
+				items = append(items, d.routeItem(r, endOfTime))
 			}
 		}
-		d.weigh().balance(parcels)
-		for _, p := range parcels {
-			if old := p.route.Last().Owners; newcomers(old, p.owners) > 0 {
-				d.handOver(plan, p.route, d.placement().align(old, keepPlaces(old, p.owners)))
+		d.routeLayout().Balance(items)
+		for _, p := range items {
+			if old := p.Route.Last().Owners; place.Newcomers(old, p.Owners) > 0 {
+				d.handOver(plan, p.Route, d.placement().Align(old, place.KeepSlots(old, p.Owners)))
 			}
 		}
-		stuck := slices.IndexFunc(p.all, func(id config.ServerID) bool { return d.disks()[id].Full() && p.load[id] > 0 })
+		stuck := slices.IndexFunc(p.Servers, func(id config.ServerID) bool { return d.disks()[id].Full() && p.Count[id] > 0 })
 		if plan.Routes == 0 && stuck >= 0 {
 			return fmt.Errorf("the disk of %s is full, and no route can leave it: add a server with room to its zone, split large buckets, or delete files",
-				d.config.Server(p.all[stuck]).Name)
+				d.config.Server(p.Servers[stuck]).Name)
 		}
 		return nil
 	})
-}
-
-// keepPlaces puts the owners that stay back in their old places, so that only those that change count as changed.
-func keepPlaces(old, next config.Owners) config.Owners {
-	for place, id := range old {
-		if i := slices.Index(next[:], id); i >= 0 {
-			next[place], next[i] = next[i], next[place]
-		}
-	}
-	return next
 }
 
 func (d *draft) leaving(id config.ServerID) bool { return d.config.Server(id).Leaves != 0 }
@@ -64,28 +55,28 @@ func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
 			return err
 		}
 		plan.Kind, plan.Server = config.Drain, s.ID
-		if staying := slices.DeleteFunc(slices.Clone(d.placement().all), func(id config.ServerID) bool { return id == s.ID }); len(staying) < len(config.Owners{}) {
+		if staying := slices.DeleteFunc(slices.Clone(d.placement().Servers), func(id config.ServerID) bool { return id == s.ID }); len(staying) < len(config.Owners{}) {
 			return fmt.Errorf("without %s the cluster would have %d servers, and it needs three", s.Name, len(staying))
 		}
-		var parcels []*parcel
+		var items []*place.Item
 		for _, r := range d.routesOn(s.ID) {
-			if p := d.parcelOf(r, plan.Start); p.owners.Has(s.ID) {
-				parcels = append(parcels, p)
+			if p := d.routeItem(r, plan.Start); p.Owners.Has(s.ID) {
+				items = append(items, p)
 			}
 		}
-		if err := d.checkRoom(routesIn(parcels)); err != nil {
+		if err := d.checkRoom(routesIn(items)); err != nil {
 			return err
 		}
-		slices.SortStableFunc(parcels, largestFirst)
-		scales := d.weigh()
-		for _, p := range parcels {
-			place := slices.Index(p.owners[:], s.ID)
-			to := scales.emptiest(p, place)
+		slices.SortStableFunc(items, place.LargestFirst)
+		layout := d.routeLayout()
+		for _, p := range items {
+			slot := slices.Index(p.Owners[:], s.ID)
+			to := layout.Emptiest(p, slot)
 			if to == 0 {
 				return d.noSuccessor(p)
 			}
-			scales.hand(p, place, to)
-			d.handOver(plan, p.route, p.owners)
+			layout.Assign(p, slot, to)
+			d.handOver(plan, p.Route, p.Owners)
 		}
 		return nil
 	})
@@ -98,24 +89,24 @@ func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
 	return moved, err
 }
 
-// noSuccessor explains why no other server can take a place in a parcel.
-func (d *draft) noSuccessor(p *parcel) error {
+// noSuccessor explains why no other server can take a slot of a route.
+func (d *draft) noSuccessor(p *place.Item) error {
 	placer := d.placement()
 	var roomiest config.ServerID
-	for _, id := range placer.all {
-		if placer.health[id] == up && !p.owners.Has(id) && (roomiest == 0 || placer.room[id] > placer.room[roomiest]) {
+	for _, id := range placer.Servers {
+		if placer.Health[id] == place.Up && !p.Owners.Has(id) && (roomiest == 0 || placer.Room[id] > placer.Room[roomiest]) {
 			roomiest = id
 		}
 	}
 	if roomiest == 0 {
 		return errors.New("too few other servers are up to take its routes")
 	}
-	return d.noRoom(p.route, roomiest, p.cargo)
+	return d.noRoom(p.Route, roomiest, p.Need)
 }
 
-func routesIn(parcels []*parcel) (routes []*config.Route) {
-	for _, p := range parcels {
-		routes = append(routes, p.route)
+func routesIn(items []*place.Item) (routes []*config.Route) {
+	for _, p := range items {
+		routes = append(routes, p.Route)
 	}
 	return routes
 }
@@ -135,12 +126,6 @@ func (d *draft) undrain(order *admin.Undrain) (*admin.Undrain, error) {
 	return order, nil
 }
 
-// Names reports whether a server is in any of the route's windows, from the floor to the last one planned.
-func Names(r *config.Route, id config.ServerID) bool {
-	return slices.ContainsFunc(r.Windows, func(w config.Window) bool { return w.Owners.Has(id) }) ||
-		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Owners.Has(id) })
-}
-
 // awaits reports whether a route has yet to complete a plan's window, or a later one. The floor's start alone does
 // not tell, since a window can be fixed late.
 func awaits(r *config.Route, plan *config.Plan) bool {
@@ -158,7 +143,7 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 	progress := &admin.Progress{Moved: *describe(plan), Cancelled: plan.Cancelled != nil}
 	left := func(r *config.Route) {
 		progress.RoutesLeft++
-		progress.BytesLeft += int64(t.loads.of(r).bytes)
+		progress.BytesLeft += int64(t.loads.of(r).Bytes)
 	}
 	switch {
 	case plan.Bucket != 0:
@@ -166,7 +151,7 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 	case plan.Server != 0:
 		progress.Cancelled = progress.Cancelled || c.Server(plan.Server).Leaves == 0
 		for r := range c.Routes() {
-			if Names(r, plan.Server) {
+			if r.Names(plan.Server) {
 				left(r)
 			}
 		}
@@ -179,9 +164,9 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 			}
 		}
 	}
-	reported := t.member.roster.disks(c.ServerCount())
+	reported := t.member.heartbeats.disks(c.ServerCount())
 	for s := range c.Servers() {
-		if t.health.Load().describe(s.ID) == admin.Down && s.Leaves == 0 {
+		if describeHealth(*t.health.Load(), s.ID) == admin.Down && s.Leaves == 0 {
 			progress.Down = append(progress.Down, s.Name)
 		} else if reported[s.ID].Full() && s.Leaves == 0 {
 			progress.Full = append(progress.Full, s.Name)

@@ -42,7 +42,7 @@ func (c *cluster) routes() []*config.Route {
 // naming counts the routes that name a server in any window.
 func (c *cluster) naming(id config.ServerID) (n int) {
 	for r := range c.config().Routes() {
-		if Names(r, id) {
+		if r.Names(id) {
 			n++
 		}
 	}
@@ -96,7 +96,8 @@ func TestCancelAndLoansFollowARouteThroughASplit(t *testing.T) {
 			owners, moved := c.route().Last().Owners, c.move(move)
 			time.Sleep(5 * time.Second)
 			split := must(c.admin.Split(admin.Split{Bucket: "b0"}))(c)
-			if time.Sleep(time.Second); split.Routes > 0 {
+			time.Sleep(time.Second)
+			if split.Routes > 0 {
 				c.cancel(split)
 			}
 			time.Sleep(5 * time.Second)

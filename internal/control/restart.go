@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/record"
 	"baton.example/baton/internal/wire"
 )
@@ -54,11 +55,11 @@ func bootedSince(c *config.Config, id config.ServerID, w *config.Window) bool {
 // With fewer than two owners up that window could not settle, so it waits for the second.
 func (d *draft) renewAfterRestart(r *config.Route) bool {
 	last := r.Last()
-	if d.health.up(last.Owners) < config.Quorum {
+	if d.health.CountUp(last.Owners) < config.Quorum {
 		return false
 	}
 	for _, id := range last.Owners {
-		if d.health[id] == up && bootedSince(d.config, id, last) && d.passed(r, d.term.servers[id].seen+probation(r)) {
+		if d.health[id] == place.Up && bootedSince(d.config, id, last) && d.passed(r, d.term.servers[id].seen+probation(r)) {
 			d.renewNow(r, false)
 			return true
 		}
@@ -99,11 +100,11 @@ func (d *draft) vouch(r *config.Route, settled record.WindowNum) {
 	for n := settled; n <= r.Last().Num; n++ {
 		w := r.Window(n)
 		for _, id := range w.Owners {
-			if d.health[id] != up || counts(w, id) || !w.Counts(id, d.config.Server(id).Lost) {
+			if d.health[id] != place.Up || counts(w, id) || !w.Counts(id, d.config.Server(id).Lost) {
 				continue
 			}
 			trouble := slices.ContainsFunc(w.Owners[:], func(other config.ServerID) bool {
-				return other != id && (d.health[other] == down || !counts(w, other))
+				return other != id && (d.health[other] == place.Down || !counts(w, other))
 			})
 			if trouble || settled < r.Last().Num && d.passed(r, d.term.routes[r.ID].unsettled+stalledAfter) {
 				vouched = append(vouched, id)

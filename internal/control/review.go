@@ -28,8 +28,8 @@ const (
 )
 
 // review decides everything that is due on one route.
-func (d *draft) review(r *config.Route, tallies []tally) {
-	settled := d.advance(r, tallies)
+func (d *draft) review(r *config.Route, windows []windowProgress) {
+	settled := d.advance(r, windows)
 	d.vouch(r, settled)
 	if !d.timed {
 		d.passed(r, d.elapsed+tick) // all that follows gives a window its start, so it waits for a later round
@@ -56,14 +56,14 @@ func (d *draft) review(r *config.Route, tallies []tally) {
 // fixPlanned fixes the first planned window that is due and could serve. Any before it, which wait for servers that
 // are down or full, are dropped: its owners already include what they would have changed.
 func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
-	if d.health.up(r.Last().Owners) < config.Quorum || r.Last().Num-settled >= maxUnsettled || d.heldForFloor(r) {
+	if d.health.CountUp(r.Last().Owners) < config.Quorum || r.Last().Num-settled >= maxUnsettled || d.heldForFloor(r) {
 		return false
 	}
 	for i, p := range r.Planned {
 		if !d.reached(r, p.Start-config.Time(fixAhead)) || d.heldForRedeploy(r, p) {
 			return false
 		}
-		if d.health.up(p.Owners) >= config.Quorum && !d.heldForRoom(r, p) {
+		if d.health.CountUp(p.Owners) >= config.Quorum && !d.heldForRoom(r, p) {
 			d.unplan(r, r.Planned[:i+1])
 			start := p.Start
 			if start < d.now-config.Time(fixAhead) {
@@ -80,7 +80,7 @@ func (d *draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
 // It holds only where waiting helps: a loan, or a window with an owner down, would not complete anyway.
 func (d *draft) heldForFloor(r *config.Route) bool {
 	last := r.Last()
-	return len(r.Windows) > maxChain && !last.Loan && d.health.up(last.Owners) == len(last.Owners) && !d.lastedFor(r, floorWait)
+	return len(r.Windows) > maxChain && !last.Loan && d.health.CountUp(last.Owners) == len(last.Owners) && !d.lastedFor(r, floorWait)
 }
 
 // renewalDue returns when a window that starts at start is to be followed by a periodic renewal.
@@ -105,7 +105,7 @@ func (d *draft) renewPeriodically(r *config.Route) {
 		}
 		start = d.now + ahead
 	}
-	if d.health.up(last.Owners) < len(last.Owners) || planIsNear(d.config, r, start) {
+	if d.health.CountUp(last.Owners) < len(last.Owners) || planIsNear(d.config, r, start) {
 		return
 	}
 	state := d.term.routes[r.ID]

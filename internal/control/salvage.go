@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // salvage gives up on servers, and makes the routes that can never have a quorum again serve what is left of them.
@@ -16,7 +17,7 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 		switch s := d.config.ServerNamed(name); {
 		case s == nil:
 			return nil, fmt.Errorf("there is no server %q", name)
-		case d.health[s.ID] != down:
+		case d.health[s.ID] != place.Down:
 			return nil, fmt.Errorf("%s is up: name only servers that are gone for good", name)
 		case !slices.Contains(delta.GiveUp, s.ID):
 			delta.GiveUp, delta.Leave = append(delta.GiveUp, s.ID), append(delta.Leave, config.Leaving{Server: s.ID, At: d.now})
@@ -24,35 +25,35 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 	}
 	kept := func(id config.ServerID) bool { return !slices.Contains(delta.GiveUp, id) }
 	result := &admin.Salvaged{Servers: append([]string{}, order.Servers...), Routes: []admin.LostRoute{}, Done: order.Confirm}
-	var parcels []*parcel
-	scales := d.weigh()
+	var items []*place.Item
+	layout := d.routeLayout()
 	for r := range d.config.Routes() {
 		if serves(d.config, r, kept) {
 			continue
 		}
 		lost := d.writeOff(r, kept, &delta)
-		p := d.parcelOf(r, 0)
-		p.owners = r.Last().Owners
-		for place, id := range p.owners {
-			if d.health[id] == down && (!kept(id) || d.leaving(id)) {
-				to := scales.emptiest(p, place)
+		p := d.routeItem(r, 0)
+		p.Owners = r.Last().Owners
+		for slot, id := range p.Owners {
+			if d.health[id] == place.Down && (!kept(id) || d.leaving(id)) {
+				to := layout.Emptiest(p, slot)
 				if to == 0 {
 					return nil, fmt.Errorf("too few servers are up for bucket %q: add some, or start the lost ones with empty disks and name none", lost.Bucket)
 				}
-				scales.hand(p, place, to)
+				layout.Assign(p, slot, to)
 			}
 		}
-		parcels, result.Routes = append(parcels, p), append(result.Routes, lost)
+		items, result.Routes = append(items, p), append(result.Routes, lost)
 	}
 	if !order.Confirm {
 		return result, nil
 	}
 	d.delta.GiveUp, d.delta.Leave, d.delta.WriteOff = delta.GiveUp, delta.Leave, delta.WriteOff
-	for _, p := range parcels {
-		r := p.route
+	for _, p := range items {
+		r := p.Route
 		d.claimed[r.ID] = struct{}{}
 		d.unplan(r, r.Planned)
-		d.delta.Fix = append(d.delta.Fix, config.Fix{Route: r.ID, Start: d.now, Owners: p.owners})
+		d.delta.Fix = append(d.delta.Fix, config.Fix{Route: r.ID, Start: d.now, Owners: p.Owners})
 		d.open(r, r.Last().Num+1)
 	}
 	return result, nil
@@ -61,7 +62,7 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 // writeOff adds the windows that can never have a quorum, and describes the worst of them. It goes back to the last
 // window that all three owners pulled, because the survivor of a later one may not have the older records.
 func (d *draft) writeOff(r *config.Route, kept func(config.ServerID) bool, delta *config.Delta) admin.LostRoute {
-	lost := admin.LostRoute{Bucket: d.config.Bucket(r.Span.Bucket).Name, From: r.Span.From, To: r.Span.To, Bytes: int64(d.term.loads.of(r).bytes)}
+	lost := admin.LostRoute{Bucket: d.config.Bucket(r.Span.Bucket).Name, From: r.Span.From, To: r.Span.To, Bytes: int64(d.term.loads.of(r).Bytes)}
 	for n := r.AllPulled; n <= r.Last().Num; n++ {
 		w := r.Window(n)
 		voters := votersOf(d.config, w.Owners[:], kept)
@@ -71,7 +72,8 @@ func (d *draft) writeOff(r *config.Route, kept func(config.ServerID) bool, delta
 		delta.WriteOff = append(delta.WriteOff, config.WriteOff{Route: r.ID, Window: n})
 		switch i := slices.IndexFunc(voters, func(v config.Voter) bool { return w.Counts(v.Server, v.Since) }); {
 		case lost.Since.IsZero():
-			if lost.Since = w.Start.Std(); i >= 0 {
+			lost.Since = w.Start.Std()
+			if i >= 0 {
 				lost.Survivor = d.config.Server(voters[i].Server).Name
 			}
 		case i < 0:

@@ -3,10 +3,12 @@ package control
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/feed"
 	"baton.example/baton/internal/wire"
@@ -19,21 +21,22 @@ func (instantLedger) Append(config.Version, []byte) error { return nil }
 
 // benchMember returns a member whose task the benchmark plays itself.
 func benchMember(b *testing.B, servers, buckets int) *Member {
-	settings, p, rt := config.DefaultSettings(), testPlacer(b, servers, 3), env.Real(0)
+	settings, rt := config.DefaultSettings(), env.Real(0)
 	d := config.Delta{Settings: &settings, Boots: testBoots(servers, 3)}
 	m := &Member{
 		opts: Options{Ledger: instantLedger{&fakeLedger{fakeLog: &fakeLog{}, deaf: true}}, Log: slog.New(slog.DiscardHandler)},
-		rt:   rt, feed: feed.New(rt, &config.Config{}), roster: newRoster(rt), wake: rt.NewSignal(),
+		rt:   rt, feed: feed.New(rt, &config.Config{}), heartbeats: newHeartbeats(rt), wake: rt.NewSignal(),
 	}
 	mustWrite(b, m, &d)
 	d = config.Delta{}
+	p := place.NewPlacer(place.NewCopysets(m.Config()), slices.Repeat(place.Healths{place.Up}, servers+1), 1)
 	for i := range buckets {
-		owners, _ := p.forBucket()
+		owners, _ := p.ForNew()
 		d.CreateBuckets = append(d.CreateBuckets, config.NewBucket{Name: fmt.Sprint("b", i), Created: config.TimeOf(rt.Now()), Owners: owners})
 	}
 	mustWrite(b, m, &d)
 	for s := range m.Config().Servers() {
-		m.roster.beats[s.ID] = beat{furthest: wire.Sender{Boot: s.Boot}, at: env.Forever}
+		m.heartbeats.latest[s.ID] = heartbeat{furthest: wire.Sender{Boot: s.Boot}, at: env.Forever}
 	}
 	return m
 }
@@ -82,4 +85,11 @@ func BenchmarkController(b *testing.B) {
 			t.round()
 		})
 	}
+}
+
+func testBoots(servers, zones int) (boots []config.Boot) {
+	for i := range servers {
+		boots = append(boots, config.Boot{Name: fmt.Sprint("s", i+1), Zone: fmt.Sprint("z", i%zones)})
+	}
+	return boots
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 const endOfTime config.Time = math.MaxInt64
@@ -38,13 +39,13 @@ func stepsOf(r *config.Route) []step {
 
 // on makes the step's change to other owners. If that would name a server twice or lose a zone, it returns the
 // owners that the step was planned with.
-func (s step) on(owners config.Owners, sets *copysets) config.Owners {
-	for place, id := range s.Owners {
-		if id != s.from[place] {
-			owners[place] = id
+func (s step) on(owners config.Owners, sets *place.Copysets) config.Owners {
+	for slot, id := range s.Owners {
+		if id != s.from[slot] {
+			owners[slot] = id
 		}
 	}
-	if owners[0] == owners[1] || owners[0] == owners[2] || owners[1] == owners[2] || sets.clashes(owners) > sets.clashes(s.Owners) {
+	if owners[0] == owners[1] || owners[0] == owners[2] || owners[1] == owners[2] || sets.Clashes(owners) > sets.Clashes(s.Owners) {
 		return s.Owners
 	}
 	return owners
@@ -69,7 +70,7 @@ func (d *draft) arrange(r *config.Route, steps []step) []config.Planned {
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.Start, b.Start) })
 	planned, owners := make([]config.Planned, len(steps)), r.Last().Owners
 	for i, s := range steps {
-		owners = s.on(owners, d.placement().copysets)
+		owners = s.on(owners, d.placement().Copysets)
 		planned[i] = config.Planned{Plan: s.Plan, Start: s.Start, Owners: owners, Back: s.Back, Loan: onLoan(steps[i+1:])}
 	}
 	return planned

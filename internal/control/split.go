@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // splitBatch bounds the routes that split by themselves in one round.
@@ -19,7 +20,8 @@ func (d *draft) split(s *admin.Split) (*admin.Moved, error) {
 			return err
 		}
 		plan.Kind, plan.Bucket = config.Split, routes[0].Span.Bucket
-		if d.term.newDraft().halve(plan, routes); plan.Splits == 0 {
+		d.term.newDraft().halve(plan, routes)
+		if plan.Splits == 0 {
 			return fmt.Errorf("bucket %q has %d routes, the most that it can have", s.Bucket, len(routes))
 		}
 		plan.Handovers = nil
@@ -55,7 +57,7 @@ func (d *draft) splitOutgrown() {
 			continue
 		}
 		calm := len(r.Windows) == 1 || len(r.Windows) == 2 && r.Last().Periodic
-		if calm && len(r.Planned) == 0 && !r.Last().Closed && d.health.up(r.Last().Owners) == len(config.Owners{}) {
+		if calm && len(r.Planned) == 0 && !r.Last().Closed && d.health.CountUp(r.Last().Owners) == len(config.Owners{}) {
 			routes = append(routes, r)
 		}
 	}
@@ -68,7 +70,7 @@ func (d *draft) splitOutgrown() {
 // It must make the draft's only splits, as it foretells the halves' ids.
 func (d *draft) halve(plan *config.Plan, routes []*config.Route) {
 	plan.Splits, plan.Routes, plan.Bytes = 0, 0, 0
-	scales, last, start := d.weigh(), d.config.LastRoute, d.now+config.Time(fixAhead)
+	layout, last, start := d.routeLayout(), d.config.LastRoute, d.now+config.Time(fixAhead)
 	shares := map[*config.Bucket][]float64{}
 	for _, r := range routes {
 		if !r.CanSplit() {
@@ -84,13 +86,14 @@ func (d *draft) halve(plan *config.Plan, routes []*config.Route) {
 		if shares[b] == nil {
 			shares[b] = d.sharesOf(b, start)
 		}
-		p := d.parcelOf(r, start)
-		p.route, p.bytes, p.ops = upper, p.bytes/2, p.ops/2
-		p.cargo.bytes /= 2
-		h := config.Handover{Span: upper.Span, From: p.owners}
-		scales.spread(p, shares[b])
-		if h.To = keepPlaces(h.From, p.owners); h.To != h.From {
-			note(plan, h, p.bytes)
+		p := d.routeItem(r, start)
+		p.Route, p.Bytes, p.Ops = upper, p.Bytes/2, p.Ops/2
+		p.Need.Bytes /= 2
+		h := config.Handover{Span: upper.Span, From: p.Owners}
+		layout.Spread(p, shares[b])
+		h.To = place.KeepSlots(h.From, p.Owners)
+		if h.To != h.From {
+			note(plan, h, p.Bytes)
 			d.schedule(upper, &config.Plan{ID: plan.ID, Start: start}, h)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // spareResting returns the first owners for the draft's next new bucket, given those that it should have.
@@ -18,11 +19,11 @@ func (d *draft) spareResting(owners config.Owners) (config.Owners, bool) {
 	// The claim puts off splits, which would take the route's id, and the redeploy's next step, which cannot see the route yet.
 	route := d.config.LastRoute + config.RouteID(len(d.delta.CreateBuckets)) + 1
 	d.claimed[route] = struct{}{}
-	place := slices.IndexFunc(owners[:], d.resting)
-	if place < 0 {
+	slot := slices.IndexFunc(owners[:], d.resting)
+	if slot < 0 {
 		return owners, true
 	}
-	first := d.placement().forMove(owners, 1, owners[place], 0, cargo{})
+	first := d.placement().ForMove(owners, 1, owners[slot], 0, place.Need{})
 	if first.Has(0) || slices.ContainsFunc(first[:], d.resting) {
 		return owners, false
 	}

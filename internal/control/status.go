@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/admin"
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 )
 
 // status walks every route, on the task of the request that asked.
@@ -16,11 +17,11 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	s.Format = c.Format
 	judged := *t.health.Load()
 	for server := range c.Servers() {
-		b, _ := m.roster.last(server)
+		b, _ := m.heartbeats.last(server)
 		s.Servers = append(s.Servers, admin.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Weight: cmp.Or(server.Weight, 1),
-			Health: judged.describe(server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
+			Health: describeHealth(judged, server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
 			Room: b.usage.Room(), Full: b.usage.Full(), CatchingUp: b.usage.Behind && !b.usage.Full(),
 		})
 	}
@@ -35,7 +36,8 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		}
 	}
 	for r := range c.Routes() {
-		if countRoute(s, c, r, now); !atRest(r, sound) {
+		countRoute(s, c, r, now)
+		if !atRest(r, sound) {
 			countAwaited(s, c, r)
 			countRisks(s, c, r)
 		}
@@ -44,7 +46,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 				named[id] = true
 			}
 		}
-		bytes := int64(t.loads.of(r).bytes)
+		bytes := int64(t.loads.of(r).Bytes)
 		for _, id := range r.Last().Owners {
 			s.Servers[id-1].Bytes += bytes
 		}
@@ -74,11 +76,11 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	return s
 }
 
-func (h healths) describe(id config.ServerID) admin.Health {
+func describeHealth(h place.Healths, id config.ServerID) admin.Health {
 	switch {
-	case int(id) >= len(h) || h[id] == unknown:
+	case int(id) >= len(h) || h[id] == place.Unknown:
 		return admin.Unknown
-	case h[id] == up:
+	case h[id] == place.Up:
 		return admin.Up
 	}
 	return admin.Down
@@ -168,7 +170,8 @@ func countLeavers(s *admin.Status, c *config.Config, named []bool) {
 		case c.Server(server.ID).Leaves != 0:
 			server.Draining, server.Drained = named[server.ID], !named[server.ID]
 		case named[server.ID]:
-			if withRoutes++; server.Health == admin.Down {
+			withRoutes++
+			if server.Health == admin.Down {
 				missing++
 			}
 		}

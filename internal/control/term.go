@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/record"
 )
 
@@ -15,13 +16,13 @@ const (
 	tick = 50 * time.Millisecond
 	// rivalPoll is how often a controller that writes nothing looks whether another one has.
 	rivalPoll = 250 * time.Millisecond
-	// choreEvery is how often it looks for servers to replace and routes to split.
-	choreEvery = 500 * time.Millisecond
+	// maintainEvery is how often it looks for servers to replace and routes to split.
+	maintainEvery = 500 * time.Millisecond
 )
 
 type routeSet map[config.RouteID]struct{}
 
-// term is one member's spell as the controller. Handlers use id, requests, progress, loads, time and health.
+// term is one member's time as the controller. Handlers use id, requests, progress, loads, time and health.
 // All else belongs to the member's task.
 type term struct {
 	member   *Member
@@ -30,30 +31,30 @@ type term struct {
 	progress *progress
 	loads    *loads
 	time     *timekeeper
-	health   atomic.Pointer[healths] // as of the last round
+	health   atomic.Pointer[place.Healths] // as of the last round
 
-	began, polled, chored time.Duration
-	config                *config.Config
-	settings              config.Settings // that the agendas were drawn up under
-	servers               []serverState   // indexed by id
-	routes                map[config.RouteID]routeState
-	pending               map[config.PlanID]int // planned windows
-	splits                []config.PlanID       // the plans whose split is still to come
-	copysets              *copysets             // nil until needed, and again when the servers change
-	renewals              pacer
-	driver                driverState // of the redeploy
+	began, polled, maintained time.Duration
+	config                    *config.Config
+	settings                  config.Settings // that the timers were drawn up under
+	servers                   []serverState   // indexed by id
+	routes                    map[config.RouteID]routeState
+	pending                   map[config.PlanID]int // planned windows
+	splits                    []config.PlanID       // the plans whose split is still to come
+	copysets                  *place.Copysets       // nil until needed, and again when the servers change
+	renewals                  pacer
+	driver                    driverState // of the redeploy
 
 	// A route is reviewed when it is dirty: it has changed, or a server of its has, or there is news, or a time has come.
 	dirty     routeSet
-	byClock   *agenda[config.Time]
-	byElapsed *agenda[time.Duration]
+	byClock   *timers[config.Time]
+	byElapsed *timers[time.Duration]
 }
 
 type serverState struct {
 	boot      config.Version
 	seen      time.Duration // when this term first saw that boot
 	heard     bool          // it registered in this term, which is as good as a report
-	health    health
+	health    place.Health
 	downSince time.Duration
 	routes    routeSet // those that name it in any window, fixed or planned
 	load      int      // how many routes it will own once every plan has run
@@ -71,11 +72,11 @@ func newTerm(m *Member) *term {
 	t := &term{
 		member: m, id: m.rt.Uint64() | 1, config: &config.Config{}, settings: c.Settings,
 		requests: &queue{rt: m.rt, wake: m.wake},
-		progress: &progress{tallies: map[config.RouteID][]tally{}, news: routeSet{}},
+		progress: &progress{windows: map[config.RouteID][]windowProgress{}, news: routeSet{}},
 		loads:    &loads{readings: map[config.RouteID][]reading{}, outgrown: map[config.RouteID]time.Duration{}},
 		time:     newTimekeeper(m.rt),
 		servers:  make([]serverState, 1), routes: map[config.RouteID]routeState{}, pending: map[config.PlanID]int{},
-		dirty: routeSet{}, byClock: newAgenda[config.Time](), byElapsed: newAgenda[time.Duration](),
+		dirty: routeSet{}, byClock: newTimers[config.Time](), byElapsed: newTimers[time.Duration](),
 	}
 	var all []config.RouteID
 	for r := range c.Routes() {
@@ -167,7 +168,8 @@ func (t *term) index(r *config.Route, sign int) {
 	}
 	for _, p := range r.Planned {
 		involve(p.Owners)
-		if t.pending[p.Plan] += sign; t.pending[p.Plan] == 0 {
+		t.pending[p.Plan] += sign
+		if t.pending[p.Plan] == 0 {
 			delete(t.pending, p.Plan)
 		}
 	}
@@ -179,22 +181,22 @@ func (t *term) index(r *config.Route, sign int) {
 // checkHealth judges every server, and marks the routes of those whose health has changed.
 func (t *term) checkHealth() {
 	now := t.member.rt.Elapsed()
-	all := make(healths, len(t.servers))
+	all := make(place.Healths, len(t.servers))
 	for s := range t.config.Servers() {
 		state := &t.servers[s.ID]
-		switch b, reported := t.member.roster.last(s); {
+		switch b, reported := t.member.heartbeats.last(s); {
 		case reported && now-b.at < silence, state.heard && now-state.seen < silence:
-			all[s.ID] = up
+			all[s.ID] = place.Up
 		case now-t.began >= silence:
-			all[s.ID] = down
+			all[s.ID] = place.Down
 		}
 		if all[s.ID] == state.health {
 			continue
 		}
-		if all[s.ID] == down {
+		if all[s.ID] == place.Down {
 			state.downSince = now
 			t.member.opts.Log.Warn("a server is down", "server", s.Name)
-		} else if state.health == down {
+		} else if state.health == place.Down {
 			t.member.opts.Log.Info("a server is up again", "server", s.Name)
 		}
 		state.health = all[s.ID]
@@ -219,7 +221,7 @@ func (t *term) round() {
 	d := t.newDraft()
 	decided, deferred := d.decide(t.requests.take())
 	t.requests.putBack(deferred)
-	d.chores()
+	d.maintain()
 	reviewed := d.reviewDirty()
 
 	err := d.commit(len(decided) > 0)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/wire"
 )
 
@@ -130,7 +129,7 @@ func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent
 func leftServers(c *config.Config) map[string]bool {
 	routes, left := slices.Collect(c.Routes()), map[string]bool{}
 	for s := range c.Servers() {
-		left[label(s.Name, s.Address)] = s.Leaves != 0 && !slices.ContainsFunc(routes, func(r *config.Route) bool { return control.Names(r, s.ID) })
+		left[label(s.Name, s.Address)] = s.Leaves != 0 && !slices.ContainsFunc(routes, func(r *config.Route) bool { return r.Names(s.ID) })
 	}
 	return left
 }

@@ -59,7 +59,7 @@ func scriptedMutants() []scriptedMutant {
 		{"proof-outlives-a-boot", "sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/lend.go", " || bootedSince(r.config, id, w)", "")},
 		{"proof-ignores-the-logs", "sim", "TestAProofCoversALoneRecord", "bytes: ", one("handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
 		{"new-bucket-on-a-stopped-server", "control", "TestANewBucketSparesAStoppedServerAndThenSpansTheZones", "requests consult s2",
-			one("control/standin.go", "if place < 0 {", "if true {")},
+			one("control/standin.go", "if slot < 0 {", "if true {")},
 		{"loan-ignores-its-lender", "sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
 			one("handover/duty.go", " && !d.loan", "")},
 

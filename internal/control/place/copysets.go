@@ -1,4 +1,4 @@
-package control
+package place
 
 import (
 	"cmp"
@@ -18,19 +18,20 @@ const copysetsPerServer = 10
 // of a route can share hosts, since an operator's word on zones beats what addresses suggest.
 const zoneClash = 4
 
-// copysets are the triples of servers that placement prefers. They depend only on the servers and their zones,
+// Copysets are the triples of servers that placement prefers. They depend only on the servers and their zones,
 // so every controller derives the same ones. The slices are indexed by server id.
-type copysets struct {
-	all    []config.ServerID // but for those that are leaving
-	weight []float64
-	zone   []int
-	host   []int
-	sets   [][]config.Owners
-	peers  [][]config.ServerID
+type Copysets struct {
+	Servers []config.ServerID // but for those that are leaving
+	weight  []float64
+	zone    []int
+	host    []int
+	sets    [][]config.Owners
+	peers   [][]config.ServerID
 }
 
-func newCopysets(c *config.Config) *copysets {
-	s := &copysets{zone: []int{-1}, host: numberHosts(c), weight: []float64{1}}
+// NewCopysets deals the servers that are not leaving into copysets.
+func NewCopysets(c *config.Config) *Copysets {
+	s := &Copysets{zone: []int{-1}, host: numberHosts(c), weight: []float64{1}}
 	var names []string
 	var zones [][]config.ServerID
 	for server := range c.Servers() {
@@ -40,11 +41,11 @@ func newCopysets(c *config.Config) *copysets {
 		}
 		s.zone, s.weight = append(s.zone, z), append(s.weight, cmp.Or(server.Weight, 1))
 		if server.Leaves == 0 {
-			zones[z], s.all = append(zones[z], server.ID), append(s.all, server.ID)
+			zones[z], s.Servers = append(zones[z], server.ID), append(s.Servers, server.ID)
 		}
 	}
 	s.sets, s.peers = make([][]config.Owners, len(s.zone)), make([][]config.ServerID, len(s.zone))
-	if len(s.all) < len(config.Owners{}) {
+	if len(s.Servers) < len(config.Owners{}) {
 		return s
 	}
 	random := rand.New(rand.NewPCG(1, 1))
@@ -80,12 +81,12 @@ func numberHosts(c *config.Config) []int {
 
 // deal makes triples until every server is in one. Each spans as many zones as it can, so a zone that runs out
 // before the others starts over.
-func (s *copysets) deal(zones [][]config.ServerID) {
+func (s *Copysets) deal(zones [][]config.ServerID) {
 	dealt := make([]int, len(zones))
-	for left := len(s.all); left > 0; {
+	for left := len(s.Servers); left > 0; {
 		var set config.Owners
 		used := make([]int, len(zones))
-		for place := range set {
+		for slot := range set {
 			best := -1
 			for z := range zones {
 				if used[z] < len(zones[z]) && (best < 0 || cmp.Or(
@@ -96,7 +97,7 @@ func (s *copysets) deal(zones [][]config.ServerID) {
 			if dealt[best] < len(zones[best]) {
 				left--
 			}
-			set[place] = zones[best][dealt[best]%len(zones[best])]
+			set[slot] = zones[best][dealt[best]%len(zones[best])]
 			dealt[best]++
 			used[best]++
 		}
@@ -104,7 +105,7 @@ func (s *copysets) deal(zones [][]config.ServerID) {
 	}
 }
 
-func (s *copysets) add(set config.Owners) {
+func (s *Copysets) add(set config.Owners) {
 	for i, id := range set {
 		// Each member comes first in its own copy, so that no zone is always the first owner.
 		s.sets[id] = append(s.sets[id], config.Owners{id, set[(i+1)%len(set)], set[(i+2)%len(set)]})
@@ -117,7 +118,7 @@ func (s *copysets) add(set config.Owners) {
 }
 
 // clash weighs what two servers share: a zone, a host, or both.
-func (s *copysets) clash(a, b config.ServerID) (n int) {
+func (s *Copysets) clash(a, b config.ServerID) (n int) {
 	if s.zone[a] == s.zone[b] {
 		n += zoneClash
 	}
@@ -127,8 +128,8 @@ func (s *copysets) clash(a, b config.ServerID) (n int) {
 	return n
 }
 
-// clashes adds up the clash of each pair of owners. An owner of 0 is a place yet to be filled.
-func (s *copysets) clashes(owners config.Owners) (n int) {
+// Clashes adds up the clash of each pair of owners. An owner of 0 is a slot yet to be filled.
+func (s *Copysets) Clashes(owners config.Owners) (n int) {
 	for i, a := range owners {
 		for _, b := range owners[:i] {
 			if a != 0 {

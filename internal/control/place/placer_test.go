@@ -1,4 +1,4 @@
-package control
+package place
 
 import (
 	"fmt"
@@ -15,23 +15,23 @@ func testBoots(servers, zones int) (boots []config.Boot) {
 	return boots
 }
 
-func testPlacer(t testing.TB, servers, zones int) *placer {
+func testPlacer(t testing.TB, servers, zones int) *Placer {
 	d := config.Delta{Boots: testBoots(servers, zones)}
 	c, _, err := new(config.Config).Apply(d.Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newPlacer(newCopysets(c), slices.Repeat(healths{up}, servers+1), c.Version)
+	return NewPlacer(NewCopysets(c), slices.Repeat(Healths{Up}, servers+1), c.Version)
 }
 
-func meanPeers(p *placer, routes []config.Owners) float64 {
+func meanPeers(p *Placer, routes []config.Owners) float64 {
 	pairs := map[[2]config.ServerID]bool{}
 	for _, o := range routes {
 		for i := range o {
 			pairs[[2]config.ServerID{o[i], o[(i+1)%3]}], pairs[[2]config.ServerID{o[(i+1)%3], o[i]}] = true, true
 		}
 	}
-	return float64(len(pairs)) / float64(len(p.all))
+	return float64(len(pairs)) / float64(len(p.Servers))
 }
 
 func TestPlacementIsEvenAndSpansZones(t *testing.T) {
@@ -41,19 +41,19 @@ func TestPlacementIsEvenAndSpansZones(t *testing.T) {
 		p := testPlacer(t, size.servers, size.zones)
 		routes := make([]config.Owners, size.routes)
 		check := func(stage string) {
-			least, most := slices.Min(p.load[1:]), slices.Max(p.load[1:])
+			least, most := slices.Min(p.Count[1:]), slices.Max(p.Count[1:])
 			t.Logf("%+v %s: %d to %d routes a server, %.1f peers", size, stage, least, most, meanPeers(p, routes))
 			if mean := 3 * size.routes / size.servers; most-least > max(mean/20, 6) {
 				t.Errorf("%+v %s: uneven", size, stage)
 			}
 			for _, o := range routes {
-				if want := []int{3, 1, 0}[min(size.zones, 3)-1]; p.clashes(o) != want*zoneClash {
+				if want := []int{3, 1, 0}[min(size.zones, 3)-1]; p.Clashes(o) != want*zoneClash {
 					t.Fatalf("%+v %s: %v does not span the zones", size, stage, o)
 				}
 			}
 		}
 		for i := range routes {
-			routes[i], _ = p.forBucket()
+			routes[i], _ = p.ForNew()
 		}
 		check("new")
 		if peers := meanPeers(p, routes); peers > 2*copysetsPerServer || peers < float64(min(size.servers/4, 18)) {
@@ -61,7 +61,7 @@ func TestPlacementIsEvenAndSpansZones(t *testing.T) {
 		}
 		for _, n := range []int{3, 1, 2} {
 			for i, old := range routes {
-				if routes[i] = p.forMove(old, n, 0, 0, cargo{}); replaced(routes[i], old) != n || replaced(old, routes[i]) != n {
+				if routes[i] = p.ForMove(old, n, 0, 0, Need{}); Newcomers(routes[i], old) != n || Newcomers(old, routes[i]) != n {
 					t.Fatalf("%+v: replacing %d of %v gave %v", size, n, old, routes[i])
 				}
 			}
@@ -72,27 +72,27 @@ func TestPlacementIsEvenAndSpansZones(t *testing.T) {
 
 func TestPlacementWithServersDown(t *testing.T) {
 	p := testPlacer(t, 6, 3)
-	p.health[1] = down
+	p.Health[1] = Down
 	for range 20 {
-		if o, _ := p.forBucket(); o.Has(1) || p.clashes(o) > 0 {
+		if o, _ := p.ForNew(); o.Has(1) || p.Clashes(o) > 0 {
 			t.Fatalf("with s1 down, a new bucket got %v", o)
 		}
 	}
-	if o := p.forMove(config.Owners{2, 1, 3}, 1, 0, 0, cargo{}); o != (config.Owners{2, 4, 3}) {
+	if o := p.ForMove(config.Owners{2, 1, 3}, 1, 0, 0, Need{}); o != (config.Owners{2, 4, 3}) {
 		t.Errorf("a move did not replace the owner that is down: %v", o)
 	}
-	p.health[4] = down
-	if o, _ := p.forBucket(); p.clashes(o) > 0 || p.health.up(o) != 2 {
+	p.Health[4] = Down
+	if o, _ := p.ForNew(); p.Clashes(o) > 0 || p.Health.CountUp(o) != 2 {
 		t.Errorf("with a zone down, a new bucket got %v", o)
 	}
-	if o := p.forMove(config.Owners{1, 2, 3}, 1, 1, 0, cargo{}); p.health.up(o) != 3 {
+	if o := p.ForMove(config.Owners{1, 2, 3}, 1, 1, 0, Need{}); p.Health.CountUp(o) != 3 {
 		t.Errorf("with a zone down, a move off it gave %v", o)
 	}
 }
 
 func TestMoveToAServerKeepsZonesDistinct(t *testing.T) {
 	p := testPlacer(t, 9, 3)
-	if o := p.forMove(config.Owners{1, 2, 3}, 1, 0, 8, cargo{}); o != (config.Owners{1, 8, 3}) {
+	if o := p.ForMove(config.Owners{1, 2, 3}, 1, 0, 8, Need{}); o != (config.Owners{1, 8, 3}) {
 		t.Errorf("got %v", o)
 	}
 }
@@ -101,16 +101,16 @@ func TestMovesOfSingleOwnersKeepPeersFew(t *testing.T) {
 	p := testPlacer(t, 300, 3)
 	routes := make([]config.Owners, 60_000)
 	for i := range routes {
-		routes[i], _ = p.forBucket()
+		routes[i], _ = p.ForNew()
 	}
 	for _, owners := range routes {
-		p.introduce(owners)
+		p.Introduce(owners)
 	}
 	for round := range 3 {
 		for i, old := range routes {
-			routes[i] = p.forMove(old, 1, 0, 0, cargo{})
+			routes[i] = p.ForMove(old, 1, 0, 0, Need{})
 		}
-		peers, least, most := meanPeers(p, routes), slices.Min(p.load[1:]), slices.Max(p.load[1:])
+		peers, least, most := meanPeers(p, routes), slices.Min(p.Count[1:]), slices.Max(p.Count[1:])
 		t.Logf("after %d moves of each route: %.1f peers, %d to %d routes a server", round+1, peers, least, most)
 		if peers < 10 || peers > 30 || most > least*11/10 {
 			t.Error("the peers are too few or too many, or the load is uneven")
@@ -118,7 +118,7 @@ func TestMovesOfSingleOwnersKeepPeersFew(t *testing.T) {
 	}
 }
 
-func placerOf(t *testing.T, boots ...config.Boot) *placer {
+func placerOf(t *testing.T, boots ...config.Boot) *Placer {
 	for i := range boots {
 		boots[i].Name = fmt.Sprint("s", i+1)
 	}
@@ -126,7 +126,7 @@ func placerOf(t *testing.T, boots ...config.Boot) *placer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newPlacer(newCopysets(c), slices.Repeat(healths{up}, len(boots)+1), c.Version)
+	return NewPlacer(NewCopysets(c), slices.Repeat(Healths{Up}, len(boots)+1), c.Version)
 }
 
 func TestTwoCopiesShareNoZoneOrHostWhereThereIsAChoice(t *testing.T) {
@@ -139,14 +139,14 @@ func TestTwoCopiesShareNoZoneOrHostWhereThereIsAChoice(t *testing.T) {
 	} {
 		p := placerOf(t, boots...)
 		for range 100 {
-			made, _ := p.forBucket()
-			moved := p.forMove(made, 1, 0, 0, cargo{})
+			made, _ := p.ForNew()
+			moved := p.ForMove(made, 1, 0, 0, Need{})
 			if made.Has(1) && made.Has(2) || moved.Has(1) && moved.Has(2) {
 				t.Fatalf("%s: a new bucket got %v, and its move %v", name, made, moved)
 			}
 		}
-		if slices.Min(p.load[1:]) == 0 {
-			t.Errorf("%s: the servers' loads are %v", name, p.load[1:])
+		if slices.Min(p.Count[1:]) == 0 {
+			t.Errorf("%s: the servers' loads are %v", name, p.Count[1:])
 		}
 	}
 }

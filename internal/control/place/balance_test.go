@@ -1,4 +1,4 @@
-package control
+package place
 
 import (
 	"fmt"
@@ -10,52 +10,53 @@ import (
 	"baton.example/baton/internal/config"
 )
 
-// depot is servers with routes of heavy-tailed sizes, placed by count as new buckets are.
-type depot struct {
-	*scales
+// fixture is servers with routes of heavy-tailed sizes, placed by count as new buckets are.
+type fixture struct {
+	*Layout
 	testing.TB
-	boots   []config.Boot
-	parcels []*parcel
+	boots []config.Boot
+	items []*Item
 }
 
-func newDepot(t testing.TB, servers, zones, routes int, seed uint64) *depot {
-	f := &depot{TB: t}
+func newFixture(t testing.TB, servers, zones, routes int, seed uint64) *fixture {
+	f := &fixture{TB: t}
 	f.add(testBoots(servers, zones)...)
 	random, total := rand.New(rand.NewPCG(seed, 0)), 0.0
 	for range routes {
-		owners, _ := f.forBucket()
-		f.parcels = append(f.parcels, &parcel{owners: owners, load: load{bytes: 1e6 * math.Exp(2*random.NormFloat64())}})
-		total += f.parcels[len(f.parcels)-1].bytes
+		owners, _ := f.ForNew()
+		f.items = append(f.items, &Item{Owners: owners, Load: Load{Bytes: 1e6 * math.Exp(2*random.NormFloat64())}})
+		total += f.items[len(f.items)-1].Bytes
 	}
-	for _, p := range f.parcels {
-		p.bytes = min(p.bytes, total/float64(servers)) // a third of a server: larger routes have split
-		f.put(p, +1)
+	for _, p := range f.items {
+		p.Bytes = min(p.Bytes, total/float64(servers)) // a third of a server: larger routes have split
+		f.Put(p, +1)
 	}
 	return f
 }
 
-func (f *depot) add(boots ...config.Boot) {
+func (f *fixture) add(boots ...config.Boot) {
 	f.boots = append(f.boots, boots...)
 	c, _, err := new(config.Config).Apply((&config.Delta{Boots: f.boots}).Encode())
 	if err != nil {
 		f.Fatal(err)
 	}
-	f.scales = newScales(newPlacer(newCopysets(c), slices.Repeat(healths{up}, len(f.boots)+1), c.Version))
-	for _, p := range f.parcels {
-		f.put(p, +1)
+	f.Layout = NewLayout(NewPlacer(NewCopysets(c), slices.Repeat(Healths{Up}, len(f.boots)+1), c.Version))
+	for _, p := range f.items {
+		f.Put(p, +1)
 	}
 }
 
 // rebalance returns the bytes copied.
-func (f *depot) rebalance() (copied float64) {
+func (f *fixture) rebalance() (copied float64) {
 	var before []config.Owners
-	for _, p := range f.parcels {
-		before = append(before, p.owners)
+	for _, p := range f.items {
+		before = append(before, p.Owners)
 	}
-	f.balance(slices.Clone(f.parcels))
-	for i, p := range f.parcels {
-		if copied += p.bytes * float64(newcomers(before[i], p.owners)); f.clashes(p.owners) > f.clashes(before[i]) {
-			f.Fatalf("%v became %v, which spans fewer zones", before[i], p.owners)
+	f.Balance(slices.Clone(f.items))
+	for i, p := range f.items {
+		copied += p.Bytes * float64(Newcomers(before[i], p.Owners))
+		if f.Clashes(p.Owners) > f.Clashes(before[i]) {
+			f.Fatalf("%v became %v, which spans fewer zones", before[i], p.Owners)
 		}
 	}
 	return copied
@@ -63,25 +64,25 @@ func (f *depot) rebalance() (copied float64) {
 
 // even returns what a server would hold if it and its rivals were level by weight. With three zones, each has one copy,
 // so its rivals are in its zone.
-func (f *depot) even(id config.ServerID, zones int) float64 {
+func (f *fixture) even(id config.ServerID, zones int) float64 {
 	var bytes, weight float64
-	for _, rival := range f.all {
+	for _, rival := range f.Servers {
 		if zones != 3 || f.zone[rival] == f.zone[id] {
-			bytes, weight = bytes+f.held[rival].bytes, weight+f.weight[rival]
+			bytes, weight = bytes+f.Held[rival].Bytes, weight+f.weight[rival]
 		}
 	}
 	return bytes * f.weight[id] / weight
 }
 
-func (f *depot) unevenness(zones int) (worst float64) {
-	for _, id := range f.all {
-		worst = max(worst, math.Abs(f.held[id].bytes/f.even(id, zones)-1))
+func (f *fixture) unevenness(zones int) (worst float64) {
+	for _, id := range f.Servers {
+		worst = max(worst, math.Abs(f.Held[id].Bytes/f.even(id, zones)-1))
 	}
 	return worst
 }
 
-func (f *depot) mostPeers() (most int) {
-	for _, id := range f.all {
+func (f *fixture) mostPeers() (most int) {
+	for _, id := range f.Servers {
 		most = max(most, len(slices.DeleteFunc(slices.Clone(f.shared[id]), func(n int32) bool { return n == 0 }))-1)
 	}
 	return most
@@ -96,7 +97,7 @@ func TestAddingAServerMovesLittleAndLeavesDisksEven(t *testing.T) {
 			var placed, moved, uneven float64
 			var peers int
 			for seed := range uint64(3) {
-				f := newDepot(t, size.servers, size.zones, size.routes, seed)
+				f := newFixture(t, size.servers, size.zones, size.routes, seed)
 				placed = max(placed, f.unevenness(size.zones))
 				f.rebalance()
 				f.add(config.Boot{Name: "new", Zone: "z0", Weight: size.weight})
@@ -116,40 +117,42 @@ func TestAddingAServerMovesLittleAndLeavesDisksEven(t *testing.T) {
 }
 
 func TestRebalanceRelievesAHotServer(t *testing.T) {
-	f := newDepot(t, 9, 3, 900, 1)
+	f := newFixture(t, 9, 3, 900, 1)
 	f.rebalance()
-	for _, p := range f.parcels {
-		f.put(p, -1)
-		if p.ops = 5; p.owners.Has(1) {
-			p.ops = 25
+	for _, p := range f.items {
+		f.Put(p, -1)
+		p.Ops = 5
+		if p.Owners.Has(1) {
+			p.Ops = 25
 		}
-		f.put(p, +1)
+		f.Put(p, +1)
 	}
-	share := func() float64 { return 3 * f.held[1].ops / (f.held[1].ops + f.held[4].ops + f.held[7].ops) }
+	share := func() float64 { return 3 * f.Held[1].Ops / (f.Held[1].Ops + f.Held[4].Ops + f.Held[7].Ops) }
 	before := share()
-	if f.rebalance(); before < 2 || share() > hotAbove || f.unevenness(3) > 0.05 {
+	f.rebalance()
+	if before < 2 || share() > hotAbove || f.unevenness(3) > 0.05 {
 		t.Errorf("s1 went from %.2f to %.2f of its share of requests, and disks are %.3f from even", before, share(), f.unevenness(3))
 	}
 }
 
 func TestRebalanceSeparatesZones(t *testing.T) {
-	f := newDepot(t, 4, 2, 100, 1)
+	f := newFixture(t, 4, 2, 100, 1)
 	f.add(config.Boot{Name: "new", Zone: "z2"})
 	f.rebalance()
-	for _, p := range f.parcels {
-		if f.clashes(p.owners) > 0 {
-			t.Fatalf("%v does not span the three zones", p.owners)
+	for _, p := range f.items {
+		if f.Clashes(p.Owners) > 0 {
+			t.Fatalf("%v does not span the three zones", p.Owners)
 		}
 	}
 }
 
 func TestNewBucketsFollowWeights(t *testing.T) {
-	f := newDepot(t, 6, 3, 0, 1)
+	f := newFixture(t, 6, 3, 0, 1)
 	f.add(config.Boot{Name: "big", Zone: "z0", Weight: 2})
 	for range 2000 {
-		f.forBucket()
+		f.ForNew()
 	}
-	if got := f.load[7]; got < 900 || got > 1100 {
+	if got := f.Count[7]; got < 900 || got > 1100 {
 		t.Errorf("half of its zone's weight got %d of 2000 routes", got)
 	}
 }

@@ -1,0 +1,119 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+
+	"baton.example/baton/internal/config"
+)
+
+// peerPenalty is how much fuller a server may be, for each new peer that choosing it spares, and still be chosen.
+const peerPenalty = 0.01
+
+// Load is what a route costs each of its owners.
+type Load struct{ Bytes, Ops float64 }
+
+// Item is something to place: the owners that it will have, and what it costs each of them.
+type Item struct {
+	Route  *config.Route
+	Owners config.Owners
+	Load
+	Need Need
+}
+
+// Layout adds up what every server will hold, and follows the changes that are tried on it.
+// The slices are indexed by server id.
+type Layout struct {
+	*Placer
+	Held   []Load
+	shared [][]int32 // how many routes two servers have in common
+}
+
+// NewLayout returns a layout in which no server holds anything.
+func NewLayout(p *Placer) *Layout {
+	s := &Layout{Placer: p, Held: make([]Load, len(p.zone)), shared: make([][]int32, len(p.zone))}
+	for id := range s.shared {
+		s.shared[id] = make([]int32, len(p.zone))
+	}
+	return s
+}
+
+// LargestFirst orders items by size.
+func LargestFirst(a, b *Item) int { return cmp.Compare(b.Bytes, a.Bytes) }
+
+// Put adds an item, or with a sign of -1 takes it off.
+func (s *Layout) Put(p *Item, sign int32) {
+	for _, id := range p.Owners {
+		s.Held[id].Bytes += float64(sign) * p.Bytes
+		s.Held[id].Ops += float64(sign) * p.Ops
+		for _, peer := range p.Owners {
+			s.shared[id][peer] += sign
+		}
+	}
+}
+
+// Assign gives a slot of an item to another server.
+func (s *Layout) Assign(p *Item, slot int, to config.ServerID) {
+	s.Put(p, -1)
+	s.Room[p.Owners[slot]] += p.Need.CostTo(p.Owners[slot]) // nothing, unless an earlier call gave it the slot
+	s.Room[to] -= p.Need.CostTo(to)
+	p.Owners[slot] = to
+	s.Put(p, +1)
+}
+
+// change is what giving one of an item's slots to another server would add, in clashes and in peers of that server.
+func (s *Layout) change(p *Item, slot int, to config.ServerID) (clashes, peers int) {
+	for i, id := range &p.Owners {
+		if i == slot {
+			continue
+		}
+		clashes += s.clash(id, to) - s.clash(id, p.Owners[slot])
+		if s.shared[id][to] == 0 {
+			peers++
+		}
+	}
+	return clashes, peers
+}
+
+// Successor returns the server that is best for one of an item's slots, or 0 if no other server is up and has room.
+// Zones and hosts come first, and then the lowest of the burdens, which are positive.
+func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float64) (best config.ServerID) {
+	var fewest int
+	var lowest float64
+	for _, id := range s.Servers {
+		if s.Health[id] != Up || p.Owners.Has(id) || !s.Room.Fits(id, p.Need) {
+			continue
+		}
+		clashes, peers := s.change(p, slot, id)
+		cost := burden(id) / s.weight[id] * (1 + peerPenalty*float64(peers))
+		if best == 0 || cmp.Or(cmp.Compare(clashes, fewest), cmp.Compare(cost, lowest)) < 0 {
+			best, fewest, lowest = id, clashes, cost
+		}
+	}
+	return best
+}
+
+// Emptiest is the successor that will be least full.
+func (s *Layout) Emptiest(p *Item, slot int) config.ServerID {
+	return s.Successor(p, slot, func(id config.ServerID) float64 { return s.Held[id].Bytes + p.Bytes })
+}
+
+// Spread gives each slot of an item to a server that would have less of its bucket than the present owner has.
+// shares, which it keeps up to date, holds each server's part of the bucket's hashes.
+func (s *Layout) Spread(p *Item, shares []float64) {
+	fullest := slices.MaxFunc(s.Held, func(a, b Load) int { return cmp.Compare(a.Bytes, b.Bytes) }).Bytes
+	after := func(id config.ServerID) float64 { return shares[id] + p.Route.Span.Share() }
+	for slot, from := range p.Owners {
+		// Fullness only breaks ties: it counts for less than the narrowest route does.
+		to := s.Successor(p, slot, func(id config.ServerID) float64 {
+			return after(id) + s.Held[id].Bytes/fullest/(2*config.MaxBucketRoutes)
+		})
+		if to == 0 || after(to)/s.weight[to] >= shares[from]/s.weight[from] {
+			continue
+		}
+		if clashes, _ := s.change(p, slot, to); clashes <= 0 {
+			shares[from], shares[to] = shares[from]-p.Route.Span.Share(), after(to)
+			s.Assign(p, slot, to)
+		}
+	}
+}
