@@ -32,6 +32,7 @@ func (s *Server) register() (*config.Server, error) {
 	// The epoch in the head is new with every start, so it tells this boot's registration from any other.
 	boot := config.Boot{Name: s.Name, Zone: s.Zone, Weight: s.Weight, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
 	boot.Build, boot.Formats = s.Build, format.Spoken()
+	boot.Domains = s.Domains
 	complained := s.Runtime.Elapsed()
 	for {
 		self, err := s.tryToRegister(boot)

@@ -36,6 +36,7 @@ type Options struct {
 	Name, Zone string
 	Address    string   // where other servers reach it
 	Endpoint   string   // where S3 clients do
+	Domains    []string // what it adds to the cluster's
 	Weight     float64  // its share of the data, relative to the other servers'
 	Build      string   // names the program, for operators
 	Controls   []string // the control members' addresses
