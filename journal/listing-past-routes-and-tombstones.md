@@ -13,6 +13,8 @@ a 32-vCPU AMD EPYC VM that other work kept overloaded. For "before", copy `test/
 | The listings while 30,000 files are listed and deleted | 1.9 s of 6.0 | 1.3 s of 9.1 |
 | The same for 300,000 | 286 s of 322 | 5.1 s of 63 |
 
+With less load and `-benchtime 500x`, the page took 5.2, 6.4 and 6.6 ms. The old code, run beside it, took 4.6 ms with one route.
+
 ## Routes
 A store keeps a bucket in order of name, whatever the route. So an answer for one route stepped over the entries of all the server's other routes, and with a delimiter each
 route was asked for a whole page. The cost grew with the square of the routes. Now one request names all of a server's routes and gets a verdict for each.
