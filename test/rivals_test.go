@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/internal/local"
@@ -133,4 +135,44 @@ func (u user) swap(bucket, key string, body []byte) error {
 	}
 	_, err = u.sdk.PutObject(u.ctx, &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: bytes.NewReader(body), IfMatch: head.ETag})
 	return err
+}
+
+// With the default grace and renewals no sweep runs during this test, so only the writers can free these bytes.
+func TestBytesThatNoRecordNamesGoAtOnce(t *testing.T) {
+	share(t)
+	const bucket, key, size, each = "refused", "taken", 3 << 20, 40
+	c := startCluster(t, local.Options{Servers: 3})
+	u := c.user("s1")
+	must(t, u.createBucket(bucket))
+	must(t, u.put(bucket, key, nil))
+	upload, err := u.sdk.CreateMultipartUpload(u.ctx, &s3.CreateMultipartUploadInput{Bucket: aws.String(bucket), Key: aws.String(key)})
+	must(t, err)
+	for i := range each {
+		in := &s3.PutObjectInput{Bucket: upload.Bucket, Key: upload.Key, Body: bytes.NewReader(content(i, size)), IfNoneMatch: aws.String("*")}
+		if _, err := u.sdk.PutObject(u.ctx, in); errorCode(err) != "PreconditionFailed" {
+			t.Fatal(err)
+		}
+		part := &s3.UploadPartInput{
+			Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: aws.Int32(1),
+			Body: bytes.NewReader(content(i, size)), ContentMD5: aws.String("1B2M2Y8AsgTpgAmY7PhCfg=="),
+		}
+		if _, err := u.sdk.UploadPart(u.ctx, part); errorCode(err) != "BadDigest" {
+			t.Fatal(err)
+		}
+		c.breakOffPut("s2", bucket+"/"+key, content(i, size))
+	}
+	// Each of the three kinds sent 120 MiB. What may stay is the open segments, the index and the reserve for a full disk.
+	c.awaitDiskUse(c.serversBut(), 60<<20)
+}
+
+// breakOffPut sends all of a PUT but its last byte.
+func (c *cluster) breakOffPut(server, path string, body []byte) {
+	c.t.Helper()
+	request := c.signed(server, http.MethodPut, path, bytes.NewReader(body))
+	var whole bytes.Buffer
+	must(c.t, request.Write(&whole))
+	conn, err := net.Dial("tcp", request.Host)
+	must(c.t, err)
+	_, err = conn.Write(whole.Bytes()[:whole.Len()-1])
+	must(c.t, errors.Join(err, conn.Close()))
 }

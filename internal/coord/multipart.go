@@ -95,20 +95,13 @@ func (c *Coordinator) WritePart(bucket string, u record.Upload, number uint16, p
 	if err != nil {
 		return err
 	}
-	renewing := &renewer{upload: m, state: state, body: req.Body}
-	renewing.renewIfDue()
-	req.Body = renewing
+	defer m.keepAlive(state)()
 	w := m.op(u.PartName(record.Part{Number: number, Attempt: c.Runtime.Uint64()})).writer(req)
+	defer w.releaseUnsent()
 	if err := w.takeBody(); err != nil {
 		return err
 	}
-	// The body may have taken hours. The part that ends last must count, so its version goes above the others'.
-	if err := m.eachPart(u.NumberPrefix(number), "", func(p Part) bool {
-		w.counter = max(w.counter, p.Origin.Counter)
-		return true
-	}); err != nil {
-		return err
-	}
+	// The body may have taken hours.
 	if _, err := m.state(); err != nil {
 		return err
 	}

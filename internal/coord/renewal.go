@@ -1,42 +1,45 @@
 package coord
 
 import (
-	"io"
+	"time"
 
+	"baton.example/baton/internal/env"
 	"baton.example/baton/internal/record"
 )
 
-// renewer keeps an upload from expiring while one of its parts arrives, by dating the upload's record afresh.
+// looksPerExpiry is how often a part that is arriving looks whether its upload is due for renewal.
+const looksPerExpiry = 16
+
+// keepAlive keeps an upload from expiring until stop is called, by dating the upload's record afresh.
 // That and the expiry are both swaps of the record, so an expiry that was decided before a renewal fails.
-type renewer struct {
-	upload *multipart
-	state  record.Record // the upload's record, as last seen
-	body   io.Reader
+func (m *multipart) keepAlive(state record.Record) (stop func()) {
+	m.renewIfDue(&state)
+	var stopped env.Latch
+	if expiry := m.Config().Settings.UploadExpiry; expiry > 0 {
+		m.Runtime.Go(func() {
+			for !stopped.Wait(m.Runtime, max(expiry/looksPerExpiry, time.Millisecond)) {
+				m.renewIfDue(&state)
+			}
+		})
+	}
+	return stopped.Open
 }
 
-// Read reads the part's body.
-func (r *renewer) Read(p []byte) (int, error) {
-	n, err := r.body.Read(p)
-	r.renewIfDue()
-	return n, err
-}
-
-// renewIfDue costs nothing in an upload that ends well within the expiry, as nearly all do.
+// renewIfDue takes the upload's record as last seen. It costs nothing in an upload that ends well within the expiry.
 // A failure does not fail the part: there are several more renewals to come before the expiry.
-func (r *renewer) renewIfDue() {
-	m := r.upload
-	now := m.Peers.ClusterTime()
-	if !m.ID.NeedsRenewal(&r.state, now, m.Config().Settings.UploadExpiry) {
+func (m *multipart) renewIfDue(seen *record.Record) {
+	now, expiry := m.Peers.ClusterTime(), m.Config().Settings.UploadExpiry
+	if !m.ID.NeedsRenewal(seen, now, expiry) {
 		return
 	}
-	r.state.Meta.Modified = now.UnixNano()
+	seen.Meta.Modified = now.UnixNano()
 	// Another part may have renewed the upload, or a Complete may have claimed it.
 	state, err := m.state()
 	if err != nil || claimed(&state) {
 		return
 	}
-	if !m.ID.NeedsRenewal(&state, now, m.Config().Settings.UploadExpiry) {
-		r.state = state
+	if !m.ID.NeedsRenewal(&state, now, expiry) {
+		*seen = state
 		return
 	}
 	_, _ = m.swap(state.Origin, bodiless(record.Meta{Headers: state.Meta.Headers}))
