@@ -71,7 +71,7 @@ func serverCommand() *cobra.Command {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
-	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket, besides localhost and the advertised host")
+	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket on every server, besides localhost and the advertised hosts")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.Var(&f.cache, "cache", "the most memory for the files that are read most (default: 1/8 of what the process may use, up to 1GiB)")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
@@ -119,6 +119,10 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	if err := f.leave.check(); err != nil {
 		return err
+	}
+	domains, err := config.ParseDomains(f.domains)
+	if err != nil {
+		return fmt.Errorf("--domain: %w", err)
 	}
 	address, err := f.advertised(f.peerListen)
 	if err != nil {
@@ -175,6 +179,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
+		Domains:     domains,
 		Unsupported: exitWith(log),
 	})
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
@@ -214,8 +219,8 @@ func (f *serverFlags) serveS3(
 			return confined, confined
 		},
 		ReservationKey: key.Key("reservations"), Now: node.Coordinator().Peers.ClusterTime, Log: log,
-		Multipart: node.Coordinator(), Domains: s3.Domains(node.Endpoint, f.domains),
-		Spool: spooled, Memory: &f.plan,
+		Multipart: node.Coordinator(),
+		Spool:     spooled, Memory: &f.plan,
 		Observe: requests.Observe, Stopping: &f.leave.stopping,
 		Unfit: func() bool { return node.Coordinator().Peers.CutOff() || f.watchdog.Stalled() },
 	})

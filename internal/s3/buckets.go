@@ -9,10 +9,13 @@ import (
 	"baton.example/baton/internal/sigv4"
 )
 
-const regionHeader = "X-Amz-Bucket-Region"
+const (
+	regionHeader  = "X-Amz-Bucket-Region"
+	maxBucketName = 63
+)
 
 func validBucketName(name string) bool {
-	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 {
+	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > maxBucketName {
 		return false
 	}
 	for label := range strings.SplitSeq(name, ".") {
@@ -26,6 +29,9 @@ func validBucketName(name string) bool {
 func (q *request) createBucket() error {
 	if !validBucketName(q.bucket) {
 		return badRequest("InvalidBucketName", "A bucket's name is a host name of 3 to 63 lower-case letters, digits, hyphens and dots, and not an IP address.")
+	}
+	if err := q.refuseHostsName(); err != nil {
+		return err
 	}
 	b, err := q.openBody(maxXMLBytes)
 	if err != nil {

@@ -71,7 +71,6 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
 		Spool: f.spool, SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
-		Domains: Domains("https://s1.example.com:9000", []string{"example.com", "S3.example.com"}),
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {

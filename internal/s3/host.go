@@ -1,38 +1,61 @@
 package s3
 
 import (
-	"net/url"
-	"slices"
+	"fmt"
+	"net/netip"
 	"strings"
+
+	"baton.example/baton/internal/config"
 )
 
-// Domains returns the names that a server with an endpoint answers to: its own, localhost, and those given.
-func Domains(endpoint string, given []string) []string {
-	_, host, _ := strings.Cut(endpoint, "://")
-	domains := []string{"localhost", hostName(host)}
-	for _, name := range given {
-		domains = append(domains, hostName(name))
-	}
-	return domains
+// host is what a request's Host says. Both fields are empty for a domain or an IP address.
+type host struct {
+	bucket  string // of BUCKET.DOMAIN
+	unknown string // the whole name, if it lies under no domain
 }
 
-func hostName(host string) string {
-	return strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
-}
-
-// hostBucket returns the bucket that a Host of the form BUCKET.DOMAIN names, or "" for a request in path style.
-// Of several domains that fit, the longest counts.
-func hostBucket(host string, domains []string) (bucket string) {
-	name := hostName(host)
-	if slices.Contains(domains, name) {
-		return ""
+// parseHost takes the longest domain that fits.
+func parseHost(header string, cfg *config.Config) host {
+	name := config.HostName(header)
+	if cfg.HasDomain(name) {
+		return host{}
 	}
-	for _, domain := range domains {
-		if rest, ok := strings.CutSuffix(name, domain); ok {
-			if b, ok := strings.CutSuffix(rest, "."); ok && (bucket == "" || len(b) < len(bucket)) {
-				bucket = b
-			}
+	if _, err := netip.ParseAddr(name); err == nil {
+		return host{}
+	}
+	for i := range len(name) {
+		if name[i] == '.' && cfg.HasDomain(name[i+1:]) {
+			return host{bucket: name[:i]}
 		}
 	}
-	return bucket
+	return host{unknown: name}
+}
+
+// refuseAmbiguousHost stops a request that may be meant for BUCKET.DOMAIN under a domain that the cluster lacks.
+// Read in path style, it would reach another bucket. Only buckets that the caller may use count, so a bucket's name
+// neither troubles other teams nor is revealed to them.
+func (q *request) refuseAmbiguousHost() error {
+	name := q.host.unknown
+	for i := range min(len(name), maxBucketName+1) {
+		if name[i] != '.' {
+			continue
+		}
+		if b := q.config.BucketNamed(name[:i]); b != nil && q.access.RightOn(b) != config.NoRight {
+			return badRequest("InvalidRequest", fmt.Sprintf(
+				"The host %s is under none of the cluster's domains, and starts with the name of the bucket %s, so the request has two meanings. "+
+					"An operator must restart a server with --domain %s if the host names the bucket, or with --domain %s if the path does.",
+				name, b.Name, name[i+1:], name))
+		}
+	}
+	return nil
+}
+
+// refuseHostsName stops a new bucket from making the host through which it is created ambiguous.
+func (q *request) refuseHostsName() error {
+	if !strings.HasPrefix(q.host.unknown, q.bucket+".") {
+		return nil
+	}
+	return badRequest("InvalidBucketName", fmt.Sprintf(
+		"With a bucket of this name, requests to the host %[1]s would have two meanings. An operator must first restart a server with --domain %[1]s among its flags.",
+		q.host.unknown))
 }

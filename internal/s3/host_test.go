@@ -5,17 +5,26 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"baton.example/baton/internal/config"
 )
+
+// via sends a request with a Host of its own.
+func (f *fixture) via(method, host, path, body string) reply {
+	r, err := http.NewRequest(method, f.server.URL+path, strings.NewReader(body))
+	f.must(err)
+	r.Host = host
+	f.must(f.keyring.Sign(r, time.Now()))
+	return f.reply(f.server.Client().Do(r))
+}
+
+func (f *fixture) boot(b config.Boot) {
+	f.backend.Change(func(*config.Config) config.Delta { return config.Delta{Boots: []config.Boot{b}} })
+}
 
 func TestAHostMayNameTheBucket(t *testing.T) {
 	f := start(t)
-	send := func(method, host, path, body string) reply {
-		r, err := http.NewRequest(method, f.server.URL+path, strings.NewReader(body))
-		f.must(err)
-		r.Host = host
-		f.must(f.keyring.Sign(r, time.Now()))
-		return f.reply(f.server.Client().Do(r))
-	}
+	f.boot(config.Boot{Name: "s1", Endpoint: "https://s1.example.com:9000", Domains: []string{"example.com", "s3.example.com"}})
 	for _, c := range []struct{ host, path, key string }{
 		{"files.localhost:9000", "/a/b", "a/b"},
 		{"Files.S3.Example.com.", "//c", "/c"},
@@ -23,13 +32,56 @@ func TestAHostMayNameTheBucket(t *testing.T) {
 		{"s3.example.com", "/files/d", "d"}, // a domain, though it lies under another
 		{"filesexample.com", "/files/e", "e"},
 	} {
-		send(http.MethodPut, c.host, c.path, c.host)
+		f.via(http.MethodPut, c.host, c.path, c.host)
 		f.holds(c.key, c.host)
-		if got := send(http.MethodGet, c.host, c.path, ""); got.body != c.host {
+		if got := f.via(http.MethodGet, c.host, c.path, ""); got.body != c.host {
 			t.Errorf("%s%s: got %d %q", c.host, c.path, got.status, got.body)
 		}
 	}
-	if got := send(http.MethodGet, "files.localhost", "/", ""); !strings.Contains(got.body, "<Key>a/b</Key>") {
+	if got := f.via(http.MethodGet, "files.localhost", "/", ""); !strings.Contains(got.body, "<Key>a/b</Key>") {
 		t.Errorf("the listing is %s", got.body)
+	}
+}
+
+func TestAnUnknownHostThatStartsWithABucketIsRefused(t *testing.T) {
+	f := start(t)
+	for _, name := range []string{"designs", "my.team", "127", "node2"} {
+		f.must(f.backend.CreateBucket(name))
+	}
+	f.put("today", "kept")
+	designer, other := f.as(f.createKey(1, config.Write, bucket, "designs")), f.as(f.createKey(2, config.Write, bucket))
+	for _, c := range []struct {
+		who          *fixture
+		host, domain string
+	}{
+		{f, "designs.s3.corp.test", "s3.corp.test"},
+		{f, "My.Team.corp.test:9000", "corp.test"},
+		{designer, "designs.s3.corp.test", "s3.corp.test"},
+	} {
+		got := c.who.via(http.MethodPut, c.host, "/files/today", "misplaced")
+		if got.status != http.StatusBadRequest || !strings.Contains(got.body, "--domain "+c.domain+" ") {
+			t.Errorf("%s: got %d %s", c.host, got.status, got.body)
+		}
+	}
+	f.holds("today", "kept")
+
+	// No bucket's name captures an address, a server's host, or the requests of teams that cannot use the bucket.
+	f.boot(config.Boot{Name: "s2", Endpoint: "http://node2.corp.test:9000"})
+	for host, who := range map[string]*fixture{"127.0.0.1:9000": f, "node2.corp.test": f, "designs": f, "lb.corp.test": f, "designs.corp.test": other} {
+		who.via(http.MethodPut, host, "/files/today", host)
+		f.holds("today", host)
+	}
+}
+
+func TestABucketCannotBeNamedAfterTheUnknownHostThatCreatesIt(t *testing.T) {
+	f := start(t)
+	if got := f.via(http.MethodPut, "store.corp.test", "/store", ""); got.status != http.StatusBadRequest || !strings.Contains(got.body, "--domain store.corp.test ") {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+	f.boot(config.Boot{Name: "s2", Domains: []string{"store.corp.test"}})
+	for _, path := range []string{"/store", "/store/k"} {
+		if got := f.via(http.MethodPut, "store.corp.test", path, ""); got.status != http.StatusOK {
+			t.Errorf("%s, with the domain: got %d %s", path, got.status, got.body)
+		}
 	}
 }

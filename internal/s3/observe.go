@@ -58,7 +58,7 @@ func (q *request) probe() bool {
 	if path != extension.ReadyPath && path != livePath || q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
 		return false
 	}
-	if signed := q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil; signed && hostBucket(q.r.Host, q.Domains) != "" {
+	if signed := q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil; signed && parseHost(q.r.Host, q.root.backend.Config()).bucket != "" {
 		return false // in a bucket that the host names, the path is a key like any other
 	}
 	if path == extension.ReadyPath && (q.stopping() || q.Unfit != nil && q.Unfit()) {

@@ -10,7 +10,7 @@ import (
 func (q *request) verify(keyring *sigv4.Keyring) (err error) {
 	// A listing's prefix would be unsigned in a legacy URL, so its holder could take it off.
 	if q.key != "" && sigv4.IsLegacyURL(q.r.Header, q.query) {
-		q.query, err = keyring.VerifyLegacyURL(q.r, q.query, hostBucket(q.r.Host, q.Domains), q.Now())
+		q.query, err = keyring.VerifyLegacyURL(q.r, q.query, q.host.bucket, q.Now())
 		return err
 	}
 	q.payload, err = keyring.Verify(q.r, q.query, q.Now())

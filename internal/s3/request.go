@@ -22,6 +22,7 @@ type request struct {
 	r    *http.Request
 	conn net.Conn
 
+	host        host
 	bucket, key string
 	source      *source // of a copy, once authorize has passed it
 	query       sigv4.Query
@@ -83,6 +84,9 @@ func (q *request) serve() (err error) {
 	if err := q.authenticate(); err != nil {
 		return err
 	}
+	if err := q.refuseAmbiguousHost(); err != nil {
+		return err
+	}
 	op, err := q.operation()
 	if err != nil {
 		return err
@@ -97,7 +101,9 @@ func (q *request) serve() (err error) {
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.
 func (q *request) parsePath() error {
 	path, rooted := strings.CutPrefix(q.r.URL.Path, "/")
-	if q.bucket, q.key = hostBucket(q.r.Host, q.Domains), path; q.bucket == "" {
+	q.host = parseHost(q.r.Host, q.root.backend.Config())
+	q.bucket, q.key = q.host.bucket, path
+	if q.bucket == "" {
 		q.bucket, q.key, _ = strings.Cut(path, "/")
 	}
 	if !rooted || q.bucket == "" && path != "" {

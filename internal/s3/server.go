@@ -36,12 +36,10 @@ type Backend interface {
 	Usage(bucket string) (wire.BucketUsage, error)
 }
 
-// Options configure a front end. All but Domains and the last five are required.
+// Options configure a front end. All but the last five are required.
 type Options struct {
-	Backend   Backend
-	Multipart Multipart
-	// Domains come from the function of that name. Without any, all requests are in path style.
-	Domains     []string
+	Backend     Backend
+	Multipart   Multipart
 	Credentials sigv4.Credentials // the root's, which may do anything
 	// SecretOf derives the secret of an access key in the config.
 	SecretOf func(accessKey string) string
