@@ -131,33 +131,29 @@ func (d *door) unlist(t *Ticket) {
 // leave is for a ticket that was not refused on arrival, whether it has run or has given up waiting.
 func (d *door) leave(t *Ticket, now time.Duration) {
 	d.advance(now)
-	if t.state != waiting && !t.expired {
+	if t.state != waiting && !t.expired && !t.yielded {
 		d.pressure.completions++
-		d.measure(t)
+		ran := d.now - t.started
+		if ran < maxTenure { // anything slower was waiting for something other than this server
+			d.meanRun += (ran - d.meanRun) / 64
+		}
+		d.noise.observe(t.flow, d.now, min(ran, d.tenure()), d.now-t.arrived)
 	}
 	d.unlist(t)
 	d.dispatch(&d.ordinary, &d.restrained)
 }
 
-// yield is for a ticket that has started. It may have left since.
+// yield counts a running ticket as served, but not its time, which its client set. One that is outside is left alone.
 func (d *door) yield(t *Ticket, now time.Duration) {
 	d.advance(now)
-	d.measure(t)
-	d.unlist(t)
-	d.dispatch(&d.ordinary, &d.restrained)
-}
-
-// measure counts the time for which a ticket has had its turn, once.
-func (d *door) measure(t *Ticket) {
-	if t.measured {
+	if t.state != running {
 		return
 	}
-	t.measured = true
-	ran := d.now - t.started
-	if ran < maxTenure { // anything slower was waiting for something other than this server
-		d.meanRun += (ran - d.meanRun) / 64
-	}
-	d.noise.observe(t.flow, d.now, min(ran, d.tenure()), d.now-t.arrived)
+	t.yielded = true
+	d.pressure.completions++
+	d.noise.excuse(t.flow, d.now-t.started)
+	d.unlist(t)
+	d.dispatch(&d.ordinary, &d.restrained)
 }
 
 func (d *door) tenure() time.Duration { return min(max(tenureFactor*d.meanRun, minTenure), maxTenure) }

@@ -81,6 +81,15 @@ func (n *noise) observe(flow flowID, now, ran, wait time.Duration) {
 	}
 }
 
+// excuse is for a turn that was spent waiting for a client. That time is no flow's fault, but it is part of the total,
+// or a small flow among slow clients would seem to dominate. Restraint does nothing against such a flow, so it is eased.
+func (n *noise) excuse(flow flowID, ran time.Duration) {
+	n.total += ran
+	if flow == n.restrained {
+		n.relax(1)
+	}
+}
+
 // tick ends a span. backlog is how many of the restrained flow's requests wait, the first of them for so long.
 // blameless is whether the load is one that the server was coping with before the restraint.
 func (n *noise) tick(now, span time.Duration, backlog int, waited time.Duration, blameless bool) {

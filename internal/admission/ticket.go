@@ -26,7 +26,7 @@ type Ticket struct {
 	arrived, started time.Duration
 	prev, next       *Ticket
 	delayed          bool // it was refused on arrival, and must not be told so for refusalDelay
-	measured         bool // its turn is over, and has been counted
+	yielded          bool // it has given up its turn to wait for its client
 
 	// These do not change once decided is closed.
 	decided chan struct{}

@@ -174,7 +174,8 @@ func (c *Crowd) call(ctx context.Context, method, key string, body io.Reader, si
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusOK {
-		err = errors.New(response.Status)
+		text, _ := io.ReadAll(response.Body) // the status is the failure, however much of this came
+		err = fmt.Errorf("%s: %q", response.Status, text)
 	} else {
 		err = check(response)
 	}
