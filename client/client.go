@@ -22,7 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/s3/sigv4"
 )
 
 // Options configure a Client.

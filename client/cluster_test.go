@@ -15,10 +15,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/internal/check/s3test"
 	frontend "baton.example/baton/internal/s3"
 	"baton.example/baton/internal/s3/extension"
-	"baton.example/baton/internal/s3/s3test"
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/s3/sigv4"
 )
 
 const bucket = "files"

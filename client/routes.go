@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
 )
 

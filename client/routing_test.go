@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
 )
 
@@ -116,10 +116,10 @@ func TestBadOptions(t *testing.T) {
 
 func TestApplicationsLinkNoServerCode(t *testing.T) {
 	deps, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
-	if err != nil || !strings.Contains(string(deps), "internal/record") {
+	if err != nil || !strings.Contains(string(deps), "internal/proto/record") {
 		t.Fatalf("go list: %v\n%s", err, deps)
 	}
-	for _, banned := range []string{"etcd", "pebble", "internal/coord"} {
+	for _, banned := range []string{"etcd", "pebble", "internal/server/coord"} {
 		if strings.Contains(string(deps), banned) {
 			t.Errorf("the client depends on %s", banned)
 		}

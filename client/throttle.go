@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
 )
 

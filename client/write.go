@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/s3/extension"
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/s3/sigv4"
 )
 
 // ErrIndeterminate marks the failure of a write that may have taken effect, or may yet. Test for it with errors.Is.

@@ -9,7 +9,7 @@ that lacks a record is no use to a quorum. A read that hears from it and one oth
 - `status` counted copies by who was up, so it called such routes whole.
 
 The simulator had full disks, but owed progress only under one fault at a time, and a full disk was that fault. A drill that adds a second one
-(`go test ./internal/sim -run TestFullDisks`) failed in 20 of its first 100 seeds, with placement by free space already in place.
+(`go test ./internal/check/sim -run TestFullDisks`) failed in 20 of its first 100 seeds, with placement by free space already in place.
 
 ## Where a full server finds room for what reads need
 | Option | Outcome |

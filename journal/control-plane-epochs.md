@@ -37,7 +37,7 @@ All on a 32-vCPU AMD EPYC VM shared with other work; the current times are in `d
 - Changing the list of members looked free, since any start can found an epoch. Working through five to three showed that it is not: three of the old five are a quorum while two of the new three
   are a majority. The archive now names its members, and a new list waits for the former ones to stop.
 
-Eight rules were removed in turn, and `go test ./internal/ledger` failed for each: taking a server's better copy, needing all servers after a loss, needing half otherwise, comparing hashes,
+Eight rules were removed in turn, and `go test ./internal/control/ledger` failed for each: taking a server's better copy, needing all servers after a loss, needing half otherwise, comparing hashes,
 ranking by epoch, hiding a version until a majority has it, waiting for a member that may be running, and heeding a server that is no witness. `go test ./test -run Control` does the same faults
 on real processes.
 

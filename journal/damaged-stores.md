@@ -4,7 +4,7 @@
 Pebble deleted the tables; a failed compaction was retried for ever; and a damaged store on a disk over half full never recovered.
 The old test of the index only flipped bytes, which is the one kind of damage that Pebble reliably labels as corruption.
 
-`go test ./internal/store -run EveryFile` now does eleven kinds of harm to each file of a used store. Of its 162 cases, 35 failed at
+`go test ./internal/store/records -run EveryFile` now does eleven kinds of harm to each file of a used store. Of its 162 cases, 35 failed at
 first. Two kinds had not been reported: a missing format marker made every start exit too, and one flipped byte in the manifest
 cost the newest table, since Pebble takes a bad last record for a torn write. Many of the 35 were only an old manifest deleted.
 

@@ -9,7 +9,7 @@ the documented rolling upgrade could not have worked. Nobody had noticed, becaus
 ## The encoding
 
 One entry with a 4 KiB body, encoded and decoded, seven interleaved runs of each on a 32-vCPU AMD EPYC VM that was busy with other work:
-`go test ./internal/record -run none -bench EntryCodec`, with the `msgp:vartuple` lines changed or removed and the codec generated again.
+`go test ./internal/proto/record -run none -bench EntryCodec`, with the `msgp:vartuple` lines changed or removed and the codec generated again.
 
 | Encoding | Bytes besides the body | ns: median (range) | Reads format 1 | Can grow |
 |---|---|---|---|---|

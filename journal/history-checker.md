@@ -7,7 +7,7 @@ operations, and during a stall hundreds of them overlap. Timeouts add writes tha
 
 ## Options
 
-Measured on a 32-vCPU AMD EPYC VM shared with other work: `go test ./internal/history -run - -bench HotKey -benchtime 1x`.
+Measured on a 32-vCPU AMD EPYC VM shared with other work: `go test ./internal/check/history -run - -bench HotKey -benchtime 1x`.
 The history is one key with about 200 operations in flight, 22% writes, and 1% of writes with an unknown outcome.
 
 | Option | 1,000 operations | 1,000,000 operations |

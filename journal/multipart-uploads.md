@@ -50,7 +50,7 @@ it read. It has not been measured on a server with millions of parts.
 
 On 16 cores of a 32-vCPU AMD EPYC VM, shared with other work:
 
-- 15,000 seeds pass (`go test ./internal/sim -run TestSeeds -seeds 15000`), about 30% of them with uploads. The simulation found no fault in the design.
+- 15,000 seeds pass (`go test ./internal/check/sim -run TestSeeds -seeds 15000`), about 30% of them with uploads. The simulation found no fault in the design.
 - Of eight mutants, six fall within 30 seeds, and dropping the check after the promise within about 1,000. Giving a claim back under a rival took 13,384 seeds. Making
   Completes give up more often brought that only to 7,230, so it is listed as a survivor.
 - Built into the real program, `abort-ignores-the-claim` fails `TestCompleteAndAbortHaveOneWinner` in its fifth round, and

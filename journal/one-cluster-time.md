@@ -7,14 +7,14 @@ But every date and age came from whichever process was asked. These tests failed
 |---|---|
 | `TestOneWrongClockEndsNoUploadAndDatesNothing` in `test` | One of three servers restarted 192 h ahead, and aborted 6 of 15 uploads. 192 h behind, it refused every signature. |
 | `TestAnUploadThatIsStillSendingDoesNotExpire` in `test` | An upload that sent a part every 200 ms expired, since its age was counted from its creation. |
-| `TestALoanMadeUnderAWrongClockIsHandedBack` in `internal/sim` | The controller's clock was 2 h ahead during a redeploy and was then put right. `--abort` handed nothing back. |
+| `TestALoanMadeUnderAWrongClockIsHandedBack` in `internal/check/sim` | The controller's clock was 2 h ahead during a redeploy and was then put right. `--abort` handed nothing back. |
 | `TestRenewalsAndSweepsGoOnUnderAWrongClockAndAfterIt`, there too | Whenever the controller's clock had gone back, no route was renewed and so nothing was swept. |
 
 The simulator had made clocks jump by hours, but only those of servers: the controller's moved by 8 s at most. Its check of uploads asked that they expire, and not that they last.
 
 ## Whose time
 
-Each row but the last two was tried as a small change to the chosen code, against `go test ./internal/sim -run 'ClusterTime|EachOthers'`.
+Each row but the last two was tried as a small change to the chosen code, against `go test ./internal/check/sim -run 'ClusterTime|EachOthers'`.
 That has 3, 4 and 9 servers with 2 s of skew, and one clock 192 h off.
 
 | Option | Result |
@@ -28,7 +28,7 @@ That has 3, 4 and 9 servers with 2 s of skew, and one clock 192 h off.
 
 The chosen design adds no message. Servers already sent their wall clock in each report, and the answer now carries the time. A boot needs the controller anyway,
 so a server knows the time before it serves. Reading it takes 47 ns and allocates nothing
-(`go test -run '^$' -bench ClusterTime ./internal/peers`, on a 32-vCPU AMD EPYC VM shared with other work).
+(`go test -run '^$' -bench ClusterTime ./internal/server/peers`, on a 32-vCPU AMD EPYC VM shared with other work).
 
 **No estimate of the delay.** An answer only proves that the controller read its clock between the question and the answer. A server moves its clock only if that is
 outside this interval. So slow answers and pauses change nothing, and there is no filter to tune.

@@ -8,7 +8,7 @@ average 50 to 160). CPU time and bytes repeat well there; waits do not.
 
 ## One log or two
 Commit e58d6a9 turns on Pebble's log and syncs it after each group, beside the segment's sync. Medians of three alternating
-runs of `GOMAXPROCS=4 go test ./internal/store -run '^$' -bench Commit4KB -benchtime 8000x`:
+runs of `GOMAXPROCS=4 go test ./internal/store/records -run '^$' -bench Commit4KB -benchtime 8000x`:
 
 | callers | CPU µs a commit: one log / two | p50 wait in µs: one / two | bytes written: one / two |
 |---|---|---|---|
@@ -27,7 +27,7 @@ it, crash, and the promise is back when the commit replays, so an acknowledged w
 the journal. Unlogging it makes `TestCrashAtEverySync` fail.
 
 ## How to sync
-`go test ./internal/disk -run '^$' -bench SyncMethod -benchtime 1500x`; wall and CPU µs for an append and its
+`go test ./internal/store/disk -run '^$' -bench SyncMethod -benchtime 1500x`; wall and CPU µs for an append and its
 `fdatasync`, in the calmer of two runs. Pre-writing pays for its zeros.
 
 | method | 4 KB | 32 KB | 300 KB |

@@ -5,7 +5,7 @@ a batched gRPC stream at 6 to 7, and unary gRPC at 35 to 46. Framing also lets a
 
 ## What was measured
 
-`taskset -c 28,30 go test -run - -bench . -benchtime 0.4s ./internal/rpc`, on a 32-vCPU AMD EPYC VM that other work shared, so runs differ by up to a factor of two.
+`taskset -c 28,30 go test -run - -bench . -benchtime 0.4s ./internal/proto/rpc`, on a 32-vCPU AMD EPYC VM that other work shared, so runs differ by up to a factor of two.
 The figures are CPU µs a call for both ends, as the median of three. Each variant is a change of a line or three, named in the first column, and none was committed.
 
 | variant | query, 1 caller | query, 8 | query, 128 | 4 KiB, 8 | 300 KiB, 8 |

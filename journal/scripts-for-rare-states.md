@@ -14,7 +14,7 @@ of the log, and even the broken check saw that. The case that matters is a log t
 | Scripts on the whole cluster that only block requests | Chosen. Real writes make the state, and the simulation's own checks judge it. |
 
 A script takes about 0.1 s. None names a counter, and all still caught their mutants after counters came to follow the cluster's time.
-`go test ./internal/sim -tags mutants -run ScriptedMutants -v` took 64 s for 20 mutants on 8 cores of a 32-vCPU AMD EPYC VM
+`go test ./internal/check/sim -tags mutants -run ScriptedMutants -v` took 64 s for 20 mutants on 8 cores of a 32-vCPU AMD EPYC VM
 (shared with other work). That is nearly all compiling.
 
 Each mutant also gives a pattern for the failure. Without it, a script that merely gets stuck under the mutant would count as a catch.

@@ -2,7 +2,7 @@
 
 ## The problem
 A simulation that passes says little until it is known to fail when it should. The measure used here is the first seed
-that catches each mutant (`go test ./internal/sim -tags mutants -run Mutants -v`). That is one sample of a geometric
+that catches each mutant (`go test ./internal/check/sim -tags mutants -run Mutants -v`). That is one sample of a geometric
 distribution, so only large differences mean anything. A seed took 0.11 to 0.13 s of one core on a 32-vCPU AMD EPYC VM
 that was shared with other work, so a mutant that needs 100,000 seeds, as some did in the model, is out of reach.
 

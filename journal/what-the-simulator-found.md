@@ -1,9 +1,9 @@
 # What the simulator found
 
 The protocol had been checked as a model, with no violation in 700,000 seeds. The code goes beyond the model, and it has
-real timeouts, queues and disks. The first 4,000 seeds of `internal/sim` lost no write and gave no stale read, but 55
+real timeouts, queues and disks. The first 4,000 seeds of `internal/check/sim` lost no write and gave no stale read, but 55
 failed. Every bug below is in something that the model leaves out. Seeds are not given, since each fix reshuffled them.
-Counts come from `go test ./internal/sim -run TestSeeds -seeds 4000 -failures 100`.
+Counts come from `go test ./internal/check/sim -run TestSeeds -seeds 4000 -failures 100`.
 
 ## Wrong answers
 **An owner merged from a planned owner** (1 seed in 4,000, by the `floor` check; the 13,000 before had missed it). Owners follow the logs of planned

@@ -43,4 +43,4 @@ It keeps the windows, the routing by time and the look-back. Time then decides o
 The simulator can put the starting design back into the production code, with no fence, queries to the new window only, and a pull of a fixed
 span from the previous window. It must then fail:
 
-    go test -tags mutants ./internal/sim -run 'TestMutantsAreCaught/the-brief-taken-literally' -v
+    go test -tags mutants ./internal/check/sim -run 'TestMutantsAreCaught/the-brief-taken-literally' -v

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 func TestAWSCLI(t *testing.T) {

@@ -22,8 +22,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 var treeScale = flag.Int("tree", 1, "how many times the short form's files TestClients gives each client")

@@ -12,7 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 // restartWithClock restarts a server with its clock off by so much.

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench/storm"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // patience bounds waits that have no promised limit. It only turns a hang into a failure.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/history"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/ops/local"
 )
 
 func TestBenchCommand(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 // markup would run, or at least make an element, if it were ever taken as HTML.

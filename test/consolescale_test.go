@@ -12,13 +12,13 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/console"
 	"baton.example/baton/internal/control"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/format"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/console"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 // soloLedger is the ledger of a lone controller, which never needs to read what it has written itself.

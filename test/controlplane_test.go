@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // trail is a series of config changes that the cluster has acknowledged: buckets, each with a file in it.

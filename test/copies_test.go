@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // With one owner down, an acknowledged write is on both of the others. With two down, the last one neither acknowledges

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 func TestAServerThatIsCutOffSaysThatItIsNotReady(t *testing.T) {

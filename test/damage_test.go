@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/inject"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/check/inject"
+	"baton.example/baton/internal/ops/local"
 )
 
 // damage does harm to each file of a stopped server's store that matches a pattern.
@@ -37,7 +37,7 @@ func cutLastByte(path string) error {
 
 func empty(path string) error { return os.Truncate(path, 0) }
 
-// TestEveryFileIsDamagedInEveryWay, in internal/store, has all the cases. This one follows a few to the end.
+// TestEveryFileIsDamagedInEveryWay, in internal/store/records, has all the cases. This one follows a few to the end.
 func TestADamagedServerCatchesUpByItself(t *testing.T) {
 	share(t)
 	const bucket = "bucket"

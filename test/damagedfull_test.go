@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 // restartOnGo keeps a small disk mounted while its server is down, and starts the server again once a file "go" appears.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 // fleet runs processes by hand, as docs/deployment.md does.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/bench/storm"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // The main job: 9 servers with 2 s of skew, 5,000 buckets, 22% writes, and uploads that trickle for 10 s. Every route

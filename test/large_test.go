@@ -16,8 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/record"
 )
 
 func TestLargeUploadsAndCopies(t *testing.T) {

@@ -3,41 +3,51 @@ package test
 import (
 	"os"
 	"os/exec"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// layers returns how far down ARCHITECTURE.md's table each package is.
-func layers(t *testing.T) map[string]int {
+// allowedImports returns, for each folder in ARCHITECTURE.md's table, the folders that it may import.
+func allowedImports(t *testing.T) map[string][]string {
 	page, err := os.ReadFile("../ARCHITECTURE.md")
 	must(t, err)
-	depths, depth := map[string]int{}, 0
-	for _, row := range regexp.MustCompile("(?m)^\\| (\\w*) ?\\| `(.+?)` \\|").FindAllStringSubmatch(string(page), -1) {
-		if row[1] != "" {
-			depth++
-		}
-		for name := range strings.SplitSeq(row[2], "`, `") {
-			depths[name] = depth
-		}
+	allowed := map[string][]string{}
+	for _, row := range regexp.MustCompile("(?m)^\\| `([\\w/]+)` \\|.*\\|(.*)\\|$").FindAllStringSubmatch(string(page), -1) {
+		allowed[row[1]] = regexp.MustCompile(`[\w/]+`).FindAllString(strings.ReplaceAll(row[2], "nothing", ""), -1)
 	}
-	return depths
+	return allowed
 }
 
-func TestImportsPointDownTheLayers(t *testing.T) {
-	depths := layers(t)
-	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../client/...", "../internal/...").Output()
+// rowOf returns the closest folder around a package that has a row of its own, or ".".
+func rowOf(allowed map[string][]string, pkg string) string {
+	for ; pkg != "."; pkg = path.Dir(pkg) {
+		if _, ok := allowed[pkg]; ok {
+			break
+		}
+	}
+	return pkg
+}
+
+func TestEachPackageImportsOnlyWhatTheArchitectureAllows(t *testing.T) {
+	allowed := allowedImports(t)
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../internal/...").Output()
 	must(t, err)
-	ours := regexp.MustCompile(`baton\.example/baton/(?:internal/)?(\w+)`)
+	ours := regexp.MustCompile(`baton\.example/baton/(?:internal/)?([\w/]+)`)
 	for line := range strings.Lines(string(out)) {
 		names := ours.FindAllStringSubmatch(line, -1)
 		importer := names[0][1]
-		if depths[importer] == 0 {
-			t.Errorf("ARCHITECTURE.md does not place %s in a layer", importer)
+		row := rowOf(allowed, importer)
+		if row == "." {
+			t.Errorf("ARCHITECTURE.md has no row for %s", importer)
 		}
-		for _, imported := range names[1:] {
-			if depth := depths[imported[1]]; depth != 0 && depth < depths[importer] {
-				t.Errorf("%s imports %s, which is in a higher layer", importer, imported[1])
+		for _, name := range names[1:] {
+			imported := name[1]
+			within := func(folder string) bool { return strings.HasPrefix(imported+"/", folder+"/") }
+			if !within(row) && !slices.ContainsFunc(allowed[row], within) {
+				t.Errorf("%s imports %s, which ARCHITECTURE.md does not allow", importer, imported)
 			}
 		}
 	}

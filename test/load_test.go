@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/bench/storm"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/bench/storm"
 )
 
 // The longest that a key may be refused. The promise to users is 60 s.

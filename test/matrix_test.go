@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench/storm"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 type fault string

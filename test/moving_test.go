@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/ops/admin"
 )
 
 // keepMoving orders a move of a random bucket twice a second.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/ops/admin"
 )
 
 // Each step of an upload meets other owners, and the servers that took its first part are destroyed on the way.

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"testing"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 // network puts a TCP proxy in front of every peer port, so that a process can be cut off without root. Each process

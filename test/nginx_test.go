@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"testing"
 
-	"baton.example/baton/internal/certs"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/certs"
 )
 
 // behindNginx runs deploy/nginx.conf in front of three servers, under a main file that turns compression on.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // typed runs an operator's command line, and returns its stdout.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench/storm"
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/admin"
 )
 
 // A server misses three boundaries and their floor rises, during which the others forget the tombstones of files that

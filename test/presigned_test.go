@@ -21,8 +21,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/chromedp/chromedp"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // appPage is an app's page. Its function sends pattern(size), and returns what a script can learn of the answer.

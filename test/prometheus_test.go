@@ -15,7 +15,7 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 func promtool(t *testing.T, input string, args ...string) {

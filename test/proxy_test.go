@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 func TestNoTrafficInsideTheClusterGoesToAProxy(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // raceForRoom ends a PUT of 1 MB on each of the servers at once, and returns how many were stored.

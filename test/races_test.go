@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 // A request waits in the socket of a paused server while its client gives up and writes elsewhere. When the server

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 // askTest is a redeploy's command. It leaves the restart to the test, whose children the servers are.

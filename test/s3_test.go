@@ -17,8 +17,8 @@ import (
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
-	"baton.example/baton/internal/certs"
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/internal/sys/certs"
 )
 
 // user is the AWS SDK on one server, with no retries.

@@ -14,10 +14,10 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/bench/storm"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 var soakFor = flag.Duration("soak", 2*time.Minute, "how long TestSoak runs before its last redeploy")

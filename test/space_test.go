@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/ops/admin"
 )
 
 // Deleted files, overwritten files and a former owner's copies all leave the disks, and so do the tombstones.

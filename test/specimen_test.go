@@ -25,12 +25,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/ledger"
-	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/control/ledger"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/sys/secret"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 )
 
 var newSpecimen = flag.String("new-specimen", "", "write testdata/specimens/`NAME`.zip with this build")

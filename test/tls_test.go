@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/certs"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/certs"
 )
 
 func TestCertificatesAreRenewedWhileServing(t *testing.T) {

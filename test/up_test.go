@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
 )
 
 // up runs `baton up` as a script would, and returns the cluster once its file appears.

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/format"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/format"
 )
 
 const nextFormat = format.Newest + 1
@@ -25,7 +25,7 @@ const nextFormat = format.Newest + 1
 // buildNextRelease builds this program as a later release would change it: one more format, and one more field in every record.
 func buildNextRelease(t *testing.T) string {
 	dir := t.TempDir()
-	internal, err := filepath.Abs("../internal")
+	internal, err := filepath.Abs("../internal/proto")
 	must(t, err)
 	replace := map[string]string{}
 	edit := func(file, from, to string) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
 )
 
 func callsCommand(r *runner) *cobra.Command {

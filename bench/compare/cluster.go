@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
 )
 
 func TestAStoreHasVariablesAndFlags(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
 )
 
 // preparation is how long a run may take to create its buckets and files, when its load must begin with another's.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/bench"
+	"baton.example/baton/internal/check/bench"
 )
 
 // The plot's area, in pixels. The waits run up it from 0.1 ms to 100 s, in decades.

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"strings"
 
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/history"
 )
 
 // runner holds what all modes share.

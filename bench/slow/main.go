@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/bench/crowd"
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/bench/crowd"
+	"baton.example/baton/internal/s3/sigv4"
 )
 
 func main() {

@@ -16,8 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/certs"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/sys/certs"
 )
 
 // store is one bucket, reached through each of a cluster's servers in turn. No call is retried.

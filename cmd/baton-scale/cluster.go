@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/client"
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // cluster is a connection to the control plane, the peer ports and the S3 ports.

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
 )
 
 // oldFile is the i-th filled record of every bucket, with a random name and ETag so that it compresses as a real one does.
@@ -42,7 +42,7 @@ func fillCommand() *cobra.Command {
 	have := cmd.Flags().Int("have", 0, "how many records each has from earlier fills")
 	keys := cmd.Flags().Int("keys", 500, "how many each is to have")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		st, err := store.OpenDir(env.Real(0), args[0], slog.Default(), store.Tuning{})
+		st, err := records.OpenDir(env.Real(0), args[0], slog.Default(), records.Tuning{})
 		if err != nil {
 			return err
 		}

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 const spreadTimeout = 30 * time.Second

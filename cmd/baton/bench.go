@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"baton.example/baton/internal/bench"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/history"
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/proto/config"
 )
 
 type benchOptions struct {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/format"
+	"baton.example/baton/internal/proto/format"
 )
 
 // version is set only by the linker: go build -ldflags "-X main.version=NAME".

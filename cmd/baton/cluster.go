@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/rpc"
-	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 func clusterFlag(cmd *cobra.Command) {

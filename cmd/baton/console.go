@@ -11,8 +11,8 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/term"
 
-	"baton.example/baton/internal/console"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/console"
+	"baton.example/baton/internal/ops/local"
 )
 
 const consoleConnections = 256

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/ledger"
-	"baton.example/baton/internal/secret"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/control/ledger"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 type controlFlags struct {

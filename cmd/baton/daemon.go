@@ -8,8 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/memory"
-	"baton.example/baton/internal/monitor"
+	"baton.example/baton/internal/ops/monitor"
+	"baton.example/baton/internal/sys/memory"
 )
 
 // daemonFlags are what a server and a control member have in common.

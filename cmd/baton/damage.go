@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/server"
-	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/store/records"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 // deleteDamagedWhenFull keeps the stores that were set aside until their room is needed and two other servers hold
 // all that they held. A disk that was over half full cannot catch up beside its old files.
 func deleteDamagedWhenFull(ctx context.Context, dir string, node *server.Server, log *slog.Logger) {
-	paths, err := store.Damaged(dir)
+	paths, err := records.Damaged(dir)
 	if err != nil {
 		log.Error("cannot look for damaged stores", "error", err)
 	}

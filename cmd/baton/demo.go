@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/bench/storm"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/local"
 )
 
 type demoOptions struct {

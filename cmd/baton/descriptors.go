@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/store/disk"
 )
 
 const (

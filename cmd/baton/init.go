@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/ledger"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/control/ledger"
+	"baton.example/baton/internal/ops/local"
 )
 
 func initCommand() *cobra.Command {

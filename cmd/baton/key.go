@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/sys/secret"
 )
 
 func keyCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/ops/admin"
 )
 
 func moveCommand() *cobra.Command {

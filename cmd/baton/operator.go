@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/ops/admin"
 )
 
 // operate completes an operator's command: it adds the common flags, connects, asks, and prints the result, either as

@@ -9,8 +9,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 // percentBar returns a bar on stderr, or nil if that is no terminal.

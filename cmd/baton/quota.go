@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 func quotaCommand() *cobra.Command {

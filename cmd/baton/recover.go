@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/ledger"
+	"baton.example/baton/internal/control/ledger"
 )
 
 func recoverCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/ops/admin"
 )
 
 func redeployCommand() *cobra.Command {

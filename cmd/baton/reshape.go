@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/env"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/env"
 )
 
 // soon leaves the new owners a moment to copy ahead.

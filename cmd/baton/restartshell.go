@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"syscall"
 
-	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/ops/admin"
 )
 
 // restartShell runs the operator's command for one server at a time.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/admin"
+	"baton.example/baton/internal/ops/admin"
 )
 
 func salvageCommand() *cobra.Command {

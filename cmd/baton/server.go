@@ -14,18 +14,18 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/net/netutil"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/disk"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/memory"
-	"baton.example/baton/internal/monitor"
-	"baton.example/baton/internal/rpc"
+	"baton.example/baton/internal/ops/monitor"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/s3"
-	"baton.example/baton/internal/secret"
+	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
-	"baton.example/baton/internal/sigv4"
-	"baton.example/baton/internal/spool"
-	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/memory"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // Unless GOGC is set, the collector lets garbage grow to gcPercent of the live heap, most of which is caches that cost nothing to mark.
@@ -97,17 +97,17 @@ func (f *serverFlags) advertised(listen string) (string, error) {
 }
 
 // openStore treats a damaged log or index as a lost disk: the server starts empty, and fails the disk check.
-func openStore(rt env.Runtime, dir string, plan memory.Plan, log *slog.Logger) (*store.Store, error) {
-	tuning := store.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue}
-	st, err := store.OpenDir(rt, dir, log, tuning)
-	if !errors.Is(err, store.ErrCorrupt) {
+func openStore(rt env.Runtime, dir string, plan memory.Plan, log *slog.Logger) (*records.Store, error) {
+	tuning := records.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue}
+	st, err := records.OpenDir(rt, dir, log, tuning)
+	if !errors.Is(err, records.ErrCorrupt) {
 		return st, err
 	}
 	log.Error("the stored data is damaged; setting it aside as store.damaged and starting empty", "error", err)
-	if err := store.SetAside(dir); err != nil {
+	if err := records.SetAside(dir); err != nil {
 		return nil, err
 	}
-	return store.OpenDir(rt, dir, log, tuning)
+	return records.OpenDir(rt, dir, log, tuning)
 }
 
 func (f *serverFlags) run(ctx context.Context) (err error) {

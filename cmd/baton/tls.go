@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/certs"
+	"baton.example/baton/internal/sys/certs"
 )
 
 // tlsFlags put a server's S3 port, or the console, behind TLS.

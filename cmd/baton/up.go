@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/local"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/config"
 )
 
 func upCommand() *cobra.Command {

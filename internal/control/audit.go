@@ -8,9 +8,9 @@ import (
 	"sort"
 	"strings"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // audit adds to the draft who gave the order that has just changed it.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // maxChainToClose keeps failed deletions, of two windows each, from growing a chain that cannot complete.

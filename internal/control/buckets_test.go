@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/wire"
 )
 
 func TestCreationsShareDeltas(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 // draft is a delta in the making. Every decision in it is taken on the config before it, so each route, bucket name

@@ -1,8 +1,8 @@
 package control
 
 import (
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 )
 
 // raiseFormat takes the cluster to the next level, once every process speaks that.

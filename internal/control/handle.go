@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // configWait is how long a request waits for this member to read a config that is known to exist.

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 // silence is how long a server may go unheard before it is taken to be down. Servers report about six times as often.

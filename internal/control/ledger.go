@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/format"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // ErrConflict means that the version has already been written.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/format"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // fakeLog is the replicated log, and each member's fakeLedger is a view of it.

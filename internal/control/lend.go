@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // startOfTime is a start that has passed, however far the clocks are put back.

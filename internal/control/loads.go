@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/feed"
-	"baton.example/baton/internal/format"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 func TestAnIdleClusterWritesNothing(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 // move plans one boundary.

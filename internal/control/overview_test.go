@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 // shows checks the boundaries, each as its scheduled, pre-copying, settling, settled and complete windows.

@@ -1,8 +1,8 @@
 package control
 
 import (
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 )
 
 // placement returns the placer that all of the draft's decisions share.

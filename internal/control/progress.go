@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // windowProgress says which of a window's owners, by their place in Owners, have pulled for it and which have finished it.

@@ -3,8 +3,8 @@ package control
 import (
 	"sync"
 
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 // maxRequests bounds the requests that wait for the controller's task.

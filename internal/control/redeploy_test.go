@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // fleet is a cluster whose servers also answer Cover, and can be restarted by a redeploy.

@@ -3,8 +3,8 @@ package control
 import (
 	"slices"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 )
 
 // relieveFull hands the places of full owners to servers with room, in the routes that cannot store new files.

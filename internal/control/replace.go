@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 )
 
 // massOutage is the fewest servers whose loss can be a mass outage. They must also be a third of those with routes.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 // rebalance plans the moves that even out the servers. Routes that have plans of their own are left to them.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (

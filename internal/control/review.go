@@ -3,8 +3,8 @@ package control
 import (
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // headroom is the disk space that a route takes for each of its live bytes, once its garbage is compacted.

@@ -1,9 +1,9 @@
 package control
 
 import (
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 // routesPage is about how many routes one answer holds.

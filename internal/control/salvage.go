@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 // salvage gives up on servers, and makes the routes that can never have a quorum again serve what is left of them.

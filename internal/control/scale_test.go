@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/feed"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 // instantLedger takes every append at once and keeps nothing, so that only the controller's own work is timed.

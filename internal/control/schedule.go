@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 )
 
 const endOfTime config.Time = math.MaxInt64

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 // splitBatch bounds the routes that split by themselves in one round.

@@ -3,8 +3,8 @@ package control
 import (
 	"slices"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 )
 
 // spareResting returns the first owners for the draft's next new bucket, given those that it should have.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // Of four servers in three zones, s2 has a zone to itself.

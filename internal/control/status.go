@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
 )
 
 // status walks every route, on the task of the request that asked.

@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"baton.example/baton/internal/admin"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 // keysPage is about how many keys and grants one answer holds.

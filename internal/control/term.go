@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/config"
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 const (

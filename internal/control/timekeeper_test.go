@@ -5,9 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 // reportClocks has three servers report a few times, with clocks that are all so far off.

@@ -3,7 +3,7 @@ package control
 import (
 	"github.com/tidwall/btree"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // timers holds, for each route, the earliest reading of a clock at which it must be reviewed.

@@ -4,7 +4,7 @@ import (
 	"encoding/xml"
 	"net/http"
 
-	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/server/coord"
 )
 
 // Baton has neither versions nor tags. These calls answer as S3 does for a bucket that has never used them.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/coord"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/coord"
 )
 
 // need is the right that an operation needs on the bucket in its path. The zero need is no need at all, and

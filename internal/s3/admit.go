@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/admission"
+	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/extension"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"baton.example/baton/internal/spool"
+	"baton.example/baton/internal/s3/spool"
 )
 
 // backlog writes to a socket until a deadline, and to the spool after it. It sits under net/http and TLS, since

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"net/http"
 	"testing"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 func TestOnlyARetrySharesItsCall(t *testing.T) {

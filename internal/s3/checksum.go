@@ -14,7 +14,7 @@ import (
 
 	"github.com/minio/crc64nvme"
 
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 )
 
 const (

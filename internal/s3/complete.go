@@ -13,9 +13,9 @@ import (
 	"strconv"
 	"strings"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 const (

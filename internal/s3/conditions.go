@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 func quoted(etag string) string { return `"` + etag + `"` }

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"baton.example/baton/internal/cork"
+	"baton.example/baton/internal/sys/cork"
 )
 
 // writeStep is how much of a response a client must take within each idle timeout.

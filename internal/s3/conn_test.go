@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 func TestACutOffBodyStoresNothing(t *testing.T) {

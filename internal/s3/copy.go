@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 // A copy is a read piped into a write. It shares no bytes with its source, which may be on any other route.

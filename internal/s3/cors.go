@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // preflight answers a browser's OPTIONS, which is never signed. So it goes by this server's config as it stands,

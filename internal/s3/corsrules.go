@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // The limits on CORS. The first three are S3's.

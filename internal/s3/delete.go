@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 // parallelDeletes is how many keys of one DeleteObjects are in flight.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"net/http"
 
-	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/s3/extension"
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/internal/server/coord"
 )
 
 // apiError is an error as S3 reports it. Only status 500 leaves open whether the request took effect.

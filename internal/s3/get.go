@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"strconv"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 // download is a GET or HEAD of a file.

@@ -12,8 +12,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 // heldUploads stores parts and completes uploads by way of a write to the backend.

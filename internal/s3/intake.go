@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"baton.example/baton/internal/spool"
+	"baton.example/baton/internal/s3/spool"
 )
 
 // intake turns an upload into chunks in memory. It is a coord.PacedBody.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // The body is never sent and the server would wait an hour for it, so only a refusal on sight ends each case.

@@ -9,10 +9,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"baton.example/baton/internal/concat"
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/sys/concat"
 )
 
 // pageTokenFormat starts every continuation token. The rest is the name from which the listing goes on.

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 )
 
 type listedPart struct {

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 )
 
 const (

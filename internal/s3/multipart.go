@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 // Multipart is what the front end needs of a coordinator for multipart uploads.

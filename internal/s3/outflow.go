@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"baton.example/baton/internal/cork"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/cork"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 func zeros(n int) string { return base64.StdEncoding.EncodeToString(make([]byte, n)) }

@@ -3,9 +3,9 @@ package s3
 import (
 	"net/http"
 
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 // newWrite returns what a PUT and a DELETE share. As it stands, it is a delete.

@@ -7,8 +7,8 @@ import (
 	"encoding/binary"
 	"net/http"
 
-	"baton.example/baton/internal/coord"
 	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 // A token is, in base64: its format (1 byte), the reservation's fields in order (big-endian), and an HMAC-SHA256

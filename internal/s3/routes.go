@@ -3,7 +3,7 @@ package s3
 import (
 	"strconv"
 
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/extension"
 )
 

@@ -10,14 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/admission"
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/memory"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/sigv4"
-	"baton.example/baton/internal/spool"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/sys/memory"
 )
 
 // Backend is what the front end needs of a coordinator. Package coord states each method's contract.

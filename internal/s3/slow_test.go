@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/admission"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/admission"
 )
 
 func noSpool(f *fixture) { f.spool = nil }

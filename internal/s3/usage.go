@@ -1,6 +1,6 @@
 package s3
 
-import "baton.example/baton/internal/admin"
+import "baton.example/baton/internal/ops/admin"
 
 func (q *request) getUsage() error {
 	usage, err := q.Backend.Usage(q.bucket)

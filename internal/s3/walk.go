@@ -1,8 +1,8 @@
 package s3
 
 import (
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/record"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 // walk collects one page of a listing, rolling keys up into common prefixes. Its prefix and delimiter are UTF-8.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/format"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (

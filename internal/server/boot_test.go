@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 func TestTheDiskCheckAsksEveryoneOrThoseWhoShareARoute(t *testing.T) {

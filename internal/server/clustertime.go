@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (

@@ -3,7 +3,7 @@ package server
 import (
 	"fmt"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // checkFormat refuses a server whose program is older than the cluster's format, and so would drop fields from the

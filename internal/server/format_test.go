@@ -3,8 +3,8 @@ package server
 import (
 	"testing"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/format"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 func TestAServerThatMissedARiseOfTheFormatIsRefused(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const coverTimeout = 5 * time.Second

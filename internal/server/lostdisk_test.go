@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 func TestWhatALostDiskWaitsFor(t *testing.T) {

@@ -9,16 +9,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/coord"
-	"baton.example/baton/internal/env"
-	"baton.example/baton/internal/handover"
-	"baton.example/baton/internal/owner"
-	"baton.example/baton/internal/peers"
-	"baton.example/baton/internal/reclaim"
-	"baton.example/baton/internal/record"
-	"baton.example/baton/internal/store"
-	"baton.example/baton/internal/wire"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/handover"
+	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/server/reclaim"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 type Options struct {
 	Runtime env.Runtime
 	Network wire.Network
-	Store   *store.Store
+	Store   *records.Store
 	Log     *slog.Logger
 
 	Name, Zone string

@@ -3,8 +3,8 @@ package server
 import (
 	"fmt"
 
-	"baton.example/baton/internal/config"
-	"baton.example/baton/internal/store"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/store/records"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // storedConfig is this server's durable copy of the config: a snapshot, and the deltas that follow it.
 type storedConfig struct {
-	store                  *store.Store
+	store                  *records.Store
 	snapshot, latest       config.Version
 	snapshotSize, deltaSum int
 	// slack, from 1 to 2, differs among servers, so that a route's owners do not all write a snapshot at one instant.
@@ -55,13 +55,13 @@ func (s *storedConfig) load() (*config.Config, error) {
 
 // saveDeltas stores the deltas that follow the latest.
 func (s *storedConfig) saveDeltas(deltas [][]byte) error {
-	values := make([]store.Value, len(deltas))
+	values := make([]records.Value, len(deltas))
 	for i, delta := range deltas {
-		values[i] = store.Value{Name: deltaName(s.latest + 1 + config.Version(i)), Data: delta}
+		values[i] = records.Value{Name: deltaName(s.latest + 1 + config.Version(i)), Data: delta}
 		s.deltaSum += len(delta) + deltaWeight
 	}
 	s.latest += config.Version(len(deltas))
-	return s.store.Submit(store.Batch{Values: values}).Wait()
+	return s.store.Submit(records.Batch{Values: values}).Wait()
 }
 
 // compact replaces the deltas by a snapshot of cfg, to which they lead, if that is due.
@@ -73,10 +73,10 @@ func (s *storedConfig) compact(cfg *config.Config) error {
 }
 
 func (s *storedConfig) saveSnapshot(version config.Version, encoded []byte) error {
-	values := []store.Value{{Name: snapshotName, Data: encoded}}
+	values := []records.Value{{Name: snapshotName, Data: encoded}}
 	for v := s.snapshot + 1; v <= s.latest; v++ {
-		values = append(values, store.Value{Name: deltaName(v)})
+		values = append(values, records.Value{Name: deltaName(v)})
 	}
 	s.snapshot, s.latest, s.snapshotSize, s.deltaSum = version, version, len(encoded), 0
-	return s.store.Submit(store.Batch{Values: values}).Wait()
+	return s.store.Submit(records.Batch{Values: values}).Wait()
 }

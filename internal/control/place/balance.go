@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 const (

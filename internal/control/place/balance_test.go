@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // fixture is servers with routes of heavy-tailed sizes, placed by count as new buckets are.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // copysetsPerServer gives each server about twice as many peers: enough to share out its repair, and few enough that

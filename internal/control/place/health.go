@@ -1,7 +1,7 @@
 package place
 
 import (
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // Health says whether the controller hears from a server.

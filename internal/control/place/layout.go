@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // peerPenalty is how much fuller a server may be, for each new peer that choosing it spares, and still be chosen.

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 const (

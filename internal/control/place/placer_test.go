@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 func testBoots(servers, zones int) (boots []config.Boot) {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // Rooms holds, by server id, how many more live bytes each server can take.

@@ -20,7 +20,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/store/disk"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"io"
 	"io/fs"
 
-	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/store/disk"
 )
 
 const (

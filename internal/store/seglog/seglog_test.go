@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/store/disk"
 )
 
 func must(tb testing.TB, err error) {

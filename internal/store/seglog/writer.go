@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"baton.example/baton/internal/disk"
+	"baton.example/baton/internal/store/disk"
 )
 
 // ErrNoRoom means that Reserve found the device full. Nothing has been lost, and it may be called again.

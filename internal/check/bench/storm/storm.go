@@ -1,0 +1,146 @@
+// Package storm runs Baton's main job on a local cluster: under load, every route changes hands at one instant while a
+// server fails. `baton demo` shows it, and the end-to-end test holds it.
+package storm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/inject"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
+)
+
+// Fault is what happens to one server at the boundary.
+type Fault string
+
+// The faults. Plain clients would hang on the victim of the last three, so they use only the other servers.
+const (
+	NoFault Fault = "none"
+	Kill    Fault = "kill"  // SIGKILL, and a restart after the outage
+	Pause   Fault = "pause" // SIGSTOP for the outage
+	// These two need a build with the tag "inject".
+	Cut  Fault = "cut"  // it is cut off from the cluster, but not from clients
+	Slow Fault = "slow" // its disk is 100 times slower
+)
+
+// Options describe a storm.
+type Options struct {
+	Skew     time.Duration // that of the cluster
+	Workload bench.Workload
+	Client   bench.Client
+	// Rate is the load in requests a second. If it is 0, the load is Share of the capacity that a first run measures.
+	Rate, Share float64
+	Replace     int           // how many owners of each route change; 0 is a calm run with no move
+	Loan        time.Duration // if set, the routes are handed back this long after the boundary
+	Fault       Fault
+	Outage      time.Duration
+	// AvoidVictim keeps plain clients off the victim whatever the fault.
+	AvoidVictim bool
+	// SecondMove orders another move of a fifth of the routes just after the boundary.
+	SecondMove bool
+
+	// Say is told of each event, and of the load once a second. Progress is told of the longer steps.
+	Say      func(string)
+	Progress bench.Progress
+}
+
+// The cluster that the storm is defined on.
+const (
+	Servers = 9
+	Skew    = 2 * time.Second
+)
+
+const (
+	victim          = "s1" // among so many routes, every server is an old owner, a new owner and a coordinator
+	lead            = 10 * time.Second
+	secondOrdered   = time.Second // after the boundary
+	secondStarts    = 8 * time.Second
+	capacityFor     = 5 * time.Second
+	capacityWorkers = 128
+	completeTimeout = 5 * time.Minute
+	statusPoll      = 100 * time.Millisecond
+)
+
+// Default returns the storm in full: 5,000 routes replace all three owners while a server is killed.
+// Its share of capacity leaves room for the handovers of nine servers on a machine with two cores.
+func Default() Options {
+	w := bench.DefaultWorkload()
+	w.Buckets, w.Keys, w.Preload, w.Tricklers = 5000, 4, 4, 8
+	return Options{Skew: Skew, Workload: w, Client: bench.Plain, Share: 0.25, Replace: 3, Fault: Kill, Outage: 12 * time.Second, SecondMove: true}
+}
+
+// Validate names the first option that is out of range.
+func (o Options) Validate() error {
+	switch {
+	case !slices.Contains([]Fault{NoFault, Kill, Pause, Cut, Slow}, o.Fault):
+		return fmt.Errorf("the fault must be %s, %s, %s, %s or %s", Kill, Pause, Cut, Slow, NoFault)
+	case (o.Fault == Cut || o.Fault == Slow) && !inject.Enabled:
+		return fmt.Errorf("the fault %s needs a program built with `go build -tags inject`", o.Fault)
+	case o.Loan < 0 || o.Loan > time.Minute:
+		return errors.New("the loan must be from 0 to a minute")
+	case o.Replace < 0 || o.Replace > 3:
+		return errors.New("the number of owners to replace must be from 0 to 3")
+	case o.Outage <= 0 || o.Outage > time.Minute:
+		return errors.New("the outage must be above 0 and at most a minute")
+	case !(o.Share > 0 && o.Share <= 4):
+		return errors.New("the share of capacity must be above 0 and at most 4")
+	}
+	return errors.Join(o.Workload.Validate(), o.Client.Validate(), bench.Pace{Rate: o.Rate, Workers: 1}.Validate())
+}
+
+type storm struct {
+	Options
+	cluster  *local.Running
+	operator *admin.Client
+	figures  *Figures
+}
+
+// Run runs a storm with valid options on a cluster that has no buckets yet. It returns figures if the load ran, and an
+// error if anything went wrong, a call failed or a promise was broken.
+func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, error) {
+	operator, hangUp, err := Operator(cluster.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp()
+	target := Target(cluster, o.Client)
+	if (o.AvoidVictim || o.Fault != NoFault && o.Fault != Kill) && o.Client == bench.Plain {
+		target.Endpoints = slices.DeleteFunc(target.Endpoints, func(e string) bool { return e == cluster.Process(victim).Endpoint })
+	}
+	b, err := bench.New(target, o.Workload)
+	if err != nil {
+		return nil, err
+	}
+	defer b.Close()
+	if err := b.Prepare(ctx, o.Progress); err != nil {
+		return nil, err
+	}
+
+	s := &storm{Options: o, cluster: cluster, operator: operator, figures: &Figures{Offered: o.Rate}}
+	if o.Rate == 0 {
+		o.Say(fmt.Sprintf("Measuring capacity with %d clients for %v.", capacityWorkers, capacityFor))
+		s.figures.Capacity = b.Run(ctx, bench.Pace{Workers: capacityWorkers, MainOnly: true}, capacityFor)
+		s.figures.Offered = max(1, o.Share*s.figures.Capacity.Rate)
+	}
+	o.Say(fmt.Sprintf("Sending %.0f requests a second.", s.figures.Offered))
+	load := b.Start(ctx, bench.Pace{Rate: s.figures.Offered})
+	stormErr := s.blow(ctx, load)
+	s.figures.Load = load.Stop()
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	s.figures.Span = s.figures.Load.Around(s.figures.Boundary)
+	s.figures.History, err = b.Verify(ctx, history.PromisedRefusal, o.Progress)
+	for _, r := range []*bench.Result{s.figures.Capacity, s.figures.Load} {
+		if r != nil {
+			err = errors.Join(err, r.Err())
+		}
+	}
+	return s.figures, errors.Join(stormErr, err)
+}

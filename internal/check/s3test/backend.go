@@ -1,0 +1,226 @@
+// Package s3test has an in-memory backend for testing the S3 front end and its clients.
+package s3test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
+)
+
+// Backend keeps the contract of a coordinator, for a cluster whose buckets start on servers 1, 2 and 3.
+type Backend struct {
+	mu      sync.Mutex
+	config  *config.Config
+	records map[record.BucketID]map[string]record.Record
+	counter uint64
+	floor   record.WindowNum
+}
+
+// NewBackend returns a cluster of servers with the given endpoints, of which there must be at least three.
+func NewBackend(endpoints ...string) *Backend {
+	b := &Backend{config: &config.Config{}, records: map[record.BucketID]map[string]record.Record{}}
+	for i, endpoint := range endpoints {
+		b.apply(config.Delta{Boots: []config.Boot{{Name: fmt.Sprint("s", i+1), Endpoint: endpoint}}})
+	}
+	return b
+}
+
+func (b *Backend) apply(d config.Delta) {
+	next, _, err := b.config.Apply(d.Encode())
+	if err != nil {
+		panic(err)
+	}
+	b.config = next
+}
+
+// Fix gives a bucket a new window.
+func (b *Backend) Fix(bucket string, start config.Time, owners config.Owners) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.apply(config.Delta{Fix: []config.Fix{{Route: b.config.BucketNamed(bucket).Routes[0].ID, Start: start, Owners: owners}}})
+}
+
+// RaiseFloor makes every reservation so far expire.
+func (b *Backend) RaiseFloor() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.floor++
+}
+
+// in runs f on a bucket's records, under the lock.
+func (b *Backend) in(bucket string, f func(record.BucketID, map[string]record.Record) error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	found := b.config.BucketNamed(bucket)
+	if found == nil {
+		return coord.ErrNoSuchBucket
+	}
+	return f(found.ID, b.records[found.ID])
+}
+
+func (b *Backend) nextVersion() record.Version {
+	b.counter++
+	return record.Version{Window: 1, Counter: b.counter, Write: record.WriteID(b.counter)}
+}
+
+// Write keeps the highest version of each key, as owners do.
+func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
+	var value record.Record
+	if w.Body != nil {
+		value = record.Record{Live: true, Size: w.Size}
+		if value.Inline, err = readChunks(w.Body.(coord.PacedBody), w.Size); err != nil {
+			return record.Version{}, fmt.Errorf("reading the body: %w", err)
+		}
+		if w.Digest != nil {
+			w.Digest.Write(value.Inline)
+		}
+		if value.Meta, err = w.Describe(); err != nil {
+			return record.Version{}, err
+		}
+	}
+	err = b.in(w.Bucket, func(id record.BucketID, records map[string]record.Record) error {
+		present := records[w.Key]
+		if w.If != nil {
+			if err := w.If(&present); err != nil {
+				return err
+			}
+		}
+		switch {
+		case w.Abandoned():
+			return coord.ErrAbandoned
+		case w.Reserved == nil:
+			value.Version = b.nextVersion()
+		case w.Reserved.Bucket != id:
+			return coord.ErrNoSuchBucket
+		case w.Reserved.Floor < b.floor:
+			return coord.ErrReservationExpired
+		default:
+			value.Version = w.Reserved.Version
+		}
+		if value.Origin = value.Version; value.Version.Above(present.Version) {
+			records[w.Key] = value
+		}
+		return nil
+	})
+	return value.Origin, err
+}
+
+// readChunks asks for a body as a coordinator does.
+func readChunks(body coord.PacedBody, size int64) ([]byte, error) {
+	all := make([]byte, 0, size)
+	for left := size; left > 0; left -= record.ChunkSize {
+		var chunk []byte
+		var err error
+		if left < size {
+			chunk, err = body.TryNext(min(left, record.ChunkSize))
+		}
+		if chunk == nil && err == nil {
+			chunk, err = body.Next(min(left, record.ChunkSize))
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, chunk...)
+	}
+	return all, nil
+}
+
+// Reserve chooses a version above all so far.
+func (b *Backend) Reserve(bucket, _ string) (r coord.Reservation, err error) {
+	err = b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
+		r = coord.Reservation{Bucket: id, Version: b.nextVersion(), Floor: b.floor, Config: b.config.Version}
+		return nil
+	})
+	return r, err
+}
+
+// Read returns a live record.
+func (b *Backend) Read(r coord.Read) (*coord.File, error) {
+	file := new(coord.File)
+	err := b.in(r.Bucket, func(_ record.BucketID, records map[string]record.Record) error {
+		if file.Record = records[r.Key]; !file.Live {
+			return coord.ErrNoSuchKey
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if r.Range != nil {
+		if offset, length := r.Range(&file.Record); length > 0 {
+			file.Body = bytes.NewReader(file.Inline[offset : offset+length])
+		}
+	}
+	return file, nil
+}
+
+// List returns a page that is full unless it is the last.
+func (b *Backend) List(bucket string, s coord.Selection) (page coord.Page, err error) {
+	err = b.in(bucket, func(_ record.BucketID, records map[string]record.Record) error {
+		for _, name := range slices.Sorted(maps.Keys(records)) {
+			if name < s.From || !strings.HasPrefix(name, s.Prefix) {
+				continue
+			}
+			if len(page.Files) == s.Limit {
+				page.Next = name
+				return nil
+			}
+			if records[name].Live {
+				page.Files = append(page.Files, coord.Listed{Name: name, Record: records[name]})
+				if folder := record.Folder(name, s.Prefix, s.Delimiter); folder != "" {
+					s.From = record.PastFolder(folder)
+				}
+			}
+		}
+		page.Last = true
+		return nil
+	})
+	return page, err
+}
+
+// CreateBucket adds a bucket of one route.
+func (b *Backend) CreateBucket(name string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.config.BucketNamed(name) != nil {
+		return coord.ErrBucketExists
+	}
+	b.apply(config.Delta{CreateBuckets: []config.NewBucket{{Name: name, Owners: config.Owners{1, 2, 3}}}})
+	b.records[b.config.LastBucket] = map[string]record.Record{}
+	return nil
+}
+
+// DeleteBucket deletes an empty bucket.
+func (b *Backend) DeleteBucket(name string) error {
+	return b.in(name, func(id record.BucketID, records map[string]record.Record) error {
+		for _, r := range records {
+			if r.Live {
+				return coord.ErrBucketNotEmpty
+			}
+		}
+		b.apply(config.Delta{DeleteBuckets: []record.BucketID{id}})
+		return nil
+	})
+}
+
+// HeadBucket returns nil if the bucket exists.
+func (b *Backend) HeadBucket(name string) error {
+	return b.in(name, func(record.BucketID, map[string]record.Record) error { return nil })
+}
+
+// Latest is Config, since there is only one copy.
+func (b *Backend) Latest() (*config.Config, error) { return b.Config(), nil }
+
+// Config returns the present config.
+func (b *Backend) Config() *config.Config {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.config
+}

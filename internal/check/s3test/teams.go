@@ -1,0 +1,39 @@
+package s3test
+
+import (
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// Change applies the delta that build makes for the present config.
+func (b *Backend) Change(build func(*config.Config) config.Delta) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.apply(build(b.config))
+}
+
+// Recent is Config, since there is only one copy.
+func (b *Backend) Recent() (*config.Config, error) { return b.Config(), nil }
+
+// SetCORS replaces a bucket's rules.
+func (b *Backend) SetCORS(bucket string, rules []config.CORSRule) error {
+	return b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
+		b.apply(config.Delta{CORS: []config.CORSChange{{Bucket: id, Rules: rules}}})
+		return nil
+	})
+}
+
+// Usage counts a bucket's live records.
+func (b *Backend) Usage(bucket string) (wire.BucketUsage, error) {
+	usage := wire.BucketUsage{Name: bucket, Certainty: wire.Counted}
+	err := b.in(bucket, func(_ record.BucketID, records map[string]record.Record) error {
+		for _, r := range records {
+			if r.Live {
+				usage.Files, usage.Bytes = usage.Files+1, usage.Bytes+r.Size
+			}
+		}
+		return nil
+	})
+	return usage, err
+}

@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+)
+
+func (s *sim) watchInvariants() {
+	s.After(invariantsEvery, s.watchInvariants)
+	if s.changed {
+		s.checkInvariants()
+	}
+}
+
+// checkInvariants finds a loss when it happens, whether or not a client ever picks the quorum that would show it.
+func (s *sim) checkInvariants() {
+	s.changed = false
+	for _, k := range s.keys {
+		s.checkKey(k)
+	}
+}
+
+// holding is what one owner, or planned owner, would show for a key.
+type holding struct {
+	*node
+	record.Record
+	known    bool // its disk can be read
+	hasBytes []*node
+}
+
+// checkKey tries every quorum that a read under the latest config could use, with each server destroyed in turn,
+// or with none while an earlier loss has not been made good.
+func (s *sim) checkKey(name *key) {
+	k := record.Key{Bucket: s.bucketID(name), Name: name.Name}
+	r := s.config.RouteOf(k)
+	if r == nil {
+		return
+	}
+	held := s.holdings(k, r)
+	s.checkQuorums(k, r, held, nil)
+	s.checkFloor(k, r, held)
+	if s.degraded() == nil {
+		for _, h := range held {
+			s.checkQuorums(k, r, held, h.node)
+		}
+	}
+}
+
+func (s *sim) holdings(k record.Key, r *config.Route) []holding {
+	owners, f := config.OwnersOf(append(plannedWindows(r), r.Windows...)), s.fact(k)
+	held := make([]holding, len(owners))
+	for i, id := range owners {
+		h := &held[i]
+		h.node = s.node(id)
+		st := s.reliable(h.node)
+		if h.known = st != nil; h.known {
+			h.Record = s.recordOf(st, k)
+		}
+		if h.leftover(k, r) {
+			h.Record = record.Record{}
+		}
+		if !h.Live && h.Stamp < r.Floor() {
+			f.forgettable = f.forgettable.Max(h.Version)
+		}
+	}
+	askable := config.OwnersOf(r.Windows)
+	for i := range held {
+		h := &held[i]
+		if j := slices.IndexFunc(held[:i], func(o holding) bool { return o.Version == h.Version }); j >= 0 {
+			h.hasBytes = held[j].hasBytes
+			continue
+		}
+		for _, other := range held {
+			if len(h.Blobs) > 0 && other.known && slices.Contains(askable, other.id) && s.hasBytes(s.view(other.node), k, &h.Record) {
+				h.hasBytes = append(h.hasBytes, other.node)
+			}
+		}
+	}
+	return held
+}
+
+// reliable is view, but nil for a server that may be stopped at any moment.
+func (s *sim) reliable(n *node) *records.Store {
+	if s.clearedToStop(n) {
+		return nil
+	}
+	return s.view(n)
+}
+
+func plannedWindows(r *config.Route) (windows []config.Window) {
+	for _, p := range r.Planned {
+		windows = append(windows, config.Window{Owners: p.Owners})
+	}
+	return windows
+}
+
+// checkFloor holds what forgetting rests on. The floor's owners all have whatever anyone keeps from before the floor,
+// and nobody keeps a file whose tombstone may be forgotten. A breach is a loss that is waiting for its turn.
+func (s *sim) checkFloor(k record.Key, r *config.Route, held []holding) {
+	floor, forgettable := &r.Windows[0], s.fact(k).forgettable
+	for _, h := range held {
+		problem := ""
+		if h.Live && forgettable.Above(h.Version) {
+			problem = "keeps a file whose tombstone may be forgotten"
+		}
+		for _, owner := range held {
+			finished := owner.known && floor.Owners.Has(owner.id) && !owner.lacks(floor)
+			if finished && h.Stamp < floor.Num && h.Version.Above(owner.Version.Max(forgettable)) {
+				problem = "has a record from before the floor that " + owner.name + " lacks"
+			}
+		}
+		if problem != "" {
+			s.failf(Floor, "%s: %s %s\n%s%s", k.Name, h.name, problem, describeHoldings(held), s.describeRoutes())
+		}
+	}
+}
+
+// leftover reports whether the record predates a floor that its server did not finish and may not have heard of.
+// The server must drop it before it answers under that floor. Once it has scanned under the floor, it has done so.
+func (h *holding) leftover(k record.Key, r *config.Route) bool {
+	floor := &r.Windows[0]
+	finished := floor.Owners.Has(h.id) && !h.lacks(floor)
+	return !finished && h.Stamp < floor.Num && h.scanned[k] < floor.Num
+}
+
+// scanning is told of every scan that a server sends.
+func (s *sim) scanning(n *node, scan *wire.Scan) {
+	for _, sr := range scan.Routes {
+		for _, k := range s.keysUnder(n, sr.Under) {
+			n.scanned[k] = max(n.scanned[k], sr.Under.Floor)
+		}
+	}
+}
+
+// keysUnder returns the keys of a route, as far as a server that is serving still knows that route.
+func (s *sim) keysUnder(n *node, u wire.Under) (keys []record.Key) {
+	r := n.coord.Config().Route(u.Route)
+	for _, name := range s.keys {
+		if k := (record.Key{Bucket: s.bucketID(name), Name: name.Name}); r != nil && r.Span.Has(k) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
+}
+
+func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destroyed *node) {
+	// least is the lowest winner over all choices of two owners from each window.
+	var least record.Version
+	var readable []*holding
+	for _, w := range r.Consulted(r.Last().Num) {
+		var lowest, second record.Version
+		voters := 0
+		for i := range held {
+			h := &held[i]
+			// An owner that has only restarted may be vouched for at any moment, so it stays in.
+			ignored := h.lacks(&w) && (h.unregistered != nil || !w.Counts(h.id, s.config.Since(r, h.id)))
+			if !w.Owners.Has(h.id) || h.node == destroyed || !h.known || ignored {
+				continue
+			}
+			switch readable, voters = append(readable, h), voters+1; {
+			case voters == 1:
+				lowest = h.Version
+			case lowest.Above(h.Version):
+				lowest, second = h.Version, lowest
+			case voters == 2 || second.Above(h.Version):
+				second = h.Version
+			}
+		}
+		least = least.Max(second)
+	}
+	f := s.fact(k)
+	fail := func(check Check, problem string) {
+		if destroyed != nil {
+			problem = "with " + destroyed.name + " destroyed, " + problem
+		}
+		s.failf(check, "%s: %s; %v is acknowledged\n%s%s", k.Name, problem, versionText(f.acknowledged), describeHoldings(held), s.describeRoutes())
+	}
+	if f.acknowledged.Above(least.Max(f.forgettable)) {
+		fail(Value, fmt.Sprintf("a read could pick %v", versionText(least)))
+	}
+	for _, h := range readable {
+		switch {
+		case !h.Live || least.Above(h.Version):
+		case f.acknowledged.Above(h.Version):
+			fail(Value, fmt.Sprintf("a read could bring back %v from %s", versionText(h.Version), h.name))
+		case len(h.Blobs) > 0 && !slices.ContainsFunc(h.hasBytes, func(n *node) bool { return n != destroyed }),
+			h.Manifest != nil && s.lostPart(k, &h.Record, r, destroyed):
+			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", versionText(h.Version), h.name))
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/records"
+)
+
+const maxBackups = 4
+
+// losses is the truth about a server's disks, which the fault budget and the checks go by.
+// The promise is one fault for each route, so only one server at a time may have lost data that a route still needs.
+type losses struct {
+	// rotten is set for good once a bit has flipped: completing a window does not find rot, so it does not make it good.
+	rotten bool
+	// unregistered is the last loss, until a boot on the new disk is in the config.
+	unregistered *loss
+	// lostAt is the version that registered the last loss, and hiddenAt the last that passed the disk check all the same.
+	lostAt, hiddenAt config.Version
+	lostStep         int
+}
+
+// loss is a disk that has gone back in time.
+type loss struct {
+	left *records.Store // what it went back to; nil for an empty disk
+	// noticed is set if the boot's latest disk check has heard from someone who saw the log go further.
+	noticed bool
+	// boots are the log positions under which boots on this disk have asked to be registered.
+	boots []record.Position
+}
+
+func (l *loss) behind(p record.Position) bool { return l.left == nil || !l.left.Continues(p) }
+
+// lacks reports whether the server may have lost what it acknowledged under w.
+func (n *node) lacks(w *config.Window) bool {
+	return w.Owners.Has(n.id) && (n.unregistered != nil || w.FixedAt <= n.lostAt)
+}
+
+// degraded returns the server whose loss no complete window has yet made good, or nil.
+func (s *sim) degraded() *node {
+	for _, n := range s.nodes {
+		if n.rotten || n.unregistered != nil {
+			return n
+		}
+		if n.lostAt == 0 {
+			continue
+		}
+		for r := range s.config.Routes() {
+			if slices.ContainsFunc(r.Windows, func(w config.Window) bool { return n.lacks(&w) }) {
+				return n
+			}
+		}
+	}
+	return nil
+}
+
+func (s *sim) mayLose(n *node) bool { return cmp.Or(s.degraded(), n) == n }
+
+func (s *sim) rot(n *node) {
+	if s.mayLose(n) && n.disk.Rot() {
+		s.Logf("a bit flips on %s", n.name)
+		s.reach(bitRot)
+		n.rotten, n.frozen = true, nil
+	}
+}
+
+func (s *sim) backUp(n *node) {
+	if len(n.backups) == maxBackups {
+		n.backups = slices.Delete(n.backups, 1, 2) // the oldest stays
+	}
+	n.backups = append(n.backups, n.disk.Clone(s.Rand))
+}
+
+// loseDisk gives a server that is down an empty disk or an old one.
+func (s *sim) loseDisk(n *node) {
+	if len(n.backups) == 0 || s.Chance(0.3) {
+		s.Logf("%s gets an empty disk", n.name)
+		s.reach(emptyDisk)
+		s.replaceDisk(n, nil)
+		return
+	}
+	last := len(n.backups) - 1
+	i := world.Pick(s.World, last, s.IntN(last+1))
+	s.Logf("%s gets an old disk, backup %d of %d", n.name, i+1, last+1)
+	s.reach(oldDisk)
+	s.replaceDisk(n, n.backups[i].Synced(s.Rand))
+}
+
+func (s *sim) replaceDisk(n *node, old *disk.Mem) {
+	n.unregistered, n.lostStep, s.changed = &loss{}, s.Steps(), true
+	if old == nil {
+		s.insertDisk(n, disk.NewMem(s.Rand))
+		return
+	}
+	s.insertDisk(n, old)
+	n.unregistered.left = s.synced(n, old)
+}
+
+// wentBack is told of a store that has opened with less than it showed before.
+// Rot in the last write can do that, since it looks just like a write that a power loss tore.
+func (s *sim) wentBack(n *node) {
+	if !n.rotten {
+		s.failf(Restart, "the log of %s no longer reaches %v, which it has shown", n.name, n.shown)
+	}
+	n.unregistered, n.lostStep = &loss{left: s.synced(n, n.disk)}, s.Steps()
+	n.forgetShown()
+}
+
+func (n *node) see(from wire.Sender) {
+	old := n.seen[from.Server]
+	if n.serving() && cmp.Or(cmp.Compare(from.Boot, old.Boot), cmp.Compare(from.Log.Seq, old.Log.Seq)) > 0 {
+		n.seen[from.Server] = from
+	}
+}
+
+// tap is a server's network. It follows the disk check, to tell a rollback that nobody saw from one that was missed.
+type tap struct {
+	s    *sim
+	n    *node
+	next wire.Network
+}
+
+func (t tap) Send(address string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	l := t.n.unregistered
+	var witnessed func(*wire.Reply)
+	switch {
+	case l != nil && req.Witness != nil:
+		witnessed = t.askWitness(l, t.s.nodeNamed(address))
+	case l != nil && req.Register != nil:
+		t.register(l, req.Register)
+	}
+	t.next.Send(address, req, timeout, func(reply *wire.Reply, err error) {
+		if err == nil {
+			if t.n.see(reply.From); witnessed != nil && reply.Witness != nil {
+				witnessed(reply)
+			}
+		}
+		done(reply, err)
+	})
+}
+
+// askWitness goes by what a server was really sent, not by what it says. A check begins with the controller.
+func (t tap) askWitness(l *loss, witness *node) func(*wire.Reply) {
+	if witness == nil {
+		l.noticed = false
+		return func(r *wire.Reply) { l.noticed = l.noticed || l.behind(r.Witness.Log) }
+	}
+	process, seen := witness.process, witness.seen[t.n.id]
+	return func(*wire.Reply) {
+		if witness.process == process && seen.Boot == t.s.config.Server(t.n.id).Boot && l.behind(seen.Log) {
+			l.noticed = true
+		}
+	}
+}
+
+func (t tap) register(l *loss, r *wire.Register) {
+	l.boots = append(l.boots, r.Boot.Log)
+	before := t.s.config.Server(t.n.id)
+	if r.Previous != before.Boot {
+		return // it cannot succeed
+	}
+	if r.Boot.Intact && (l.noticed || l.behind(before.Log)) {
+		t.s.failf(Restart, "%s passed the disk check, though its log is known to have gone further", t.n.name)
+	}
+	if !r.Boot.Intact && !l.behind(before.Log) {
+		t.s.reach(rollbackSeenByWitness)
+	}
+}
+
+// registered is told of each boot as the config takes it.
+func (s *sim) registered(b config.Boot) {
+	n := s.nodeNamed(b.Name)
+	if l := n.unregistered; l != nil && slices.Contains(l.boots, b.Log) {
+		n.unregistered, n.lostAt = nil, s.config.Version
+		if b.Intact {
+			n.hiddenAt = n.lostAt
+			s.reach(rollbackUnseen)
+		}
+	}
+}
+
+// vouched ends the run if the vouch reaches behind a rollback that nobody saw. The controller vouches only when
+// a second owner is in trouble, so this is exactly the design's known limit. Such a disk is otherwise no excuse.
+func (s *sim) vouched(v config.Vouching) {
+	n, r := s.node(v.Server), s.config.Route(v.Route)
+	if r != nil && slices.ContainsFunc(r.Windows, func(w config.Window) bool {
+		return w.FixedAt <= n.hiddenAt && w.Counts(n.id, s.config.Server(n.id).Lost)
+	}) {
+		s.reach(knownLimit)
+		s.Fail(errKnownLimit)
+	}
+}

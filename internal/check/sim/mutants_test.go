@@ -1,0 +1,111 @@
+//go:build mutants
+
+package sim_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"baton.example/baton/internal/check/sim"
+)
+
+// atOnce is how many mutants are hunted at a time. Each hunt uses every core, so a few keep the cores busy while
+// others are being compiled.
+const atOnce = 4
+
+// mutant is the product with one rule broken. The compiler reads its edits through an overlay, so no file changes
+// and no binary that is shipped can have them.
+type mutant struct {
+	name string
+	// checks are those that may catch it. A hang or a panic does not show that a rule is needed for safety.
+	checks string
+	// seeds is its budget: several times what it usually takes, since any change to the code reshuffles the seeds.
+	seeds int
+	edits []edit
+}
+
+// hunter returns the simulation that must catch the mutant, and the test that runs it.
+func (m mutant) hunter() (test string, run simulation) {
+	switch {
+	case m.checks == teams:
+		return "^TestTeams$", sim.RunTeams
+	case strings.HasPrefix(m.name, "redeploy-"):
+		return "^TestRedeploys$", sim.RunRedeploy
+	case strings.HasPrefix(m.name, "download-"):
+		return "^TestDownloads$", sim.RunDownloads
+	}
+	return "^TestSeeds$", sim.Run
+}
+
+// edit replaces text that occurs exactly once in a file under internal/.
+type edit struct{ file, from, to string }
+
+// overlay writes the edited files, and returns the file that tells the compiler of them.
+func (m mutant) overlay(t *testing.T) string {
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range m.edits {
+		original, err := filepath.Abs(filepath.Join("../..", e.file))
+		must(t, err)
+		source := original
+		if replace[original] != "" {
+			source = replace[original]
+		}
+		text, err := os.ReadFile(source)
+		must(t, err)
+		if n := strings.Count(string(text), e.from); n != 1 {
+			t.Fatalf("the mutant no longer applies: %s has %d of %q", e.file, n, e.from)
+		}
+		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		must(t, os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.from, e.to, 1)), 0o600))
+	}
+	encoded, err := json.Marshal(struct{ Replace map[string]string }{replace})
+	must(t, err)
+	path := filepath.Join(dir, "overlay.json")
+	must(t, os.WriteFile(path, encoded, 0o600))
+	return path
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestMutantsApply takes a moment. Run it after changing the product.
+func TestMutantsApply(t *testing.T) {
+	for _, m := range mutants() {
+		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
+	}
+}
+
+func TestMutantsAreCaught(t *testing.T) {
+	caught, slots := regexp.MustCompile(`seed (\d+): (.*)`), make(chan struct{}, atOnce)
+	for _, m := range mutants() {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			test, run := m.hunter()
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.overlay(t), "-vet=off", "-timeout=0", "-v", ".",
+				"-run", test, "-first", fmt.Sprint(flags.first), "-seeds", fmt.Sprint(m.seeds), "-checks", m.checks).CombinedOutput()
+			match := caught.FindSubmatch(out)
+			if match == nil {
+				t.Fatalf("not caught in %d seeds:\n%.2000s", m.seeds, out)
+			}
+			seed, err := strconv.ParseUint(string(match[1]), 10, 64)
+			must(t, err)
+			if err := run(seed, nil).Err; err != nil {
+				t.Fatalf("seed %d fails without the mutant too: %v", seed, err)
+			}
+			t.Logf("%s: caught by seed %d, of a budget of %d: %s", m.name, seed, m.seeds, match[2])
+		})
+	}
+}

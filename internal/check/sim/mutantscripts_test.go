@@ -1,0 +1,103 @@
+//go:build mutants
+
+package sim_test
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"testing"
+)
+
+// scriptedMutant is one that seeds catch too rarely to rely on, or cannot see. One test must catch it instead.
+type scriptedMutant struct {
+	name string
+	// test is in the package at dir, which is relative to internal/.
+	dir, test string
+	// says is a pattern for the failure. A script that merely goes astray does not show that the rule is needed.
+	says  string
+	edits []edit
+}
+
+func scriptedMutants() []scriptedMutant {
+	return []scriptedMutant{
+		{"write-back-record-only", "check/sim", "TestAWriteBackBringsTheBytes", "bytes: ", one("server/coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
+		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
+			one("server/coord/read.go", "t.confirmed(r.window)\n",
+				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
+		{"promises-not-pulled", "check/sim", "TestAPullBringsPromises", "history: ", one("server/owner/merge.go", "e.Promise.Window < h.Mark", "true")},
+
+		{"second-version-unannounced", "check/sim", "TestAVersionThatReplacesAGuessIsAnnouncedToo", "the abandoned put has won",
+			one("server/coord/version.go", "\tt, err = o.query(q)\n", "")},
+		{"reservation-unannounced", "check/sim", "TestAWriteCountsPastAnEarlierReservation", "the reserved put has won",
+			one("server/coord/write.go", "version, _, err := o.announce(id, 0, question{})",
+				"_, err := o.query(question{intent: wire.Propose})\nversion := o.choose(id, 0)")},
+		{"restart-forgets-proposals", "server/owner", "TestARestartedOwnerTakesNoWriteUnderTheOldWindow", "got ok .*want not ready",
+			one("server/owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
+		{"split-forgets-proposals", "server/owner", "TestBothHalvesOfASplitKeepTheProposals", "shows the proposal 0",
+			one("server/owner/split.go", ", proposals: parent.proposals.clone()", "")},
+		{"resent-part-may-lose", "server/owner", "TestAttemptsAtOnePartCountPastEachOther", "shows the proposal 0",
+			one("server/owner/proposals.go", "if !record.IsPart(k.Name) {", "if true {")},
+
+		{"list-trusts-a-silent-quorum", "check/sim", "TestAListingTrustsNoTombstoneThatOneOwnerHides", "history: ",
+			one("server/coord/survey.go", "return r.hid() && !r.heardAll()", "return false")},
+		{"list-trusts-the-new-owners", "check/sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",
+			one("server/coord/candidates.go", " && config.Covered(r.windows, t.holders)", "")},
+		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
+		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/coord/claims.go", "c.tellKeepers(claim)", "")},
+
+		{"sweep-unconfirmed", "check/sim", "TestTheSweepTakesNoBlobForALoneRecord", "bytes: ", one("server/reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
+		{"superseded-by-a-lone-record", "check/sim", "TestALoneRecordReleasesNoBlob", "bytes: ", one("server/reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
+			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},
+		{"drop-by-version", "check/sim", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ", slices.Concat(
+			one("server/reclaim/judge.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
+			one("server/reclaim/judge.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
+		{"no-barrier", "check/sim", "TestNoOwnerFinishesBeforeAllHavePulled", "floor: ", one("server/handover/duty.go", "r.AllPulled == w.Num && ", "")},
+		{"owner-merges-a-planned-owner", "check/sim", "TestAnOwnerTakesNothingFromAPlannedOwner", "has .*Live:true",
+			one("server/handover/duty.go", "return d.stage != pulling &&", "return false &&")},
+
+		{"proof-outlives-a-boot", "check/sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/lend.go", " || bootedSince(r.config, id, w)", "")},
+		{"proof-ignores-the-logs", "check/sim", "TestAProofCoversALoneRecord", "bytes: ", one("server/handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
+		{"new-bucket-on-a-stopped-server", "control", "TestANewBucketSparesAStoppedServerAndThenSpansTheZones", "requests consult s2",
+			one("control/standin.go", "if slot < 0 {", "if true {")},
+		{"loan-ignores-its-lender", "check/sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
+			one("server/handover/duty.go", " && !d.loan", "")},
+
+		{"serve-before-pull", "server/owner", "TestARestartedOwnerCountsOnlyForLaterWindowsAndPullsFirst", "got ok .*want not ready",
+			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
+		{"cursor-survives-rollback", "server/owner", "TestACursorIsVoidOnceARolledBackLogHasGrownPastIt", "the scan showed",
+			one("server/owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
+		{"rotten-lone-body-stays", "check/sim", "TestARottenBodyThatNobodyElseHasHoldsUpNoFloor", "the floors are",
+			one("server/handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
+
+		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
+			one("server/coord/complete.go", "case held.alone:", "default:")},
+		{"client-resumes-any-version", "../client", "TestADownloadGoesOnFromAnotherServer", `got "3456.*[A-Z]`,
+			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
+	}
+}
+
+func TestScriptedMutantsApply(t *testing.T) {
+	for _, m := range scriptedMutants() {
+		t.Run(m.name, func(t *testing.T) { mutant{edits: m.edits}.overlay(t) })
+	}
+}
+
+// That each of these tests passes without its mutant is for the ordinary suite to show.
+func TestScriptedMutantsAreCaught(t *testing.T) {
+	slots := make(chan struct{}, atOnce)
+	for _, m := range scriptedMutants() {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			overlay := mutant{edits: m.edits}.overlay(t)
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "../../"+m.dir, "-run", "^"+m.test+"$").CombinedOutput()
+			failure := regexp.MustCompile(`(?s)--- FAIL: ` + m.test + `.*?(?-s)(` + m.says + `.*)`).FindSubmatch(out)
+			if failure == nil {
+				t.Fatalf("%s did not fail with %q:\n%.2000s", m.test, m.says, out)
+			}
+			t.Logf("%s: caught by %s: %s", m.name, m.test, failure[1])
+		})
+	}
+}

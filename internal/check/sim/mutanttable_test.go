@@ -1,0 +1,150 @@
+//go:build mutants
+
+package sim_test
+
+import "slices"
+
+const (
+	safety   = "history,synced,value,bytes,floor,uploads"
+	liveness = "stuck,untidy"
+	teams    = "access,usage,quota" // these are hunted by TestTeams
+
+	// Budgets, in seeds. A hunt ends at its first catch, so a large budget costs nothing unless the mutant gets away.
+	usual = 15_000
+	rare  = 100_000
+)
+
+func mutants() []mutant {
+	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
+		redeployMutants(), downloadMutants())
+}
+
+func one(file, from, to string) []edit { return []edit{{file, from, to}} }
+
+// handoverMutants break rules 1, 2 and 5.
+func handoverMutants() []mutant {
+	noFence := one("server/owner/admit.go", "case u.Window < v.fence():", "case false:")
+	queryNewOnly := one("server/coord/query.go", "windows := o.chain.Consulted(o.window.Num)", "windows := []config.Window{*o.window}")
+	previousOnly := one("server/handover/duty.go", "r.Consulted(w.Num)\n", "r.Windows[max(r.Settled, w.Num-1)-r.Floor():w.Num-r.Floor()+1]\n")
+	fixedSpan := one("server/owner/scan.go", "c := r.Cursor\n",
+		"c := r.Cursor\nif req.LookBack { c = wire.Cursor{Log: record.Position{Epoch: head.Epoch, Seq: lookBack}} }\n")
+	return []mutant{
+		// Route by time, and pull a fixed span from the previous window's owners. Pre-copy and three owners stay,
+		// and the span is an hour, so that it is not simply too short.
+		{"the-brief-taken-literally", safety, usual, slices.Concat(noFence, queryNewOnly, previousOnly, fixedSpan,
+			one("server/owner/scan.go", "s.owner.Feed.Current().Settings.LookBack", "3600e9"))},
+		{"no-fence", safety + ",fence", usual, noFence},
+		{"volatile-fence", "fence", usual, one("server/owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
+		{"only-pulls-fence", safety + ",fence", usual, one("server/owner/admit.go", "how != follow &&", "how == pull &&")},
+		{"fence-overtakes-commit", safety + ",fence", usual, one("server/owner/admit.go", "a.synced = o.Store.Submit(*b)",
+			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(records.Batch{Values: []records.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
+				"a.synced = o.Store.Submit(*b)")},
+		{"query-new-only", safety, usual, queryNewOnly},
+		{"pull-from-one", safety, usual, one("server/handover/duty.go", "if config.Covered(d.windows,", "if len(d.heard) > 0 || config.Covered(d.windows,")},
+		{"pull-previous-only", safety, usual, previousOnly},
+		{"continuing-skips-pull", safety, usual, one("server/handover/duty.go", "if config.Covered(d.windows,",
+			"if len(d.windows) > 1 && d.windows[len(d.windows)-2].Owners.Has(h.self) || config.Covered(d.windows,")},
+		{"fixed-span-only", safety, usual, fixedSpan},
+		{"settle-on-one", safety, usual, one("control/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
+		{"replace-in-place", safety, usual, slices.Concat(
+			one("proto/config/apply.go", "r.Windows = append(slices.Clip(r.Windows), Window{",
+				"if r.Last().Num > max(r.Settled, r.Opened) { r.Windows = r.Windows[:len(r.Windows)-1] }\n"+
+					"r.Windows = append(slices.Clip(r.Windows), Window{"),
+			one("server/owner/admit.go", " || window.FixedAt != u.FixedAt", ""))},
+		{"split-forgets-the-fence", "fence", usual, one("server/owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
+	}
+}
+
+// requestMutants break rules 3 and 4, conditional writes, listings and bucket deletion.
+func requestMutants() []mutant {
+	return []mutant{
+		{"no-fsync", safety, usual, one("store/seglog/writer.go", "\treturn w.file.Sync()", "return nil")},
+		{"acknowledge-unsynced", safety, usual, one("server/owner/admit.go", "return a, a.synced.Wait()", "return a, nil")},
+		{"record-before-bytes", safety, usual, one("server/coord/upload.go", "err := sending.quorum(", "err := func(...any) error { return nil }(sending, ")},
+		{"no-restage", safety, usual, slices.Concat(
+			one("server/coord/upload.go", "c.durableIn == here || c.sending != nil && c.sendingTo == here", "c.durableIn != (place{}) || c.sending != nil"),
+			one("server/coord/upload.go", "if c.durableIn != here {", "if c.durableIn == (place{}) {"))},
+		{"no-write-back", safety, usual, one("server/coord/read.go", "if confirmed {", "if confirmed || !r.displace && !t.contested() {")},
+		{"new-version-on-redirect", safety, usual, one("server/coord/write.go", "if w.pinned {", "if w.Reserved != nil {")},
+		{"no-window-in-version", safety, usual, one("server/coord/version.go", "Window: o.window.Num, Counter:", "Window: 1, Counter:")},
+		{"no-promise", safety, usual, one("server/owner/serve.go", "q.Intent == wire.Promise {", "false {")},
+		{"read-ignores-promise", safety, usual, one("server/coord/query.go", "return t.promise.Above(t.winner.Version)", "return false")},
+		{"fail-without-commit", safety, usual, one("server/coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
+		{"abandoned-write-goes-on", "abandoned", usual, one("server/coord/write.go", "w.Abandoned != nil &&", "false &&")},
+		{"proposals-ignored", safety, usual, one("server/coord/query.go", "t.promise.Counter, t.proposed)", "t.promise.Counter)")},
+		{"release-after-sending", safety, usual, one("server/coord/release.go", " && !w.everSent", "")},
+		{"conditional-taken-as-replaced", safety, usual, one("server/coord/round.go", "case w.If == nil && len(", "case len(")},
+		{"list-past-a-truncated-answer", safety, usual, one("server/coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
+		{"list-past-a-skipped-folder", safety, usual, one("server/coord/list.go", "} else if c.lastHeard {", "} else if false {")},
+		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(d.Key)", "")},
+		{"list-skips-a-split-route", safety, usual, one("server/coord/survey.go", "if v.Status != wire.OK {", "if v.Status != wire.OK && v.Status != wire.NoRoute {")},
+		{"delete-bucket-unfenced", safety, usual, one("server/coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif err := error(nil); ")},
+		{"delete-bucket-without-verdict", safety, usual, one("server/coord/bucket.go", "verdict, err := c.decideFate(cl, deleteBucket, o.deadline)", "verdict, err := deleteBucket, error(nil)")},
+		{"closed-bucket-served-without-verdict", safety, usual, one("server/coord/verdict.go", "err == nil && verdict == keepBucket", "err == nil")},
+		{"closed-bucket-waits-for-control", liveness, usual, one("server/coord/coordinator.go", " || o.outlastClosing()", "")},
+	}
+}
+
+// forgettingMutants break rule 7.
+func forgettingMutants() []mutant {
+	return []mutant{
+		{"no-floor-check", safety, usual, one("server/owner/admit.go", "case u.Floor < v.mark():", "case false:")},
+		{"floor-refreshed", safety, usual, one("server/coord/coordinator.go", "if !o.pinned {", "if true {")},
+		{"leftovers-kept", safety, usual, one("server/owner/floor.go", "Void: []record.Span{h.Span}, ", "")},
+		{"cursor-survives-drop", safety, usual, one("server/owner/floor.go", "o.remove(h)\n",
+			"if r != nil {\nh.Floor, h.Mark = r.Floor(), r.Floor()\no.Store.Submit(records.Batch{Void: []record.Span{h.Span}})\no.save(h)\nreturn true\n}\no.remove(h)\n")},
+		{"owner-keeps-records", safety, rare, one("server/owner/floor.go", "r.Floor() == h.Finished:", "r.Windows[0].Owners.Has(o.Self):")},
+		{"purge-by-version", safety, usual, slices.Concat(
+			one("store/records/litter.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
+			one("store/records/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
+		{"sweep-ignores-tag", safety, usual, one("server/reclaim/judge.go", "b.Tag >= floor || ", "")},
+		{"no-retag", safety, usual, slices.Concat(
+			one("store/records/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
+			one("store/records/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
+		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
+		{"complete-no-bytes", safety, usual, one("server/handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
+		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
+		{"forgotten-merged-back", liveness, usual, one("server/owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
+	}
+}
+
+// restartMutants break rule 8.
+func restartMutants() []mutant {
+	return []mutant{
+		{"restart-counts-at-once", safety, usual, slices.Concat(
+			one("server/owner/admit.go", "= v.config.Since(v.route, o.Self),", "= 0,"),
+			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&"))},
+		{"vouch-blindly", safety, usual, one("proto/config/apply.go", "s.Lost = e.Version", "")},
+		{"no-witnesses", "restart", usual, one("server/boot.go", "intact = false", "")},
+		{"full-disk-stops-scans", liveness, usual, one("server/handover/collect.go", "errors.Is(err, records.ErrFull) &&", "false &&")},
+		{"full-disk-stops-the-server", "restart", usual, one("store/seglog/writer.go", `return fmt.Errorf("%w: %w", ErrNoRoom, err)`, `return fmt.Errorf("%w", err)`)},
+		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
+		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},
+	}
+}
+
+// multipartMutants break what uploads add to the rules.
+func multipartMutants() []mutant {
+	return []mutant{
+		{"abort-ignores-the-claim", safety, usual, one("server/coord/multipart.go", `return state.Meta.ETag != ""`, "return false")},
+		{"complete-outlives-its-upload", safety, usual, one("server/coord/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
+		{"tidy-ignores-the-manifest", safety, usual, one("server/coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
+		{"tidy-before-the-upload-ends", safety, usual, one("server/coord/tidy.go", "if state.Live {", "if false {")},
+		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
+		{"uploads-never-tidied", liveness, usual, one("server/reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
+	}
+}
+
+// teamMutants break the promises of docs/teams.md.
+func teamMutants() []mutant {
+	return []mutant{
+		{"teams-right-goes-by-name", teams, usual, one("server/coord/access.go", "c.access.RightOn(b) == config.NoRight",
+			"c.access.RightOn(b) == config.NoRight && (b == nil || b.ID <= 2)")},
+		{"teams-key-checked-only-at-the-door", teams, usual, one("server/coord/access.go", "case cfg.Key(c.access.ID) == nil:", "case false:")},
+		{"teams-configs-never-compared", teams, usual, one("server/coord/recency.go", "case left > recentFor/2:", "case true:")},
+		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1}", "sizeRow{Files: 1, Bytes: r.Size}")},
+		{"teams-writes-under-way-ignored", teams, usual, one("server/coord/quota.go", ".minus(rivals)", "")},
+		{"teams-replacement-counts-in-full", teams, usual, one("server/coord/quota.go", "if present.Live {", "if present.Live && false {")},
+		{"teams-split-count-lags", teams, usual, one("server/owner/measure.go", "if len(shares) > 0 {", "if false {")},
+	}
+}

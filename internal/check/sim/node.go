@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/records"
+)
+
+// respawn is how soon a server that has stopped by itself is started again.
+const respawn = 300 * ms
+
+// node is one storage machine.
+type node struct {
+	id      config.ServerID
+	name    string
+	skew    time.Duration
+	disk    *disk.Mem
+	failing bool // a sync has been set to fail, and has not yet
+	backups []*disk.Mem
+	losses
+
+	// These belong to one run of the server. store and coord are nil until it has come that far.
+	process *world.Process
+	store   *records.Store
+	coord   *coord.Coordinator
+	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
+	seen map[config.ServerID]wire.Sender
+
+	// shown is the end of the log that the server last showed. frozen is its disk while the store is closed.
+	shown  record.Position
+	frozen *records.Store
+	// scanned is the highest floor under which it has scanned for each key, since it got this disk.
+	scanned map[record.Key]record.WindowNum
+	fences  map[record.Key]fence
+	// unplugged undoes the silence of a machine without power.
+	unplugged func()
+}
+
+func (n *node) up() bool      { return !n.process.Dead() }
+func (n *node) serving() bool { return n.coord != nil }
+
+// forgetShown stops holding the server to what it has shown, since its disk has gone back.
+func (n *node) forgetShown() {
+	n.shown, n.scanned, n.fences = record.Position{}, map[record.Key]record.WindowNum{}, map[record.Key]fence{}
+}
+
+func (s *sim) node(id config.ServerID) *node { return s.nodes[id-1] }
+
+// nodeNamed returns nil for a host that is not a server.
+func (s *sim) nodeNamed(name string) *node {
+	if i := slices.IndexFunc(s.nodes, func(n *node) bool { return n.name == name }); i >= 0 {
+		return s.nodes[i]
+	}
+	return nil
+}
+
+// startNodes boots the servers one by one, so that server n has the id n.
+func (s *sim) startNodes() {
+	for i := range s.servers {
+		n := &node{id: config.ServerID(i + 1), name: fmt.Sprint("s", i+1), skew: s.Between(0, s.skew) - s.skew/2}
+		s.nodes = append(s.nodes, n)
+		s.insertDisk(n, disk.NewMem(s.Rand))
+		s.boot(n)
+		s.await("the first boot", 5*time.Second, n.serving)
+	}
+}
+
+func (s *sim) insertDisk(n *node, d *disk.Mem) {
+	n.forgetShown()
+	s.connect(n, d)
+}
+
+func (s *sim) connect(n *node, d *disk.Mem) {
+	n.disk, n.frozen, n.failing = d, nil, false
+	d.SetCapacity(roomy)
+	d.SetSyncTime(s.syncTime)
+	d.OnSync(func() {
+		s.changed = true
+		s.jolt(n, s.pJolt/4)
+	})
+}
+
+// boot starts a server that is down.
+func (s *sim) boot(n *node) {
+	if n.process != nil && n.up() {
+		return
+	}
+	if n.unplugged != nil {
+		n.unplugged()
+	}
+	s.Logf("%s starts", n.name)
+	p := s.NewProcess(n.name)
+	n.process, p.Skew, n.seen = p, n.skew, map[config.ServerID]wire.Sender{}
+	p.Go(func() {
+		s.openStore(n)
+		srv := server.New(server.Options{
+			Runtime: p, Network: tap{s, n, s.net.From(p)}, Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage,
+			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Controls: s.memberNames(),
+		})
+		s.net.Listen(p, func(req *wire.Request) *wire.Reply {
+			n.see(req.From)
+			return s.guardFences(n, req, srv.Handle)
+		})
+		if err := srv.Boot(); err != nil {
+			s.exit(n, err)
+		}
+		n.coord = srv.Coordinator()
+		if s.ownClocks {
+			n.coord.Now = p.Now
+		}
+	})
+}
+
+// openStore does as the server's command does: it sets a corrupt disk aside, and exits on any other error.
+func (s *sim) openStore(n *node) {
+	for n.store == nil {
+		fs, index := n.disk.Mount(n.process)
+		st, err := records.Open(records.Options{
+			Runtime: n.process, Disk: fs, Index: index, Log: s.logger(n.name), Tuning: s.tuning,
+			Fatal: func(err error) { s.exit(n, err) },
+		})
+		switch {
+		case errors.Is(err, records.ErrCorrupt) && n.rotten:
+			s.reach(corruptDiskSetAside)
+			s.replaceDisk(n, nil)
+		case err != nil:
+			s.exit(n, err)
+		default:
+			if n.shown != (record.Position{}) && !st.Continues(n.shown) {
+				s.wentBack(n)
+			}
+			n.store, n.frozen = st, nil
+		}
+	}
+}
+
+// exit is a server's own decision to stop. Only a failing disk excuses it, or one too full to open. It does not return.
+func (s *sim) exit(n *node, err error) {
+	tooFull := n.store == nil && errors.Is(err, disk.ErrNoSpace)
+	if !errors.Is(err, disk.ErrIO) && !tooFull && (!n.rotten || !errors.Is(err, records.ErrCorrupt)) {
+		s.failf(Restart, "%s stopped for no fault of its disk: %v", n.name, err)
+	}
+	s.Logf("%s exits: %v", n.name, err)
+	s.reach(diskErrorStoppedServer)
+	n.failing = n.failing && !errors.Is(err, disk.ErrIO)
+	s.After(respawn, func() { s.boot(n) })
+	s.kill(n)
+}
+
+// kill ends the server's process. What it wrote stays in the page cache.
+func (s *sim) kill(n *node) {
+	if !n.up() {
+		return
+	}
+	s.Logf("%s is killed", n.name)
+	if n.store != nil {
+		n.shown = n.store.Head()
+	}
+	n.store, n.coord, n.frozen = nil, nil, nil
+	n.disk.Kill()
+	n.process.Kill()
+}
+
+// cutPower also loses unsynced writes, and leaves the server's connections hanging.
+func (s *sim) cutPower(n *node) {
+	s.Logf("%s loses power", n.name)
+	s.reach(powerLoss)
+	if n.unplugged != nil {
+		n.unplugged()
+	}
+	n.unplugged = s.isolate(n.name, true, true)
+	s.kill(n)
+	n.disk.PowerLoss()
+	n.frozen, s.changed = nil, true
+}
+
+// synced opens a copy of what is certainly on the disk, in a world of its own, as a boot after a power loss would.
+// The store can still be read once that world has ended. It is nil if the disk is corrupt.
+func (s *sim) synced(n *node, d *disk.Mem) (st *records.Store) {
+	w := world.New(0)
+	defer w.Close()
+	copied, p := d.Synced(rand.New(rand.NewPCG(0, 0))), w.NewProcess(n.name)
+	copied.SetCapacity(roomy)
+	copied.SetSyncTime(0) // the original may be stalled, which says nothing of what is on it
+	fs, index := copied.Mount(p)
+	err := errors.New("it takes too long")
+	p.Do(time.Minute, func() {
+		st, err = records.Open(records.Options{
+			Runtime: p, Disk: fs, Index: index, Log: quiet(), Tuning: s.tuning,
+			Fatal: func(fatal error) { err = fatal; p.Kill() },
+		})
+	})
+	if err != nil && !n.rotten {
+		s.failf(Restart, "after a power loss the disk of %s would not open: %v", n.name, errors.Join(err, w.Err()))
+	}
+	return st
+}
+
+// view returns what the server holds, whether it is up or not. It is nil if that cannot be known.
+func (s *sim) view(n *node) *records.Store {
+	switch {
+	case n.store != nil:
+		return n.store
+	case n.rotten:
+		return nil
+	case n.frozen == nil:
+		n.frozen = s.synced(n, n.disk)
+	}
+	return n.frozen
+}

@@ -1,0 +1,258 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/store/records"
+)
+
+// scripted returns a calm cluster, for cases that random seeds reach too rarely to be relied on.
+func scripted(t *testing.T, servers int, renew time.Duration, buckets ...string) *sim {
+	return scriptedWith(t, servers, config.Settings{LookBack: time.Second, RenewEvery: renew, Grace: 2 * time.Second, ReplaceAfter: time.Hour}, buckets...)
+}
+
+func scriptedWith(t *testing.T, servers int, settings config.Settings, buckets ...string) *sim {
+	w := world.New(1)
+	t.Cleanup(w.Close)
+	s := newSim(w, profile{servers: servers, zones: 7, controls: 1, syncTime: ms, settings: settings,
+		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
+	s.startControlPlane()
+	s.startNodes()
+	for _, b := range buckets {
+		s.do(t, s.nodes[0], func(c *coord.Coordinator) error { return c.CreateBucket(b) })
+	}
+	return s
+}
+
+func (s *sim) try(n *node, f func(*coord.Coordinator) error) error {
+	err := errors.New("stuck")
+	n.process.Do(time.Minute, func() { err = f(n.coord) })
+	return errors.Join(err, s.Err())
+}
+
+func (s *sim) do(t *testing.T, n *node, f func(*coord.Coordinator) error) {
+	t.Helper()
+	if err := s.try(n, f); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func putOf(bucket, name string, size int) func(*coord.Coordinator) error {
+	return func(c *coord.Coordinator) error {
+		w := coord.Write{Bucket: bucket, Key: name}
+		if size >= 0 {
+			w.Body, w.Size = bytes.NewReader(make([]byte, size)), int64(size)
+			w.Describe = func() (record.Meta, error) { return record.Meta{}, nil }
+		}
+		_, err := c.Write(w)
+		return err
+	}
+}
+
+func getOf(bucket, name string) func(*coord.Coordinator) error {
+	return func(c *coord.Coordinator) error { _, err := c.Read(coord.Read{Bucket: bucket, Key: name}); return err }
+}
+
+// planMove plans to replace one owner of bucket "b" much later. It returns an owner that stays, and the planned one.
+func (s *sim) planMove(t *testing.T) (staying, planned *node) {
+	s.outside.Do(time.Minute, func() {
+		m := admin.Move{Bucket: "b", Replace: 1, In: 10 * time.Minute}
+		if _, err := admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames()).Move(m); err != nil {
+			t.Error(err)
+		}
+	})
+	r := s.config.Route(1)
+	for _, id := range r.Planned[0].Owners {
+		if r.Last().Owners.Has(id) {
+			staying = s.node(id)
+		} else {
+			planned = s.node(id)
+		}
+	}
+	return staying, planned
+}
+
+// A planned owner that once owned the route can hold a write that never won. Finishing assumes that no owner gains one.
+func TestAnOwnerTakesNothingFromAPlannedOwner(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	_, planned := s.planMove(t)
+	s.Run(2 * time.Second)
+	key, v := record.Key{Bucket: 1, Name: "k"}, record.Version{Window: 1, Counter: 1}
+	planned.process.Do(time.Second, func() {
+		_ = planned.store.Submit(records.Batch{Merge: []record.Entry{{Key: key, Record: record.Record{Version: v, Origin: v, Stamp: 1, Live: true}}}}).Wait()
+	})
+	s.Run(10 * time.Second)
+	for _, n := range s.nodes {
+		if e, err := n.store.Get(key, false); err != nil || e.Record.Live != (n == planned) {
+			t.Errorf("%s has %+v, %v", n.name, e.Record, err)
+		}
+	}
+}
+
+// The planned owner of an ordinary move is paused across a floor rise, and wakes with a file that has since been deleted.
+func TestAPlannedOwnerBringsNoDeletedFileBack(t *testing.T) {
+	s := scripted(t, 4, 30*time.Second, "b")
+	route := func() *config.Route { return s.config.Route(1) }
+	s.do(t, s.nodes[0], putOf("b", "k", 10))
+	a, n := s.planMove(t)
+	s.RunUntil(time.Minute, func() bool { return route().Last().Num == 2 })
+	s.Run(200 * ms)
+	n.process.Pause()
+	s.do(t, a, putOf("b", "k", -1))
+	s.Run(15 * time.Second)
+	if route().Floor() != 2 {
+		t.Fatalf("the floor is %d", route().Floor())
+	}
+	s.net.Meddle = func(p *world.Packet) { // its config takes 50 ms to arrive
+		if p.Request.Watch != nil && p.From == n.name {
+			p.Delay += 50 * ms
+		}
+	}
+	mend := s.net.Cut("c1", n.name)
+	n.process.Resume()
+	s.Run(5 * time.Second)
+	mend()
+	if err := s.try(a, getOf("b", "k")); !errors.Is(err, coord.ErrNoSuchKey) {
+		t.Fatalf("GET of the deleted file: error %v", err)
+	}
+}
+
+func TestARottenBodyThatNobodyElseHasHoldsUpNoFloor(t *testing.T) {
+	s := scripted(t, 3, 5*time.Second, "rotten", "other")
+	n := s.nodes[0]
+	v := record.Version{Window: 1, Counter: 1}
+	n.process.Do(time.Second, func() { // the state in which readPiece leaves an unacknowledged write
+		_ = n.store.Submit(records.Batch{Merge: []record.Entry{{Key: record.Key{Bucket: 1, Name: "k"},
+			Record: record.Record{Version: v, Origin: v, Stamp: 1, Live: true, Size: 10}}}}).Wait()
+	})
+	s.Run(3 * time.Minute)
+	if a, b := s.config.Route(1).Floor(), s.config.Route(2).Floor(); a < 10 || b < 10 {
+		t.Errorf("after 3 minutes the floors are %d (its route) and %d (another bucket)", a, b)
+	}
+}
+
+func TestAFullServerThatRestartsGetsItsSpaceBack(t *testing.T) {
+	s := scripted(t, 3, time.Hour, "a", "b")
+	full, c := s.nodes[2], s.nodes[0]
+	full.disk.SetCapacity(4 << 20)
+	files := 0
+	for ; !full.store.Full(); files++ {
+		s.do(t, c, putOf("a", fmt.Sprint("big", files), 50<<10))
+	}
+	for i := range 40 {
+		s.do(t, c, putOf("a", fmt.Sprint("small", i), 8<<10))
+	}
+	s.kill(full)
+	s.boot(full)
+	s.Run(5 * time.Second)
+	for i := range files {
+		s.do(t, c, putOf("a", fmt.Sprint("big", i), -1))
+	}
+	s.Run(3 * time.Minute)
+	if full.store.Full() {
+		t.Errorf("still full 3 minutes after all %d big files were deleted", files)
+	}
+	s.kill(s.nodes[1])
+	s.Run(10 * time.Second)
+	if err := s.try(c, getOf("b", "never-written")); !errors.Is(err, coord.ErrNoSuchKey) {
+		t.Errorf("with one server down, a read of another bucket: %v", err)
+	}
+}
+
+func TestRepairDoesNotWaitForAPreCopy(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "moving", "b2", "b3", "b4", "b5")
+	first := s.config.Route(1).Last().Owners
+	var n *node
+	for _, m := range s.nodes {
+		if !first.Has(m.id) {
+			n = m
+		}
+	}
+	c, other := s.node(first[0]), config.RouteID(2)
+	for !s.config.Route(other).Last().Owners.Has(n.id) {
+		other++
+	}
+	for i := range 2000 {
+		s.do(t, c, putOf("moving", fmt.Sprint(i), 17<<10))
+	}
+	dropping := true
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Request.Fetch != nil && p.Reply != nil {
+			p.Delay += 200 * ms // stands in for bulk
+		}
+		p.Lost = p.Lost || dropping && p.Request.Stage != nil && p.To == n.name
+	}
+	s.outside.Do(time.Minute, func() {
+		m := admin.Move{Bucket: "moving", Replace: 1}
+		m.In = 10 * time.Minute
+		_, _ = admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames()).Move(m)
+	})
+	s.Run(5 * time.Second)
+	s.do(t, c, putOf(fmt.Sprint("b", other), "k", 17<<10))
+	s.Run(100 * ms)
+	began := s.Elapsed()
+	for wanted := true; wanted; s.Run(100 * ms) {
+		wanted = false
+		_ = n.store.Wanted(record.Key{Bucket: 2}, func(records.Want) bool { wanted = true; return false })
+	}
+	if took := s.Elapsed() - began; took > 5*time.Second {
+		t.Errorf("the third copy took %v of fake time", took)
+	}
+}
+
+func TestBusyOwnersAreNotFloodedWithTheSameChunk(t *testing.T) {
+	s := scripted(t, 3, time.Hour, "b")
+	busyUntil, sent := s.outside.Elapsed()+4*time.Second, map[string]int{}
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Request.Stage != nil && p.Reply != nil && s.outside.Elapsed() < busyUntil {
+			*p.Reply = wire.Reply{Status: wire.NotReady}
+			sent[p.From]++
+		}
+	}
+	s.do(t, s.nodes[0], putOf("b", "k", 50<<10))
+	if late := s.outside.Elapsed() - busyUntil; late < 0 || late > 2*time.Second {
+		t.Errorf("the write ended %v after the owners had room", late)
+	}
+	for name, n := range sent {
+		if n > 5 {
+			t.Errorf("%s refused the chunk %d times in 4 s", name, n)
+		}
+	}
+}
+
+// With so long a grace, package reclaim cannot be what frees them.
+func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
+	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}, filesBucket)
+	n, u := s.nodes[0], record.Upload{File: "k"}
+	s.do(t, n, func(c *coord.Coordinator) (err error) {
+		if u.ID, err = c.CreateUpload(filesBucket, u.File, nil); err != nil {
+			return err
+		}
+		if err := c.WritePart(filesBucket, u, 1, func([]record.Header) (coord.Write, error) {
+			return coord.Write{Body: bytes.NewReader([]byte("part")), Size: 4, Describe: func() (record.Meta, error) { return record.Meta{}, nil }}, nil
+		}); err != nil {
+			return err
+		}
+		_, err = c.Complete(coord.Completion{Bucket: filesBucket, Upload: u, ETag: "whole",
+			Assemble: func(_ []record.Header, stored []coord.Part) ([]record.Part, record.Meta, error) {
+				return []record.Part{stored[0].Part}, record.Meta{ETag: "whole"}, nil
+			}})
+		return err
+	})
+	s.Run(time.Second)
+	s.do(t, n, putOf(filesBucket, u.File, -1))
+	s.Run(time.Second)
+	if s.keepsStrayPart(n) {
+		t.Error("a part is still live a second after its file was deleted")
+	}
+}

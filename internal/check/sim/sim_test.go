@@ -1,0 +1,176 @@
+package sim_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/sim"
+)
+
+// How many seeds the other simulations run unless -seeds is given.
+const (
+	teamSeeds     = 100
+	redeploySeeds = 100
+	downloadSeeds = 50
+)
+
+type options struct {
+	first, seeds, replay uint64
+	failures             int
+	checks               string
+}
+
+// flags are the test binary's command line.
+var flags options //nolint:gochecknoglobals // package testing offers no other way from TestMain to a test
+
+func TestMain(m *testing.M) {
+	flag.Uint64Var(&flags.first, "first", 1, "the first seed of TestSeeds")
+	flag.Uint64Var(&flags.seeds, "seeds", 400, "how many seeds TestSeeds runs")
+	flag.IntVar(&flags.failures, "failures", 1, "how many failing seeds end TestSeeds")
+	flag.StringVar(&flags.checks, "checks", "", "if set, TestSeeds heeds only these checks, such as value,bytes")
+	flag.Uint64Var(&flags.replay, "seed", 0, "the seed that TestReplay traces")
+	// A run allocates fast and keeps little, so by default most of the time goes on collecting a tiny heap.
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(1<<30 + int64(runtime.GOMAXPROCS(0))<<27)
+	os.Exit(m.Run())
+}
+
+// batch sums the results of many seeds.
+type batch struct {
+	mu      sync.Mutex
+	seeds   int
+	steps   int
+	elapsed time.Duration
+	reached sim.Reached // how many seeds reached each mark
+	failed  []string
+}
+
+// add reports whether to go on.
+func (b *batch) add(seed uint64, r sim.Result) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.seeds, b.steps, b.elapsed = b.seeds+1, b.steps+r.Steps, b.elapsed+r.Elapsed
+	for mark := range r.Reached {
+		b.reached[mark]++
+	}
+	heeded := flags.checks == "" || slices.ContainsFunc(strings.Split(flags.checks, ","), func(check string) bool {
+		return errors.Is(r.Err, sim.Check(check))
+	})
+	if r.Err != nil && heeded {
+		b.failed = append(b.failed, fmt.Sprintf("seed %d: %v", seed, r.Err))
+	}
+	return len(b.failed) < flags.failures
+}
+
+// simulation is sim.Run or one of its variants.
+type simulation func(seed uint64, trace io.Writer) sim.Result
+
+func TestSeeds(t *testing.T) { runSeeds(t, sim.Run, flags.seeds, sim.Expected(), "TestReplay") }
+
+func TestTeams(t *testing.T) {
+	runSeeds(t, sim.RunTeams, seedsOr(teamSeeds), sim.ExpectedOfTeams(), "TestTraceTeams")
+}
+
+func TestRedeploys(t *testing.T) {
+	runSeeds(t, sim.RunRedeploy, seedsOr(redeploySeeds), sim.ExpectedOfRedeploys(), "TestTraceRedeploy")
+}
+
+func TestDownloads(t *testing.T) {
+	runSeeds(t, sim.RunDownloads, seedsOr(downloadSeeds), sim.ExpectedOfDownloads(), "TestTraceDownloads")
+}
+
+// seedsOr returns -seeds if it was given.
+func seedsOr(usual uint64) uint64 {
+	seeds := usual
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "seeds" {
+			seeds = flags.seeds
+		}
+	})
+	return seeds
+}
+
+func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, replay string) {
+	b, goroutines := batch{reached: sim.Reached{}}, runtime.NumGoroutine()
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1) - 1; i < seeds && b.add(flags.first+i, run(flags.first+i, nil)); {
+				i = taken.Add(1) - 1
+			}
+		})
+	}
+	workers.Wait()
+
+	t.Logf("%d seeds from %d: %d events, %v of fake time", b.seeds, flags.first, b.steps, b.elapsed.Round(time.Second))
+	if len(b.failed) > 0 {
+		t.Fatalf("%s\nreplay one with: go test ./internal/check/sim -run %s -seed N", strings.Join(b.failed, "\n"), replay)
+	}
+	for _, mark := range slices.Sorted(maps.Keys(b.reached)) {
+		t.Logf("%7d seeds: %s", b.reached[mark], mark)
+	}
+	for _, mark := range expected {
+		if b.reached[mark] == 0 {
+			t.Errorf("no seed reached: %s", mark)
+		}
+	}
+	if left := runtime.NumGoroutine() - goroutines; left > runtime.GOMAXPROCS(0) { // the workers may not quite have gone
+		t.Errorf("%d goroutines are left over", left)
+	}
+}
+
+func TestReplay(t *testing.T)         { trace(t, sim.Run) }
+func TestTraceTeams(t *testing.T)     { trace(t, sim.RunTeams) }
+func TestTraceRedeploy(t *testing.T)  { trace(t, sim.RunRedeploy) }
+func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
+
+func trace(t *testing.T, run simulation) {
+	if flags.replay == 0 {
+		t.Skip("needs -seed")
+	}
+	if err := run(flags.replay, os.Stdout).Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestASeedReplaysExactly also holds the product to the rules of package env: a map's order or a real clock shows here.
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := flags.first; seed <= flags.first+flags.seeds/20; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			run := sim.Run
+			switch {
+			case seed%5 == 0:
+				run = sim.RunTeams
+			case seed%7 == 0:
+				run = sim.RunRedeploy
+			case seed%11 == 0:
+				run = sim.RunDownloads
+			}
+			var first, second strings.Builder
+			traced, _, plain := run(seed, &first), run(seed, &second), run(seed, nil)
+			a, b := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
+			for i := range a {
+				if i >= len(b) || a[i] != b[i] {
+					t.Fatalf("the traces part at line %d:\n%s\n%s", i+1, a[i], b[min(i, len(b)-1)])
+				}
+			}
+			if traced.Steps != plain.Steps || traced.Elapsed != plain.Elapsed || !maps.Equal(traced.Reached, plain.Reached) {
+				t.Errorf("tracing changed the run:\n%+v\n%+v", traced, plain)
+			}
+		})
+	}
+}

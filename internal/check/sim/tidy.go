@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/records"
+)
+
+const (
+	// tidyLimit allows for the loans to end and for several floors to rise.
+	tidyLimit = 90 * time.Second
+	tidyEvery = 250 * ms
+)
+
+// recover ends the last fault. A window must complete, and the cluster must come to hold just what it should.
+func (s *sim) recover() {
+	s.Logf("every fault ends")
+	s.mendAll()
+	healed := s.config.Version
+	s.await("completing a window", settleLimit, func() bool {
+		return s.everyRoute(func(r *config.Route) bool { return r.Windows[0].FixedAt > healed })
+	})
+	p := &prober{sim: s, limit: refusalLimit}
+	p.everyKey(p.read)
+	if len(s.uploads) > 0 {
+		p.sweepUploads()
+	}
+	for deadline := s.Elapsed() + tidyLimit; s.Err() == nil; s.Run(tidyEvery) {
+		err := s.tidy()
+		if err == nil {
+			break
+		}
+		if s.Elapsed() > deadline {
+			s.failf(Untidy, "%v\n%s", err, s.describeRoutes())
+		}
+	}
+	p.everyKey(p.read)
+	for k, f := range s.facts { // no tombstone is left by now, so these were forgotten
+		forgot := s.Err() == nil && !f.forgettable.IsZero() && !f.acknowledged.Above(f.forgettable) && s.config.RouteOf(k) != nil
+		s.reachIf(forgotTombstone, forgot)
+		s.reachIf(forgotInGrace, forgot && s.settings.Grace > 0)
+	}
+}
+
+// tidy returns nil if the three owners of each file have its record and bytes, and no server has anything else.
+func (s *sim) tidy() error {
+	if !s.everyRoute(func(r *config.Route) bool { return len(r.Planned) == 0 && r.Last().Owners == r.Windows[0].Owners }) {
+		return errors.New("a move has not completed")
+	}
+	for _, n := range s.nodes {
+		if !n.serving() {
+			return fmt.Errorf("%s has not booted", n.name)
+		}
+		if err := s.onlyFiles(n); err != nil {
+			return fmt.Errorf("%s keeps %w", n.name, err)
+		}
+	}
+	for _, name := range s.keys {
+		if err := s.threeCopies(record.Key{Bucket: s.bucketID(name), Name: name.Name}); err != nil {
+			return fmt.Errorf("%v: %w", name.Key, err)
+		}
+	}
+	return nil
+}
+
+func (s *sim) onlyFiles(n *node) (extra error) {
+	err := n.store.Loose(record.Key{}, func(b records.LooseBlob) bool {
+		extra = fmt.Errorf("blob %x of %v, tagged %d, which no record names", b.ID[:2], b.Key, b.Tag)
+		return false
+	})
+	for id := record.BucketID(1); id <= s.config.LastBucket && err == nil && extra == nil; id++ {
+		err = n.store.Entries(record.Key{Bucket: id}, func(e *record.Entry) bool {
+			switch r := s.config.RouteOf(e.Key); {
+			case r == nil || !r.Last().Owners.Has(n.id):
+				extra = fmt.Errorf("%v, which it does not own", e.Key)
+			case !e.Record.Live:
+				extra = fmt.Errorf("%v of %v", recordText{&e.Record}, e.Key)
+			case record.Internal(e.Key.Name) && !s.isNamed(n.store, e.Key):
+				extra = fmt.Errorf("%q, an upload or a part that no file names", e.Key.Name)
+			case !e.Promise.IsZero():
+				extra = fmt.Errorf("the promise %v of %v", versionText(e.Promise), e.Key)
+			}
+			return extra == nil
+		})
+	}
+	return errors.Join(err, extra)
+}
+
+func (s *sim) isNamed(st *records.Store, k record.Key) bool {
+	u, p := record.ParseInternal(k.Name)
+	return s.recordOf(st, record.Key{Bucket: k.Bucket, Name: u.File}).Manifest.Names(u.ID, p)
+}
+
+func (s *sim) threeCopies(k record.Key) error {
+	r := s.config.RouteOf(k)
+	if r == nil {
+		return nil
+	}
+	owners := r.Last().Owners
+	first := s.recordOf(s.node(owners[0]).store, k)
+	for _, id := range owners {
+		n := s.node(id)
+		switch held := s.recordOf(n.store, k); {
+		case held.Version != first.Version:
+			return fmt.Errorf("one owner has %v and %s has %v", recordText{&first}, n.name, recordText{&held})
+		case held.Live && !intact(n.store, k, &held, s.contentOf(s.valueOf(&held))):
+			// This read is also how the store finds rot, if its scrubber has not yet.
+			return fmt.Errorf("%s cannot read the bytes of %v", n.name, recordText{&held})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// The types named *Text format themselves only if a trace or a failure asks for it.
+
+type versionText record.Version
+
+func (v versionText) String() string {
+	if record.Version(v).IsZero() {
+		return "none"
+	}
+	return fmt.Sprintf("v%d.%d.%04x.%02x", v.Window, v.Counter, uint16(v.Write), uint8(v.Attempt))
+}
+
+type recordText struct{ *record.Record }
+
+func (r recordText) String() string {
+	if r.Version.IsZero() {
+		return "<absent>"
+	}
+	text := "<tombstone"
+	if r.Live {
+		text = "<value " + r.Meta.ETag
+	}
+	text += fmt.Sprintf(" %v stamp %d", versionText(r.Version), r.Stamp)
+	if r.Origin != r.Version {
+		text += fmt.Sprint(" origin ", versionText(r.Origin))
+	}
+	for _, b := range r.Blobs {
+		text += fmt.Sprintf(" blob %x", b.ID[:2])
+	}
+	return text + ">"
+}
+
+type writeText struct{ *call }
+
+func (c writeText) String() string {
+	text := fmt.Sprintf("put %v of %d bytes in %v", c.Value, c.size, c.Key)
+	if c.Kind == history.Delete {
+		text = fmt.Sprint("delete ", c.Key)
+	}
+	if c.Condition != history.Always {
+		text += fmt.Sprint(" if it holds ", c.Match)
+	}
+	return text
+}
+
+func describeHoldings(held []holding) (text string) {
+	for _, h := range held {
+		text += fmt.Sprintf("    %s has %v", h.name, recordText{&h.Record})
+		for _, n := range h.hasBytes {
+			text += ", bytes on " + n.name
+		}
+		text += "\n"
+	}
+	return text
+}
+
+func describeRoute(r *config.Route) string {
+	text := fmt.Sprintf("r%d (bucket %d) settled %d, all pulled %d:", r.ID, r.Span.Bucket, r.Settled, r.AllPulled)
+	for _, w := range r.Windows {
+		text += fmt.Sprintf(" w%d%v@%d", w.Num, w.Owners, w.FixedAt)
+		if w.Loan {
+			text += "(loan)"
+		}
+		if w.Closed {
+			text += "(closed)"
+		}
+	}
+	for _, p := range r.Planned {
+		text += fmt.Sprintf(" planned%v", p.Owners)
+	}
+	for _, v := range r.Vouched {
+		text += fmt.Sprintf(" vouched s%d@%d", v.Server, v.Boot)
+	}
+	return text
+}
+
+func (s *sim) describeRoutes() (text string) {
+	for r := range s.config.Routes() {
+		text += "    " + describeRoute(r) + "\n"
+	}
+	text += "   "
+	for server := range s.config.Servers() {
+		text += fmt.Sprintf(" %s(boot %d, lost %d, serving %v)", server.Name, server.Boot, server.Lost, s.node(server.ID).serving())
+	}
+	return text
+}
+
+func (s *sim) traceConfig(d *config.Delta, changed []config.RouteID) {
+	if s.Trace == nil {
+		return
+	}
+	for _, b := range d.Boots {
+		s.Logf("config %d: %s boots (intact: %v)", s.config.Version, b.Name, b.Intact)
+	}
+	for _, id := range changed {
+		if r := s.config.Route(id); r == nil {
+			s.Logf("config %d: r%d is gone", s.config.Version, id)
+		} else {
+			s.Logf("config %d: %s; the last starts in %v", s.config.Version, describeRoute(r), r.Last().Start.Std().Sub(s.Now()))
+		}
+	}
+}
+
+// tracePacket leaves out heartbeats and watches, which would drown the rest.
+func (s *sim) tracePacket(p *world.Packet) {
+	if s.Trace == nil {
+		return
+	}
+	text, arrow := describeRequest(p.Request), "->"
+	if text == "" {
+		return
+	}
+	if p.Reply != nil {
+		text, arrow = text+": "+describeReply(p.Reply), "=>"
+	}
+	switch {
+	case p.Lost:
+		text += "  LOST"
+	case p.Reset:
+		text += "  RESET"
+	case p.Delay > ms:
+		text += fmt.Sprintf("  LATE until %.6f", (s.Elapsed() + p.Delay).Seconds())
+	}
+	s.Logf("    %s %s %s  %s", p.From, arrow, p.To, text)
+}
+
+func describeUnder(u wire.Under) string {
+	return fmt.Sprintf("r%d w%d floor %d", u.Route, u.Window, u.Floor)
+}
+
+func describeRequest(req *wire.Request) (text string) {
+	switch {
+	case req.Query != nil:
+		text = fmt.Sprintf("query %s %s", describeUnder(req.Query.Under), req.Query.Key.Name)
+		if q := req.Query; !q.Version.IsZero() {
+			text += fmt.Sprint([...]string{wire.Propose: " proposing ", wire.Promise: " ballot "}[q.Intent], versionText(q.Version))
+		}
+	case req.Commit != nil:
+		text = fmt.Sprintf("commit %s %s %v", describeUnder(req.Commit.Under), req.Commit.Key.Name, recordText{&req.Commit.Record})
+	case req.List != nil:
+		text = fmt.Sprintf("list from %q", req.List.From)
+		for _, u := range req.List.Routes {
+			text += fmt.Sprintf(" (%s)", describeUnder(u))
+		}
+	case req.Claim != nil:
+		text = fmt.Sprintf("claim %+v", *req.Claim)
+	case req.Stage != nil:
+		text = fmt.Sprintf("stage blob %x/%d tag %d", req.Stage.Chunk.Blob[:2], req.Stage.Chunk.Index, req.Stage.Tag)
+	case req.Hold != nil:
+		text = fmt.Sprintf("hold blob %x tag %d", req.Hold.Blobs[0].ID[:2], req.Hold.Tag)
+	case req.Fetch != nil:
+		text = fmt.Sprintf("fetch blob %x/%d", req.Fetch.Chunk.Blob[:2], req.Fetch.Chunk.Index)
+	case req.Scan != nil:
+		if text = "scan"; req.Scan.Pull {
+			text = "pull"
+		}
+		for _, r := range req.Scan.Routes {
+			text += fmt.Sprintf(" (%s after %d)", describeUnder(r.Under), r.Cursor.Log.Seq)
+		}
+	case req.Collect != nil:
+		text = fmt.Sprint("collect ", req.Collect.Keys)
+	case req.Witness != nil:
+		text = fmt.Sprint("witness s", req.Witness.Server)
+	case req.Bucket != nil:
+		text = fmt.Sprintf("bucket %+v", *req.Bucket)
+	case req.Report != nil && len(req.Report.Progress) > 0:
+		text = fmt.Sprintf("report %+v", req.Report.Progress)
+	}
+	return text
+}
+
+func describeReply(r *wire.Reply) string {
+	text := strings.TrimSpace(fmt.Sprint(r.Status, " ", r.Problem))
+	if r.Since != 0 {
+		text += fmt.Sprint(" since ", r.Since)
+	}
+	if r.Missing != 0 {
+		text += fmt.Sprint(" missing ", r.Missing)
+	}
+	for i := range r.Entries {
+		if text += fmt.Sprint(" ", recordText{&r.Entries[i].Record}); !r.Entries[i].Promise.IsZero() {
+			text += fmt.Sprint(" promise ", versionText(r.Entries[i].Promise))
+		}
+	}
+	if r.List != nil {
+		text += fmt.Sprintf(" (hid %v, more %v, next %q)", r.List.Hid, r.More, r.List.Next)
+		for _, v := range r.List.Routes {
+			text += fmt.Sprintf(" (%v, since %d)", v.Status, v.Since)
+		}
+	}
+	if r.Scan != nil {
+		for _, v := range r.Scan.Routes {
+			text += fmt.Sprintf(" (%v, since %d, to %d, done %v)", v.Status, v.Since, v.Cursor.Log.Seq, v.Done)
+		}
+		for _, d := range r.Scan.Digests {
+			text += fmt.Sprintf(" %s=%v", d.Key.Name, versionText(d.Version))
+		}
+	}
+	return text
+}
+
+func quiet() *slog.Logger { return slog.New(slog.DiscardHandler) }
+
+// logger sends a process's log to the trace, which has its own time.
+func (s *sim) logger(name string) *slog.Logger {
+	if s.Trace == nil {
+		return quiet()
+	}
+	return slog.New(slog.NewTextHandler(logWriter{s.World, name}, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+type logWriter struct {
+	w    *world.World
+	name string
+}
+
+func (l logWriter) Write(line []byte) (int, error) {
+	l.w.Logf("%s: %s", l.name, strings.TrimSpace(string(line)))
+	return len(line), nil
+}

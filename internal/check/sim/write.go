@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"errors"
+
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
+)
+
+func (s *sim) newWrite(k *key, remove, conditional bool) *call {
+	c := s.newCall(k, history.Put)
+	if conditional {
+		if c.Condition, c.Match = history.IfMatch, k.lastSeen; c.Match == history.Absent {
+			c.Condition, remove = history.IfAbsent, false
+		}
+	}
+	if remove {
+		c.Kind = history.Delete
+		return c
+	}
+	switch c.Value = history.Value(len(s.calls)); {
+	case s.storming && s.Chance(s.pLarge):
+		c.size = world.Pick[int64](s.World, 1, 1, 2, 6)*record.ChunkSize + 1 + s.Int64N(100) // 6 is more than an upload holds
+	case s.Chance(s.pBlob):
+		c.size = record.InlineLimit + 1 + s.Int64N(100)
+	default:
+		c.size = s.Int64N(world.Pick[int64](s.World, 1, 100, 100, record.InlineLimit+1, record.InlineLimit+1))
+	}
+	s.puts[etag(c.Value)], c.content = c, c.Value
+	return c
+}
+
+// write gives a call to one coordinator.
+func (s *sim) write(n *node, c *call, done then) {
+	s.attempt(n, c, nil, func(version record.Version, err error) {
+		s.answerWrite(c, version, err)
+		done(c.Outcome == history.OK || c.Outcome == history.ConditionFailed || errors.Is(err, coord.ErrNoSuchBucket))
+	})
+}
+
+func (s *sim) answerWrite(c *call, version record.Version, err error) {
+	switch s.checkBucketKept(c.key, err); {
+	case err == nil:
+		s.answer(c, history.OK, version)
+	case errors.Is(err, coord.ErrIndeterminate):
+		s.reach(indeterminateWrite)
+	case errors.Is(err, coord.ErrPrecondition):
+		s.reach(conditionFailed)
+		s.answer(c, history.ConditionFailed, version)
+	default:
+		s.answer(c, history.Refused, version)
+	}
+}
+
+func (s *sim) condition(c *call) func(*record.Record) error {
+	if c.Condition == history.Always {
+		return nil
+	}
+	return func(present *record.Record) error {
+		if s.valueOf(present) != c.Match {
+			return coord.ErrPrecondition
+		}
+		return nil
+	}
+}
+
+func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(record.Version, error)) {
+	process := n.process
+	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c)}
+	w.Abandoned = func() bool { return s.clientGone(n, process, c) }
+	if c.Kind == history.Put {
+		b := &body{value: c.Value, size: c.size, rt: process}
+		if s.storming && s.Chance(s.pSlowUpload) {
+			b.stallAt, b.stall = s.Int64N(c.size+1), s.Between(0, s.long)
+		}
+		if w.Body, w.Size = b, c.size; c.source != nil {
+			w.Body = c.source
+		}
+		w.Describe = func() (record.Meta, error) {
+			c.uploaded = s.clock()
+			return record.Meta{ETag: etag(c.Value)}, nil
+		}
+	}
+	c.writers = append(c.writers, n)
+	s.serve(n, c, func(co *coord.Coordinator) error {
+		s.Logf("%s: %v", n.name, writeText{c})
+		bucket, began := s.bucketID(c.key), s.Steps()
+		version, err := co.Write(w)
+		s.Logf("%s: %v: version %v, error %v", n.name, writeText{c}, versionText(version), err)
+		switch {
+		case err == nil:
+			s.checkSynced(c, bucket, version, began)
+			s.acknowledged(c.key, bucket, version)
+			s.countWrite(c)
+			s.reachIf(replacedUnseen, version.IsZero())
+		case errors.Is(err, coord.ErrAbandoned):
+			s.reach(abandonedWrite)
+		case errors.Is(err, coord.ErrOverQuota):
+			s.reachIf(refusedInStorm, s.storming)
+		case errors.Is(err, coord.ErrFull):
+			s.reach(refusedAsFull)
+		case errors.Is(err, coord.ErrReservationExpired):
+			s.reach(reservationExpired)
+		}
+		done(version, err)
+		return err
+	})
+}
+
+// writeReserved makes several attempts at one call, some at once and some long after. They take effect once.
+func (s *sim) writeReserved(n *node, c *call) {
+	var first record.Version
+	answered := func(version record.Version, err error) {
+		switch {
+		case err != nil:
+		case version.IsZero():
+			if c.Outcome != history.OK {
+				s.answer(c, history.OK, version)
+			}
+		case first.IsZero():
+			first = version
+			s.answer(c, history.OK, version)
+		case version.String() != first.String():
+			s.failf(History, "%v was acknowledged as %v and as %v", writeText{c}, versionText(first), versionText(version))
+		default:
+			s.reach(reservedTwice)
+		}
+	}
+	s.on(n, func(co *coord.Coordinator) {
+		reservation, err := co.Reserve(c.Key.Bucket, c.Key.Name)
+		if s.Logf("%s: reserve for %v: %v, error %v", n.name, writeText{c}, versionText(reservation.Version), err); err != nil {
+			s.answer(c, history.Refused, record.Version{})
+			return
+		}
+		for range 1 + s.IntN(3) {
+			s.during(world.Pick(s.World, 0, s.UpTo(s.long), s.Between(0, 2*s.long)), func() {
+				if other := s.coordinator(nil); other != nil {
+					s.attempt(other, c, &reservation, answered)
+				}
+			})
+		}
+	})
+}

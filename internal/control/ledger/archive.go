@@ -1,0 +1,229 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/durable"
+)
+
+// An archive file is a sequence of records, with big-endian numbers:
+//
+//	length of the rest: uint32 | CRC32C of the rest: uint32 | kind | body
+//
+// The first is the header and the second names the members. Deltas and promises follow in the order in which they were made.
+const (
+	headerRecord  = 'h' // format level: uint8 | cluster: 8 bytes | epoch: uint64 | base: uint64 | snapshot
+	membersRecord = 'm' // addresses, with blanks between
+	deltaRecord   = 'd' // the next delta
+	promiseRecord = 'p' // epoch: uint64
+
+	recordPrefix = 8
+	headerPrefix = 1 + 8 + 8 + 8
+)
+
+var errDamaged = errors.New("it is damaged")
+
+// clusterID tells one cluster's archive from another's.
+type clusterID [8]byte
+
+// contents is what an archive holds.
+type contents struct {
+	history
+	// promised is the highest epoch that this member has entered. It never enters a lower one.
+	promised epoch
+}
+
+// archive is all that a member keeps across restarts.
+type archive struct {
+	path    string
+	cluster clusterID
+	synced  atomic.Pointer[contents]
+	failed  func(error) // told of the first write that fails
+
+	mu   sync.Mutex
+	file *os.File
+	err  error // after a failed write the file's state is unknown, so no other is tried
+}
+
+// openArchive takes a damaged file for a lost one: the other members and the servers make up for either.
+func openArchive(path string, cluster clusterID, log *slog.Logger, failed func(error)) (*archive, error) {
+	a := &archive{path: path, cluster: cluster, failed: failed}
+	var c contents
+	b, err := os.ReadFile(path)
+	if err == nil {
+		c, err = parseArchive(b, cluster)
+	}
+	if errors.Is(err, errDamaged) {
+		log.Warn("discarding a damaged copy of the config", "file", path)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	a.synced.Store(&c)
+	return a, a.rewrite(c) // which drops a torn tail, and keeps older programs out
+}
+
+func parseArchive(b []byte, cluster clusterID) (c contents, err error) {
+	header, b, _ := nextRecord(b)
+	if len(header) < 2 || header[0] != headerRecord {
+		return c, errDamaged
+	}
+	if level := format.Level(header[1]); level != 1 { // format 1 had the same layout
+		if err := format.Check("it", level); err != nil {
+			return c, err
+		}
+	}
+	switch {
+	case len(header) < 1+headerPrefix:
+		return c, errDamaged
+	case !bytes.Equal(header[2:10], cluster[:]):
+		return c, errors.New("it belongs to a cluster with another secret")
+	}
+	c.Epoch, c.Base = epoch(binary.BigEndian.Uint64(header[10:])), config.Version(binary.BigEndian.Uint64(header[18:]))
+	c.Snapshot = header[1+headerPrefix:]
+	for len(b) > 0 {
+		record, rest, ok := nextRecord(b)
+		switch b = rest; {
+		case !ok && len(rest) == 0: // the last write was cut short
+		case ok && record[0] == membersRecord:
+			c.Members = strings.Fields(string(record[1:]))
+		case ok && record[0] == deltaRecord:
+			c.Deltas = append(c.Deltas, record[1:])
+		case ok && record[0] == promiseRecord && len(record) == 1+8:
+			c.promised = epoch(binary.BigEndian.Uint64(record[1:]))
+		default:
+			return contents{}, errDamaged
+		}
+	}
+	return c, nil
+}
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }
+
+// nextRecord returns the kind and body of the first record in b, if that is whole, and what follows it.
+func nextRecord(b []byte) (record, rest []byte, ok bool) {
+	if len(b) < recordPrefix {
+		return nil, nil, false
+	}
+	n, sum, b := int(binary.BigEndian.Uint32(b)), binary.BigEndian.Uint32(b[4:]), b[recordPrefix:]
+	if n > len(b) {
+		return nil, nil, false
+	}
+	if n == 0 || checksum(b[:n]) != sum {
+		return nil, b[n:], false
+	}
+	return b[:n:n], b[n:], true
+}
+
+func appendRecord(b []byte, kind byte, body ...[]byte) []byte {
+	start := len(b)
+	b = append(append(b, make([]byte, recordPrefix)...), kind)
+	for _, part := range body {
+		b = append(b, part...)
+	}
+	record := b[start+recordPrefix:]
+	binary.BigEndian.PutUint32(b[start:], uint32(len(record)))
+	binary.BigEndian.PutUint32(b[start+4:], checksum(record))
+	return b
+}
+
+func number[T epoch | config.Version](n T) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(n))
+}
+
+func appendDeltas(b []byte, deltas [][]byte) []byte {
+	for _, delta := range deltas {
+		b = appendRecord(b, deltaRecord, delta)
+	}
+	return b
+}
+
+// contents returns only what has been synced.
+func (a *archive) contents() contents { return *a.synced.Load() }
+
+// change runs write on a copy of the contents, and shows the result once that has succeeded.
+func (a *archive) change(write func(*contents) error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.err != nil {
+		return a.err
+	}
+	c := a.contents()
+	if err := write(&c); err != nil {
+		a.err = fmt.Errorf("writing the config: %w", err)
+		a.failed(a.err)
+		return a.err
+	}
+	a.synced.Store(&c)
+	return nil
+}
+
+func (a *archive) promise(e epoch) error {
+	return a.change(func(c *contents) error {
+		c.promised = e
+		return a.extend(appendRecord(nil, promiseRecord, number(e)))
+	})
+}
+
+func (a *archive) append(deltas [][]byte) error {
+	return a.change(func(c *contents) error {
+		c.Deltas = append(c.Deltas, deltas...)
+		return a.extend(appendDeltas(nil, deltas))
+	})
+}
+
+func (a *archive) replace(h history) error {
+	return a.change(func(c *contents) error {
+		c.history, c.Deltas = h, slices.Clip(h.Deltas)
+		return a.rewrite(*c)
+	})
+}
+
+// compact puts a snapshot in the place of the deltas up to its version. It ignores a version that is not among them.
+func (a *archive) compact(v config.Version, snapshot []byte) error {
+	return a.change(func(c *contents) error {
+		if v <= c.Base || v > c.version() {
+			return nil
+		}
+		c.Base, c.Snapshot, c.Deltas = v, snapshot, slices.Clone(c.Deltas[v-c.Base:])
+		return a.rewrite(*c)
+	})
+}
+
+func (a *archive) extend(records []byte) error {
+	if _, err := a.file.Write(records); err != nil {
+		return err
+	}
+	return a.file.Sync()
+}
+
+func (a *archive) rewrite(c contents) (err error) {
+	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.cluster[:], number(c.Epoch), number(c.Base), c.Snapshot)
+	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
+	b = appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
+	if err := durable.WriteFile(a.path, b); err != nil {
+		return err
+	}
+	_ = a.file.Close() // all of it is synced; it is nil at first
+	a.file, err = os.OpenFile(a.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+func (a *archive) close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_ = a.file.Close()
+	a.err = os.ErrClosed
+}

@@ -1,0 +1,97 @@
+// Package ledger replicates the log of config changes among the control members, with embedded etcd.
+//
+// Raft loses committed entries if a member votes from a disk that is secretly old or empty, and no member can tell
+// that from its own disk. So no etcd identity outlives its process. A member that starts joins as a new learner
+// if the others have a quorum. If they have none, a majority founds a new etcd cluster, the next epoch, from the
+// best of their archives, once the servers have confirmed that they know no more (witness.go).
+// etcd orders the changes, and the archives keep them.
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"baton.example/baton/internal/control"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	readBytes      = 4 << 20 // a Read stops at the first delta past this
+)
+
+// Leads implements control.Ledger.
+func (s *stint) Leads() bool {
+	return s.ctx.Err() == nil && s.etcd.Server.Leader() == s.etcd.Server.MemberID()
+}
+
+// CommonFormat implements control.Ledger.
+func (s *stint) CommonFormat() format.Level { return format.Level(s.commonFormat.Load()) }
+
+// Append implements control.Ledger. It returns once the version is released.
+func (s *stint) Append(v config.Version, delta []byte) error {
+	if v <= s.origin {
+		return control.ErrConflict
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	result, err := s.client.Txn(ctx).
+		If(clientv3.Compare(clientv3.Version(headKey), "=", int64(v-1-s.origin))).
+		Then(clientv3.OpPut(headKey, string(delta))).Commit()
+	if err == nil {
+		if !result.Succeeded {
+			return control.ErrConflict
+		}
+		_, err = s.awaitRelease(ctx, v)
+	}
+	if err != nil {
+		return fmt.Errorf("appending config version %d: %w", v, err)
+	}
+	return nil
+}
+
+// Read implements control.Ledger.
+func (s *stint) Read(after config.Version, wait time.Duration) (deltas [][]byte, snapshot []byte, err error) {
+	ctx, cancel := context.WithTimeout(s.ctx, wait)
+	defer cancel()
+	// Only a version that has been released is ever a Base, but a member that has just joined may not know it yet.
+	p, err := s.awaitRelease(ctx, max(after+1, s.archive.contents().Base))
+	if err != nil {
+		return nil, nil, context.Cause(s.ctx)
+	}
+	h := s.archive.contents().history
+	if after < h.Base {
+		return nil, h.Snapshot, nil
+	}
+	for size, v := 0, after; v < min(p.released, h.version()) && size < readBytes; v++ {
+		deltas = append(deltas, h.Deltas[v-h.Base])
+		size += len(h.Deltas[v-h.Base])
+	}
+	return deltas, nil, nil
+}
+
+// Latest implements control.Ledger.
+func (s *stint) Latest() (config.Version, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	result, err := s.client.Get(ctx, headKey, clientv3.WithKeysOnly())
+	if err != nil {
+		return 0, fmt.Errorf("reading the latest config version: %w", err)
+	}
+	if len(result.Kvs) == 0 {
+		return s.origin, nil
+	}
+	return s.origin + config.Version(result.Kvs[0].Version), nil
+}
+
+// Compact implements control.Ledger. It shortens only this member's archive.
+func (s *stint) Compact(v config.Version, snapshot []byte) error {
+	if err := context.Cause(s.ctx); err != nil {
+		return err
+	}
+	return s.archive.compact(v, snapshot)
+}

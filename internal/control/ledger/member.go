@@ -1,0 +1,221 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/durable"
+)
+
+const pollEvery = 100 * time.Millisecond
+
+// member is either waiting, or in a stint.
+type member struct {
+	Options
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	net     wire.Network
+	archive *archive
+	routes  map[string]wire.Handler
+
+	entering sync.Mutex // held from the end of a wait until stint is set or the next wait has begun
+
+	mu         sync.Mutex
+	waiting    nonce
+	stint      *stint
+	handler    wire.Handler // nil until the stint has a released version
+	controller string       // another member that led at the last poll
+	heard      config.Version
+	lost       []string
+	problem    string
+}
+
+// Run runs a control member until ctx ends, its disk fails, or it finds the config in a format that it does not speak.
+func Run(ctx context.Context, o Options) error {
+	if err := o.check(); err != nil {
+		return err
+	}
+	listener, err := listen(o.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	o.Listen = listener.Addr().String()
+	claim, err := durable.Claim(o.Dir)
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterID(o.Secret.Key("cluster id")), o.Log, fail)
+	if err != nil {
+		return err
+	}
+	defer a.close()
+	client := rpc.NewClient(o.Secret.TLS())
+	context.AfterFunc(running, client.Close)
+
+	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, routes: map[string]wire.Handler{}}
+	statusCommand().route(m.routes, m.status)
+	fetchCommand().route(m.routes, m.fetch)
+	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
+	admitCommand().route(m.routes, m.admit)
+	m.wait()
+	defer rpc.Serve(listener, o.Secret.TLS(), m.handle).Close()
+	for s := m.seek(); s != nil; s = m.seek() {
+		m.serve(s)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+// listen also checks that etcd will be able to.
+func listen(address string) (net.Listener, error) {
+	raft, err := raftAddress(address)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	l, err := net.Listen("tcp", raft)
+	if err != nil {
+		return nil, fmt.Errorf("a control member also needs the port after its own: %w", err)
+	}
+	_ = l.Close()
+	return net.Listen("tcp", address)
+}
+
+func (m *member) handle(req *wire.Request) *wire.Reply {
+	if req.Admin != nil && m.routes[req.Admin.Command] != nil {
+		return m.routes[req.Admin.Command](req)
+	}
+	m.mu.Lock()
+	handler, problem, controller := m.handler, m.problem, m.controller
+	if m.waiting != 0 {
+		if m.heard = max(m.heard, req.From.Config); req.Watch != nil {
+			m.heard = max(m.heard, req.Watch.Have)
+		}
+	}
+	m.mu.Unlock()
+	if handler == nil {
+		return &wire.Reply{Status: wire.NotLeader, Problem: problem, Controller: controller}
+	}
+	reply := handler(req)
+	if reply.Status == wire.NotLeader {
+		return &wire.Reply{Status: wire.NotLeader, Problem: reply.Problem, Controller: controller}
+	}
+	return reply
+}
+
+func (m *member) status(lost []string) (status, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(lost) > 0 && m.waiting != 0 && !slices.Equal(lost, m.lost) {
+		m.Log.Warn("an operator has declared these lost for good", "lost", lost)
+		m.lost, m.heard = lost, 0
+	}
+	c := m.archive.contents()
+	return status{
+		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.stint.Leads(), Rank: c.rank(), Promised: c.promised,
+		Heard: m.heard, Lost: m.lost, Problem: m.problem, Formats: format.Spoken(),
+	}, nil
+}
+
+var errMovedOn = errors.New("the member has moved on")
+
+func (m *member) fetch(waiting nonce) (history, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if waiting != m.waiting {
+		return history{}, errMovedOn
+	}
+	return m.archive.contents().history, nil
+}
+
+func (m *member) admit(joiner string) (ticket, error) {
+	m.mu.Lock()
+	s := m.stint
+	m.mu.Unlock()
+	if s == nil {
+		return ticket{}, errMovedOn
+	}
+	return s.admit(joiner)
+}
+
+// wait begins a spell of waiting.
+func (m *member) wait() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waiting, m.stint = nonce(rand.Uint64()|1), nil
+}
+
+// enter ends a spell of waiting. Each ends once, so what a founder saw of the member is still true.
+func (m *member) enter(waiting nonce, t ticket) error {
+	m.entering.Lock()
+	defer m.entering.Unlock()
+	m.mu.Lock()
+	ok := waiting != 0 && waiting == m.waiting && t.History.Epoch >= m.archive.contents().promised && m.ctx.Err() == nil
+	if ok {
+		m.waiting = 0
+	}
+	m.mu.Unlock()
+	if !ok {
+		return errMovedOn
+	}
+	s, err := startStint(m.ctx, &m.Options, m.archive, t)
+	if err != nil {
+		m.wait()
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stint, m.heard, m.lost, m.problem = s, 0, nil, ""
+	return nil
+}
+
+// serve runs the service for as long as the stint lasts.
+func (m *member) serve(s *stint) {
+	s.tasks.Go(func() { s.end(m.watchEpoch(s)) })
+	if p, err := s.awaitRelease(s.ctx, s.origin); err == nil {
+		m.Log.Info("in the control plane", "epoch", s.epoch, "config", p.released)
+		handler, stop := m.Serve(s)
+		m.setHandler(handler)
+		<-s.ctx.Done()
+		m.setHandler(nil)
+		stop()
+	}
+	if m.ctx.Err() == nil {
+		m.Log.Warn("leaving the control plane, to join again", "epoch", s.epoch, "reason", context.Cause(s.ctx))
+	}
+	s.close()
+	m.wait()
+}
+
+func (m *member) setHandler(h wire.Handler) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.handler = h
+}
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

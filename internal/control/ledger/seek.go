@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/proto/format"
+)
+
+const (
+	// stragglerWait is how long a majority waits for the other members, whose archives may be better.
+	stragglerWait = 500 * time.Millisecond
+	// quietWait is how long a member waits before it logs why: every start has a short wait.
+	quietWait = 2 * time.Second
+)
+
+// seek waits until the member is in an epoch. It returns nil once the member must stop.
+func (m *member) seek() *stint {
+	began, logged := time.Now(), ""
+	for {
+		// ctx is read first: once it has ended, no stint can begin after the next look.
+		stopping := m.ctx.Err() != nil
+		m.entering.Lock()
+		m.mu.Lock()
+		s, waiting := m.stint, m.waiting
+		m.mu.Unlock()
+		m.entering.Unlock()
+		if s != nil || stopping {
+			return s
+		}
+
+		attempt := time.Now()
+		err := m.joinOrFound(waiting, time.Since(began) > stragglerWait)
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, format.ErrUnsupported) {
+			m.fail(err) // so that a member that can read the config founds the epoch
+		}
+		m.mu.Lock()
+		m.problem = err.Error()
+		m.mu.Unlock()
+		if time.Since(began) > quietWait && err.Error() != logged && m.ctx.Err() == nil {
+			logged = err.Error()
+			m.Log.Warn("waiting to enter the control plane", "reason", logged)
+		}
+		// An attempt can decode the whole config, so a slow one is followed by a longer rest.
+		sleep(m.ctx, min(max(pollEvery, time.Since(attempt)), time.Second))
+	}
+}
+
+func (m *member) joinOrFound(waiting nonce, impatient bool) error {
+	present, absent := m.poll()
+	promised := m.archive.contents().promised
+	if i := slices.IndexFunc(present, func(p answer[status]) bool { return p.value.Leads && p.value.Rank.Epoch >= promised }); i >= 0 {
+		t, err := admitCommand().call(m.net, present[i].address, m.Self)
+		if err != nil {
+			return fmt.Errorf("joining: %w", err)
+		}
+		return m.enter(waiting, t)
+	}
+	switch {
+	case count(present, isWaiting) < len(present):
+		return errors.New("the other members have no leader")
+	case count(absent, hasOtherMembers) > 0: // they may be running a control plane of their own
+		return fmt.Errorf("the members disagree on who they are: %s", describe(absent))
+	case len(present) < majority(m.Members) || len(absent) > 0 && !impatient:
+		return fmt.Errorf("too few control members answer: %s", describe(absent))
+	case present[0].address != m.Self:
+		return fmt.Errorf("%s founds the next epoch, and says: %s", present[0].address, cmp.Or(present[0].value.Problem, "it is about to"))
+	}
+	return m.found(present, absent)
+}
+
+// found begins a new epoch with the members that are present, who are a majority and are all waiting.
+func (m *member) found(present, absent []answer[status]) error {
+	best := slices.MaxFunc(present, func(a, b answer[status]) int { return a.value.Rank.compare(b.value.Rank) })
+	h := m.archive.contents().history
+	if best.address != m.Self {
+		var err error
+		if h, err = fetchCommand().call(m.net, best.address, best.value.Waiting); err != nil {
+			return err
+		}
+	}
+	h, err := (&inquiry{net: m.net, log: m.Log, members: m.Members, witnesses: m.Witnesses, present: present, absent: absent}).confirm(h)
+	if err != nil {
+		return err
+	}
+	h.Members = m.Members
+	for _, p := range present {
+		h.Epoch = max(h.Epoch, p.value.Promised+1)
+	}
+	m.Log.Info("founding an epoch", "epoch", h.Epoch, "config", h.version(), "members", len(present))
+
+	// An absent member gets an identity that never runs, and replaces it when it joins.
+	// The members start in turn, because an etcd that is starting makes the others' starts wait for it.
+	t := ticket{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h}
+	if err := m.enter(present[0].value.Waiting, t); err != nil {
+		return err
+	}
+	for _, p := range present[1:] {
+		if _, err := foundCommand().call(m.net, p.address, founding{p.value.Waiting, t}); err != nil {
+			m.Log.Warn("a member did not enter the new epoch", "member", p.address, "error", err)
+		}
+	}
+	return nil
+}
+
+// describe names the first few addresses that failed to answer, and why.
+func describe[T any](failed []answer[T]) string {
+	const shown = 5
+	var parts []string
+	for _, a := range failed[:min(shown, len(failed))] {
+		cause := a.err
+		for errors.Unwrap(cause) != nil {
+			cause = errors.Unwrap(cause)
+		}
+		parts = append(parts, fmt.Sprintf("%s (%v)", a.address, cause))
+	}
+	if len(failed) > shown {
+		parts = append(parts, fmt.Sprintf("and %d more", len(failed)-shown))
+	}
+	return strings.Join(parts, ", ")
+}

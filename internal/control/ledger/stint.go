@@ -1,0 +1,234 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"baton.example/baton/internal/proto/config"
+)
+
+// The keys in etcd. Each delta overwrites headKey, so etcd's count of writes to it gives the config version.
+// Each member puts the version that it has synced under its address.
+const (
+	headKey    = "head"
+	markPrefix = "synced/"
+)
+
+const markTimeout = time.Second
+
+// ticket is all that a member needs to enter an epoch.
+type ticket struct {
+	Founding bool
+	Token    string   // makes the etcd cluster and its first identities unique
+	Peers    []string // the members that have an identity in it
+	Origin   config.Version
+	// History is what etcd held at Revision, and Marks what the members had synced by then.
+	History  history
+	Revision int64
+	Marks    map[string]config.Version
+}
+
+// stint is one member's time in one etcd cluster, under one identity. It implements control.Ledger.
+type stint struct {
+	self    string
+	members []string
+	epoch   epoch
+	origin  config.Version // the version that the epoch began with
+	archive *archive
+	etcd    *embed.Etcd
+	client  *clientv3.Client
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	tasks   sync.WaitGroup
+
+	reconfiguring sync.Mutex
+	commonFormat  atomic.Uint32 // a format.Level, as of the last poll of the members
+
+	mu       sync.Mutex
+	progress progress
+	changed  chan struct{} // closed when progress is replaced
+}
+
+// progress is how far a stint has followed etcd. It is immutable.
+type progress struct {
+	revision int64
+	marks    map[string]config.Version
+	// A version is released once a majority has synced it in this epoch. Nobody may see it before: any later epoch
+	// is founded by a majority, and so begins with every released version.
+	released    config.Version
+	anyReleased bool
+}
+
+func startStint(ctx context.Context, o *Options, a *archive, t ticket) (*stint, error) {
+	if err := a.promise(t.History.Epoch); err != nil {
+		return nil, err
+	}
+	e, err := startEtcd(o, t)
+	if err != nil {
+		return nil, err
+	}
+	s := &stint{
+		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin,
+		archive: a, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
+	}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	s.tasks.Go(func() { s.end(s.follow(t)) })
+	s.tasks.Go(func() {
+		select {
+		case <-e.Server.StopNotify():
+			s.end(errors.New("the others have replaced this member's identity"))
+		case <-s.ctx.Done():
+		}
+	})
+	return s, nil
+}
+
+// close returns once the stint has stopped voting and writing, for good.
+func (s *stint) close() {
+	s.end(nil)
+	s.etcd.Server.HardStop() // Close alone would wait to hand over the leadership
+	s.tasks.Wait()
+	_ = s.client.Close() // it reports only its own cancellation
+	s.etcd.Close()
+	_ = os.RemoveAll(s.etcd.Config().Dir) // only to free the space: startEtcd makes sure
+}
+
+// follow copies etcd's deltas into the archive.
+func (s *stint) follow(t ticket) error {
+	// etcd is ready once it has committed something, which proves that a majority has promised this epoch.
+	// Until then the archive must not claim it: a failed founding and a later one may share a number.
+	select {
+	case <-s.etcd.Server.ReadyNotify():
+	case <-s.ctx.Done():
+		return nil
+	}
+	if err := s.archive.replace(t.History); err != nil {
+		return err
+	}
+	marks := map[string]config.Version{}
+	maps.Copy(marks, t.Marks)
+	s.publish(t.Revision, marks)
+	s.tasks.Go(s.announce)
+
+	for batch := range s.client.Watch(s.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(t.Revision+1)) {
+		if err := batch.Err(); err != nil {
+			return err
+		}
+		if len(batch.Events) == 0 {
+			continue
+		}
+		var deltas [][]byte
+		have := s.archive.contents().version()
+		for _, e := range batch.Events {
+			if member, ok := strings.CutPrefix(string(e.Kv.Key), markPrefix); ok {
+				marks[member] = max(marks[member], config.Version(binary.BigEndian.Uint64(e.Kv.Value)))
+			} else if s.origin+config.Version(e.Kv.Version) > have {
+				deltas = append(deltas, e.Kv.Value)
+			}
+		}
+		if len(deltas) > 0 {
+			if err := s.archive.append(deltas); err != nil {
+				return err
+			}
+		}
+		s.publish(batch.Events[len(batch.Events)-1].Kv.ModRevision, marks)
+	}
+	return errors.New("etcd has stopped")
+}
+
+func (s *stint) publish(revision int64, marks map[string]config.Version) {
+	p := progress{revision: revision, marks: maps.Clone(marks)}
+	if spare := len(marks) - majority(s.members); spare >= 0 {
+		p.released, p.anyReleased = slices.Sorted(maps.Values(marks))[spare], true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.changed)
+	s.progress, s.changed = p, make(chan struct{})
+}
+
+func (s *stint) current() progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress
+}
+
+// await returns the first progress that is ok, or the last one and why the wait ended.
+func (s *stint) await(ctx context.Context, ok func(progress) bool) (progress, error) {
+	for {
+		s.mu.Lock()
+		p, changed := s.progress, s.changed
+		s.mu.Unlock()
+		if ok(p) {
+			return p, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return p, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *stint) awaitRelease(ctx context.Context, v config.Version) (progress, error) {
+	return s.await(ctx, func(p progress) bool { return p.anyReleased && p.released >= v })
+}
+
+// announce keeps this member's mark level with its archive.
+func (s *stint) announce() {
+	for s.ctx.Err() == nil {
+		v := s.archive.contents().version()
+		ctx, cancel := context.WithTimeout(s.ctx, markTimeout)
+		_, err := s.client.Put(ctx, markPrefix+s.self, string(number(v)))
+		cancel()
+		if err != nil {
+			sleep(s.ctx, pollEvery)
+			continue
+		}
+		_, _ = s.await(s.ctx, func(progress) bool { return s.archive.contents().version() > v })
+	}
+}
+
+// admit gives a member a new identity in this epoch.
+func (s *stint) admit(joiner string) (ticket, error) {
+	if !s.Leads() || joiner == s.self || !slices.Contains(s.members, joiner) {
+		return ticket{}, errors.New("only the leader admits, and only another member")
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	// The joiner's archive will be replaced, so the ticket must have all that it may have synced and marked.
+	latest, err := s.Latest()
+	if err != nil {
+		return ticket{}, err
+	}
+	p, err := s.awaitRelease(ctx, latest)
+	if err != nil {
+		return ticket{}, err
+	}
+	s.reconfiguring.Lock()
+	defer s.reconfiguring.Unlock()
+	peers, err := makeRoom(ctx, s.etcd.Server, s.members, joiner)
+	// The archive may be ahead of p. The joiner skips the deltas that it gets twice.
+	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Marks: p.marks}, err
+}
+
+func (s *stint) promote() {
+	if s.Leads() && s.reconfiguring.TryLock() {
+		defer s.reconfiguring.Unlock()
+		ctx, cancel := context.WithTimeout(s.ctx, markTimeout)
+		defer cancel()
+		promoteLearners(ctx, s.etcd.Server)
+	}
+}

@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"baton.example/baton/internal/proto/format"
+)
+
+// leaderlessLimit is how long an epoch may lack a leader, with a majority of members up, before a member gives it up.
+const leaderlessLimit = 3 * time.Second
+
+// watchEpoch returns why the member should leave. Leaving is always safe; staying in a dead epoch blocks the next.
+func (m *member) watchEpoch(s *stint) error {
+	for hopeful := time.Now(); sleep(s.ctx, pollEvery); {
+		s.promote()
+		established := s.current().anyReleased // before that, members that wait may yet enter
+		present, absent := m.poll()
+		s.commonFormat.Store(uint32(commonFormat(present, absent)))
+		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Promised > s.epoch }) {
+			return errors.New("a later epoch has begun")
+		}
+		gone := count(present, isWaiting) + count(absent, isStopped)
+		if established && gone >= majority(m.Members) && len(present) >= majority(m.Members) {
+			return errors.New("a majority of members have restarted or stopped")
+		}
+		// A learner calls no elections, so it would never forget a leader that has gone.
+		led := s.etcd.Server.Lead() != 0 && len(present)-count(present, isWaiting) >= majority(m.Members)
+		if led || len(present) < majority(m.Members) {
+			hopeful = time.Now()
+		} else if time.Since(hopeful) > leaderlessLimit {
+			return errors.New("its quorum is lost")
+		}
+	}
+	return nil
+}
+
+// commonFormat returns the newest level that all members speak, or 0 if one has not said.
+func commonFormat(present, absent []answer[status]) format.Level {
+	if len(absent) > 0 {
+		return 0
+	}
+	common := format.Newest
+	for _, p := range present {
+		common = min(common, p.value.Formats.Newest)
+	}
+	return common
+}
+
+var errOtherMembers = errors.New("it runs with other --controls")
+
+// poll asks every member, this one too, for its status, and notes who leads.
+// A member with another list of members counts as absent.
+func (m *member) poll() (present, absent []answer[status]) {
+	for _, a := range askAll(m.Members, func(address string) (status, error) {
+		if address == m.Self {
+			return m.status(nil)
+		}
+		return statusCommand().call(m.net, address, nil)
+	}) {
+		if a.err == nil && !slices.Equal(a.value.Members, m.Members) {
+			a.err = errOtherMembers
+		}
+		if a.err == nil {
+			present = append(present, a)
+		} else {
+			absent = append(absent, a)
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.controller = ""
+	for _, p := range present {
+		if p.value.Leads && p.address != m.Self {
+			m.controller = p.address
+		}
+	}
+	return present, absent
+}
+
+func isWaiting(member answer[status]) bool { return member.value.Waiting != 0 }
+
+// isStopped tells a process that is not running from one that is paused or cut off.
+func isStopped(member answer[status]) bool { return errors.Is(member.err, syscall.ECONNREFUSED) }
+
+func hasOtherMembers(member answer[status]) bool { return errors.Is(member.err, errOtherMembers) }
+
+func count(members []answer[status], is func(answer[status]) bool) (n int) {
+	for _, m := range members {
+		if is(m) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+const (
+	witnessTimeout = time.Second
+	// beyondAll makes a Watch return nothing but the receiver's version.
+	beyondAll config.Version = math.MaxInt64
+)
+
+// inquiry asks the servers whether a history may begin the next epoch.
+//
+// If a majority of members still have archives and no server contradicts the best one, half of the servers that have not left suffice.
+// Otherwise disks have been lost or rolled back, or the members are new. Then the best copy anywhere is taken, and
+// only hearing from everyone proves that there is no better one.
+type inquiry struct {
+	net                wire.Network
+	log                *slog.Logger
+	members, witnesses []string
+	present, absent    []answer[status]
+}
+
+// confirm returns h, or what must take its place, or what the members must wait for.
+func (q *inquiry) confirm(h history) (history, error) {
+	archives, heard := 0, config.Version(0)
+	for _, p := range q.present {
+		if heard = max(heard, p.value.Heard); p.value.Rank.Epoch > 0 {
+			archives++
+		}
+	}
+	rebuilding := archives < majority(q.members) || !slices.Equal(h.Members, q.members)
+	if err := q.checkDeparted(h.Members); err != nil {
+		return h, err
+	}
+
+	// A copy taken from a server can name more servers, which may have better copies still.
+	for from := h.version(); ; rebuilding = true {
+		c, hashes, err := h.replay()
+		if err != nil {
+			return h, err
+		}
+		answered, silent := q.askServers(c)
+		if len(answered) == 0 {
+			return h, fmt.Errorf("no server answers: %s", describe(silent))
+		}
+		top := slices.MaxFunc(answered, func(a, b answer[config.Version]) int { return cmp.Compare(a.value, b.value) })
+		covered, err := q.covers(h, hashes, top)
+		if err != nil {
+			return h, err
+		}
+		if !covered {
+			if h, err = q.download(top); err != nil {
+				return h, err
+			}
+			continue
+		}
+		if err := q.enough(c, rebuilding, len(answered), silent); err != nil {
+			return h, err
+		}
+		if heard > h.version() {
+			return h, fmt.Errorf("a server has config version %d, and the witnesses have only %d: add it to --witnesses", heard, h.version())
+		}
+		if rebuilding && h.version() > 0 {
+			q.log.Warn("the members were new or had lost config, so every server has been asked for it", "had", from, "config", h.version())
+		}
+		return h, nil
+	}
+}
+
+// checkDeparted makes sure that the members of the last epoch who have no part in the next one have stopped.
+func (q *inquiry) checkDeparted(former []string) error {
+	departed := slices.DeleteFunc(slices.Clone(former), func(m string) bool { return slices.Contains(q.members, m) || q.lost(m) })
+	running := slices.DeleteFunc(askAll(departed, func(address string) (status, error) {
+		s, err := statusCommand().call(q.net, address, nil)
+		return s, cmp.Or(err, errOtherMembers)
+	}), isStopped)
+	if len(running) > 0 {
+		return fmt.Errorf("former members must be stopped, or declared lost with `baton control recover`: %s", describe(running))
+	}
+	return nil
+}
+
+func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent []answer[config.Version]) error {
+	if !rebuilding {
+		// The config keeps the servers that have left for ever, and in time they outnumber the others.
+		left := leftServers(c)
+		silent = slices.DeleteFunc(silent, func(a answer[config.Version]) bool { return left[a.address] })
+		if len(silent) > answered {
+			return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
+		}
+		return nil
+	}
+	if c.Version == 0 {
+		if len(q.absent) > 0 {
+			return fmt.Errorf("a new cluster needs every control member; missing: %s", describe(q.absent))
+		}
+		if len(silent) > 0 {
+			return fmt.Errorf("a new cluster needs every witness; missing: %s", describe(silent))
+		}
+		return nil
+	}
+	// A member that is running out of reach may still be giving servers versions that nobody here has.
+	unknown := slices.DeleteFunc(slices.Clone(q.absent), func(a answer[status]) bool {
+		return isStopped(a) || q.lost(a.address)
+	})
+	const problem = "the members are new or have lost config, so %s must answer or be declared lost with `baton control recover`; missing: %s"
+	if len(unknown) > 0 {
+		return fmt.Errorf(problem, "every control member", describe(unknown))
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf(problem, "every server", describe(silent))
+	}
+	return nil
+}
+
+// leftServers returns the labels of the servers that have been drained, and that no route names any more.
+func leftServers(c *config.Config) map[string]bool {
+	routes, left := slices.Collect(c.Routes()), map[string]bool{}
+	for s := range c.Servers() {
+		left[label(s.Name, s.Address)] = s.Leaves != 0 && !slices.ContainsFunc(routes, func(r *config.Route) bool { return r.Names(s.ID) })
+	}
+	return left
+}
+
+// label is what messages call a server. A witness that the config does not know has no name.
+func label(name, address string) string {
+	if name == "" {
+		return address
+	}
+	return name + " at " + address
+}
+
+func (q *inquiry) lost(name string) bool {
+	return slices.ContainsFunc(q.present, func(p answer[status]) bool { return slices.Contains(p.value.Lost, name) })
+}
+
+// askServers asks the witnesses and the servers of c for their versions. It leaves out those that are silent and
+// declared lost, unless there is no config yet: a declaration never starts a new history.
+func (q *inquiry) askServers(c *config.Config) (answered, silent []answer[config.Version]) {
+	names := map[string]string{}
+	for _, address := range q.witnesses {
+		names[address] = ""
+	}
+	for s := range c.Servers() {
+		names[s.Address] = s.Name
+	}
+	for _, a := range askAll(slices.Sorted(maps.Keys(names)), func(address string) (config.Version, error) {
+		reply, err := q.watch(address, wire.Watch{Have: beyondAll}, witnessTimeout)
+		if err != nil {
+			return 0, err
+		}
+		return reply.Version, nil
+	}) {
+		switch name := names[a.address]; {
+		case a.err == nil:
+			answered = append(answered, a)
+		case c.Version > 0 && (q.lost(a.address) || name != "" && q.lost(name)):
+		default:
+			a.address = label(name, a.address)
+			silent = append(silent, a)
+		}
+	}
+	return answered, silent
+}
+
+var errForked = errors.New("its config has another history")
+
+func (q *inquiry) watch(address string, w wire.Watch, timeout time.Duration) (*wire.Reply, error) {
+	reply, err := call(q.net, address, &wire.Request{Watch: &w}, timeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Status == wire.Conflict:
+		return nil, errForked
+	case reply.Status != wire.OK || reply.Watch == nil:
+		return nil, fmt.Errorf("it gives no config: status %d %s", reply.Status, reply.Problem)
+	}
+	return reply, nil
+}
+
+// covers reports whether h extends the server's config, as far as h has the hashes to tell.
+func (q *inquiry) covers(h history, hashes []config.Hash, server answer[config.Version]) (bool, error) {
+	if server.value > h.version() || server.value < h.Base {
+		return server.value < h.Base, nil
+	}
+	_, err := q.watch(server.address, wire.Watch{Have: server.value, Hash: hashes[server.value-h.Base]}, witnessTimeout)
+	if errors.Is(err, errForked) {
+		return false, nil
+	}
+	return true, err
+}
+
+// download returns a server's config, at the version that it has claimed or a later one.
+func (q *inquiry) download(server answer[config.Version]) (history, error) {
+	c := &config.Config{}
+	for c.Version < server.value {
+		reply, err := q.watch(server.address, wire.Watch{Have: c.Version, Hash: c.Hash}, transferTimeout)
+		had := c.Version
+		if err == nil && len(reply.Watch.Snapshot) > 0 {
+			c, err = config.Decode(reply.Watch.Snapshot)
+		}
+		for i := 0; err == nil && i < len(reply.Watch.Deltas); i++ {
+			c, _, err = c.Apply(reply.Watch.Deltas[i])
+		}
+		if err == nil && c.Version <= had {
+			err = errors.New("it has less than it claimed")
+		}
+		if err != nil {
+			return history{}, fmt.Errorf("copying the config from %s: %w", server.address, err)
+		}
+	}
+	return history{Base: c.Version, Snapshot: c.Encode()}, nil
+}

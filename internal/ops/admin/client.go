@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	attempt    = 3 * time.Second  // for one member or server to answer
+	patience   = 15 * time.Second // for the members to elect a controller
+	waitPoll   = 100 * time.Millisecond
+	followPoll = 250 * time.Millisecond
+)
+
+// Client sends commands to the controller. It is safe for concurrent use, and runs in the simulator too.
+type Client struct {
+	rt    env.Runtime
+	net   wire.Network
+	plane *wire.ControlPlane
+	by    string
+}
+
+// NewClient takes the control members' addresses, of which there is at least one.
+func NewClient(rt env.Runtime, net wire.Network, controls []string) *Client {
+	return &Client{rt: rt, net: net, plane: wire.NewControlPlane(rt, net, controls)}
+}
+
+func call[Result, Args any](c *Client, command string, args Args, patience time.Duration) (*Result, error) {
+	payload, err := json.Marshal(args)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.plane.Call(&wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Payload: payload}, attempt, patience)
+	if err = refusal(reply, err); err != nil {
+		return nil, err
+	}
+	result := new(Result)
+	if err := json.Unmarshal(reply.Payload, result); err != nil {
+		return nil, fmt.Errorf("the controller's answer to %s: %w", command, err)
+	}
+	return result, nil
+}
+
+// Refusal is an answer that asking again will not change.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// refusal returns nil only for an answer of OK.
+func refusal(reply *wire.Reply, err error) error {
+	switch {
+	case err != nil || reply.Status == wire.OK:
+		return err
+	case reply.Status == wire.Failed:
+		return Refusal(reply.Problem)
+	case reply.Problem != "":
+		return errors.New(reply.Problem)
+	}
+	return fmt.Errorf("refused with status %v", reply.Status)
+}
+
+// Move plans a boundary.
+func (c *Client) Move(m Move) (*Moved, error) {
+	if err := m.Check(); err != nil {
+		return nil, err
+	}
+	m.Token = c.token(m.Token)
+	return call[Moved](c, CommandMove, m, patience)
+}
+
+// Cancel removes a plan's windows where they are still planned, and hands the routes back where they are fixed.
+func (c *Client) Cancel(plan string) (*Cancelled, error) {
+	return call[Cancelled](c, CommandCancel, Cancel{Plan: plan}, patience)
+}
+
+// Status describes a config that is no older than the call.
+func (c *Client) Status() (*Status, error) {
+	return call[Status](c, CommandStatus, struct{}{}, patience)
+}
+
+// Routes lists the routes of a bucket, or of all buckets if it is empty, in order of bucket name.
+func (c *Client) Routes(bucket string) ([]Route, error) {
+	routes := []Route{}
+	for query := (RoutesQuery{Bucket: bucket}); ; {
+		page, err := call[RoutesPage](c, CommandRoutes, query, patience)
+		if err != nil {
+			return nil, err
+		}
+		routes = append(routes, page.Routes...)
+		if query.From = page.Next; page.Next == "" {
+			return routes, nil
+		}
+	}
+}
+
+// Wait returns once no plan is pending and every route's last window is Settled or Complete, as asked.
+// It outlasts a change of controller. progress, which may be nil, sees every status on the way.
+func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, progress func(*Status)) (*Status, error) {
+	if until != Settled && until != Complete {
+		return nil, fmt.Errorf("--until must be settled or complete, not %q", until)
+	}
+	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, waitPoll) {
+		status, err := call[Status](c, CommandStatus, struct{}{}, attempt)
+		if err == nil {
+			if progress != nil {
+				progress(status)
+			}
+			if status.Awaited.For(until) == 0 {
+				return status, nil
+			}
+			err = status.holdUp(until)
+		}
+		if c.rt.Elapsed()-began >= timeout {
+			return nil, fmt.Errorf("timed out after %v: %w", timeout, err)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (s *Status) holdUp(until State) error {
+	causes := append([]string{fmt.Sprint("with a plan pending: ", s.Routes.Planned)}, s.Troubles()...)
+	return fmt.Errorf("%d of %d routes are not %s (%s)", s.Awaited.For(until), s.Routes.Total, until, strings.Join(causes, "; "))
+}
+
+// Troubles names the servers that keep routes short of copies, with a phrase for each cause.
+func (s *Status) Troubles() (phrases []string) {
+	add := func(cause string, has func(Server) bool) {
+		var names []string
+		for _, server := range s.Servers {
+			if has(server) {
+				names = append(names, server.Name)
+			}
+		}
+		if len(names) > 0 {
+			phrases = append(phrases, fmt.Sprintf("%s: %v", cause, names))
+		}
+	}
+	add("servers down", func(v Server) bool { return v.Health == Down })
+	add("disks full", func(v Server) bool { return v.MissesFiles() && v.Full })
+	add("catching up after a full disk", func(v Server) bool { return v.MissesFiles() && !v.Full })
+	return phrases
+}

@@ -1,0 +1,230 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	stepEvery = 50 * time.Millisecond
+	// orphanGrace is how long a server may take to boot after an earlier driver's restart, before it is restarted again.
+	orphanGrace = 10 * time.Second
+)
+
+// Redeploy orders a rolling restart of every server, or the rest of an unfinished one.
+type Redeploy struct {
+	// Restart stops a server and starts it again. It need not wait for the boot. It is called for a batch's servers at
+	// once, and may be called for one that is down already.
+	Restart func(Turn) error
+	// Orphans, which may be nil, reports whether restarts that an earlier driver began are still running.
+	Orphans func() bool
+	// Progress, which may be nil, sees every state on the way.
+	Progress func(*RedeployState)
+
+	Operator string        // tells a second redeploy where this one runs
+	Batch    int           // the most servers in a batch; 0 for a tenth of them
+	Timeout  time.Duration // the longest wait for a batch to be safe to stop, and for a server to be back
+}
+
+// Redeployed is the result of a redeploy, or of aborting one.
+type Redeployed struct {
+	Restarted []Restarted `json:"restarted"` // by this command or by those that it took over from
+	Left      []string    `json:"left"`      // the other servers
+	Resumed   bool        `json:"resumed"`
+	Seconds   float64     `json:"seconds"`
+}
+
+// Restarted is a server, and the build that it runs now.
+type Restarted struct {
+	Name  string `json:"name"`
+	Build string `json:"build"`
+}
+
+// driver carries a redeploy on. All that must outlive it is in the config, so it may end at any moment.
+type driver struct {
+	*Client
+	Redeploy
+	token    uint64
+	prover   *prover
+	restarts map[config.ServerID]*restart // of the turns that are Stopping
+	ended    *env.Mailbox[outcome]
+	failure  error // of the first restart that failed
+}
+
+type restart struct {
+	running bool
+	err     error
+	// An earlier driver began an orphan, so only a boot tells how it went. quiet is since when none has been running.
+	orphan bool
+	quiet  time.Duration
+}
+
+type outcome struct {
+	*restart
+	err error
+}
+
+// Redeploy returns once every server has restarted and has its routes back. After an error, the servers of the batch
+// keep their routes lent out, and calling it again carries on. It does not wait for restarts when ctx ends.
+func (c *Client) Redeploy(ctx context.Context, r Redeploy) (*Redeployed, error) {
+	if r.Batch < 0 || r.Timeout <= 0 {
+		return nil, errors.New("--batch and --timeout must be more than 0")
+	}
+	d := c.newDriver(r)
+	began := c.rt.Elapsed()
+	state, err := d.claim(ctx, StepClaim)
+	if err != nil {
+		return nil, err
+	}
+	resumed := state.Count(config.Waiting) < len(state.Turns)
+	for _, t := range state.Turns {
+		if t.Stage == config.Stopping {
+			d.restarts[t.ID] = &restart{orphan: true, quiet: c.rt.Elapsed()}
+		}
+	}
+	if state, err = d.drive(ctx, state); err != nil {
+		return nil, fmt.Errorf("%w; run redeploy again to carry on, or with --abort to hand the routes back", err)
+	}
+	result := summarize(state)
+	result.Resumed, result.Seconds = resumed, (c.rt.Elapsed() - began).Seconds()
+	return result, nil
+}
+
+// AbortRedeploy ends an unfinished redeploy that nobody is driving. Its loans are handed back, even to a server that is down.
+func (c *Client) AbortRedeploy(ctx context.Context) (*Redeployed, error) {
+	state, err := c.newDriver(Redeploy{}).claim(ctx, StepAbort)
+	if err != nil {
+		return nil, err
+	}
+	return summarize(state), nil
+}
+
+func (c *Client) newDriver(r Redeploy) *driver {
+	return &driver{
+		Client: c, Redeploy: r, token: c.rt.Uint64() | 1, prover: c.newProver(),
+		restarts: map[config.ServerID]*restart{}, ended: env.NewMailbox[outcome](c.rt),
+	}
+}
+
+func summarize(state *RedeployState) *Redeployed {
+	result := &Redeployed{Restarted: []Restarted{}, Left: []string{}}
+	for _, t := range state.Turns {
+		if t.Stage == config.Restarted {
+			result.Restarted = append(result.Restarted, Restarted{t.Name, t.Build})
+		} else {
+			result.Left = append(result.Left, t.Name)
+		}
+	}
+	return result
+}
+
+func (d *driver) step(s RedeployStep) (*RedeployState, error) {
+	s.Driver, s.Operator, s.Batch = d.token, d.Operator, d.Batch
+	return call[RedeployState](d.Client, CommandRedeploy, s, patience)
+}
+
+// claim waits for the controller to give up on a driver that has gone, and fails as soon as one shows that it has not.
+func (d *driver) claim(ctx context.Context, action StepAction) (*RedeployState, error) {
+	for before := (*Rival)(nil); ctx.Err() == nil; env.Sleep(d.rt, stepEvery) {
+		state, err := d.step(RedeployStep{Action: action})
+		if err != nil || state.Rival == nil {
+			return state, err
+		}
+		if before != nil && state.Rival.Steps > before.Steps {
+			return nil, fmt.Errorf("another redeploy is running (%s)", state.Rival.Operator)
+		}
+		before = state.Rival
+	}
+	return nil, ctx.Err()
+}
+
+func (d *driver) drive(ctx context.Context, state *RedeployState) (*RedeployState, error) {
+	for moved := d.rt.Elapsed(); ; {
+		next := d.tend(state)
+		if d.Progress != nil {
+			d.Progress(state)
+		}
+		switch {
+		case state.Ended:
+			return state, nil
+		case d.failure != nil && len(d.restarts) == 0:
+			return nil, d.failure
+		case d.rt.Elapsed()-moved >= d.Timeout:
+			return nil, errors.Join(d.failure, fmt.Errorf("timed out after %v, waiting for %s", d.Timeout, state.Waiting))
+		}
+		if len(state.Unproven) == 0 || !d.prover.attempt(state) {
+			d.await(stepEvery)
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		next.Proofs = d.prover.proven()
+		after, err := d.step(next)
+		if err != nil {
+			return nil, errors.Join(d.failure, err)
+		}
+		if after.Rival != nil {
+			return nil, fmt.Errorf("another redeploy has taken over (%s)", after.Rival.Operator)
+		}
+		if !slices.EqualFunc(state.Turns, after.Turns, func(a, b Turn) bool { return a.Stage == b.Stage }) {
+			d.prover = d.newProver() // a proof holds for the batch that it was asked for
+		}
+		if after.Count(config.Stopping) != state.Count(config.Stopping) {
+			moved = d.rt.Elapsed()
+		}
+		state = after
+	}
+}
+
+// await notes the end of a restart, if one comes within the timeout.
+func (d *driver) await(timeout time.Duration) {
+	if o, ok := d.ended.Take(timeout); ok {
+		o.running, o.restart.err = false, o.err
+		d.failure = cmp.Or(d.failure, o.err)
+	}
+}
+
+// tend starts the restarts that have been cleared, and returns the step that reports those that are over.
+func (d *driver) tend(state *RedeployState) RedeployStep {
+	next := RedeployStep{Action: StepAdvance}
+	for _, t := range state.Turns {
+		r := d.restarts[t.ID]
+		switch {
+		case t.Stage != config.Stopping:
+			delete(d.restarts, t.ID)
+		case r == nil:
+			d.start(t)
+		case r.running:
+		case r.orphan && d.Orphans != nil && d.Orphans():
+			r.quiet, state.Waiting = d.rt.Elapsed(), "the commands of the interrupted redeploy to end"
+		case r.err == nil && t.Back:
+			next.Restarted = append(next.Restarted, t.ID)
+		case r.err != nil, r.orphan && d.rt.Elapsed()-r.quiet >= orphanGrace:
+			next.Failed = append(next.Failed, t.ID)
+		}
+	}
+	// A step that reports a failure must not also clear that server again, or its second restart would go unnoticed.
+	if d.failure != nil || len(next.Failed) > 0 {
+		next.Action = StepHold
+	}
+	return next
+}
+
+func (d *driver) start(t Turn) {
+	r := &restart{running: true}
+	d.restarts[t.ID] = r
+	d.rt.Go(func() {
+		err := d.Restart(t)
+		if err != nil {
+			err = fmt.Errorf("restarting %s: %w", t.Name, err)
+		}
+		d.ended.Put(outcome{r, err})
+	})
+}

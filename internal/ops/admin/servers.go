@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+// maxRefusals is how many servers must refuse a request before askAny gives up. One that cannot be reached
+// says nothing about the request, and does not count: the controller may not know yet that it is down.
+const maxRefusals = 3
+
+// askAny returns the first answer of OK to a request that any server can serve.
+func (c *Client) askAny(servers []Server, req wire.Request) (*wire.Reply, error) {
+	problem, refused := errors.New("no server is up"), 0
+	for _, s := range servers {
+		if s.Health == Down || refused == maxRefusals {
+			continue
+		}
+		req.To = s.ID
+		reply, err := wire.Call(c.rt, c.net, s.Address, new(req), attempt)
+		if err == nil {
+			refused++
+		}
+		if err = refusal(reply, err); err == nil {
+			return reply, nil
+		}
+		problem = fmt.Errorf("through %s: %w", s.Name, err)
+	}
+	return nil, problem
+}
+
+// askAll asks all the servers at once. The answer of one that did not say OK is nil.
+func (c *Client) askAll(servers []Server, req wire.Request) []*wire.Reply {
+	answers := make([]*wire.Reply, len(servers))
+	done := env.NewMailbox[struct{}](c.rt)
+	for i, s := range servers {
+		req.To = s.ID
+		c.net.Send(s.Address, new(req), attempt, func(reply *wire.Reply, err error) {
+			if refusal(reply, err) == nil {
+				answers[i] = reply
+			}
+			done.Put(struct{}{})
+		})
+	}
+	for range servers {
+		done.Take(env.Forever)
+	}
+	return answers
+}
+
+// confirmPatience is how long a server that answers may take to learn of a change.
+const confirmPatience = 10 * time.Second
+
+// awaitEverywhere waits until each server has a config version or cannot be reached, and returns the latter.
+// It asks those that the controller takes to be down too, since they may be cut off from it and still serve.
+func (c *Client) awaitEverywhere(v config.Version) (unreachable []string, err error) {
+	status, err := c.Status()
+	if err != nil {
+		return nil, fmt.Errorf("the servers could not be asked whether they know: %w", err)
+	}
+	unreachable = []string{}
+	servers := slices.DeleteFunc(status.Servers, func(s Server) bool { return s.Drained && s.Health == Down })
+	for began := c.rt.Elapsed(); ; env.Sleep(c.rt, 10*time.Millisecond) {
+		var behind []Server
+		var names []string
+		for i, reply := range c.askAll(servers, wire.Request{Ping: &wire.Ping{}}) {
+			if s := servers[i]; reply == nil {
+				unreachable = append(unreachable, s.Name)
+			} else if reply.From.Config < v {
+				behind, names = append(behind, s), append(names, s.Name)
+			}
+		}
+		if servers = behind; len(behind) == 0 {
+			return unreachable, nil
+		}
+		if c.rt.Elapsed()-began >= confirmPatience {
+			return nil, fmt.Errorf("%s have not heard of it after %v: they are cut off from the rest, and go on as before until they are reconnected or stopped",
+				strings.Join(names, ", "), confirmPatience)
+		}
+	}
+}

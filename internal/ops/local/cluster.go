@@ -1,0 +1,122 @@
+// Package local runs a whole cluster as child processes on one machine, and keeps the file that describes any cluster.
+package local
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"baton.example/baton/internal/sys/durable"
+)
+
+// format is the version of the JSON files in a cluster's directory.
+const format = 1
+
+// Cluster is the content of cluster.json. Operator commands need only SecretFile and the controls' addresses.
+type Cluster struct {
+	Format          int       `json:"format"`
+	AccessKey       string    `json:"access_key"`
+	SecretKey       string    `json:"secret_key"`
+	SecretFile      string    `json:"secret_file"`
+	CAFile          string    `json:"ca_file,omitempty"` // the authority behind the endpoints' certificates, if the system does not know it
+	Console         string    `json:"console,omitempty"` // the URL at which baton up serves it
+	ConsolePassword string    `json:"console_password"`
+	Servers         []Process `json:"servers,omitempty"`
+	Controls        []Process `json:"controls"`
+}
+
+// Process is a server or a control member.
+type Process struct {
+	Name     string   `json:"name,omitempty"`
+	Zone     string   `json:"zone,omitempty"`
+	Endpoint string   `json:"endpoint,omitempty"` // a server's S3 URL
+	Address  string   `json:"address,omitempty"`  // its peer port
+	Monitor  string   `json:"monitor,omitempty"`  // the URL of its metrics and profiles
+	PID      int      `json:"pid,omitempty"`
+	Dir      string   `json:"dir,omitempty"`
+	Log      string   `json:"log,omitempty"`
+	Command  []string `json:"command,omitempty"`
+}
+
+// Load reads a cluster file. A relative secret_file is relative to that file.
+func Load(path string) (*Cluster, error) {
+	var c Cluster
+	if err := readJSON(path, &c); err != nil {
+		return nil, fmt.Errorf("cluster file: %w", err)
+	}
+	if c.Format > format {
+		return nil, fmt.Errorf("cluster file %s has format %d, and this build reads %d", path, c.Format, format)
+	}
+	if c.SecretFile == "" || len(c.Controls) == 0 {
+		return nil, fmt.Errorf("cluster file %s needs secret_file and controls", path)
+	}
+	for i, p := range c.Controls {
+		if p.Address == "" {
+			return nil, fmt.Errorf("cluster file %s: control member %d has no address", path, i+1)
+		}
+	}
+	if !filepath.IsAbs(c.SecretFile) {
+		c.SecretFile = filepath.Join(filepath.Dir(path), c.SecretFile)
+	}
+	return &c, nil
+}
+
+// ControlAddresses returns the control members' peer ports.
+func (c *Cluster) ControlAddresses() []string { return addresses(c.Controls) }
+
+// Endpoints returns the servers' S3 URLs.
+func (c *Cluster) Endpoints() []string {
+	urls := make([]string, len(c.Servers))
+	for i, p := range c.Servers {
+		urls[i] = p.Endpoint
+	}
+	return urls
+}
+
+// Process returns nil for an unknown name.
+func (c *Cluster) Process(name string) *Process {
+	for _, p := range c.processes() {
+		if p.Name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) processes() (all []*Process) {
+	for _, group := range [][]Process{c.Controls, c.Servers} {
+		for i := range group {
+			all = append(all, &group[i])
+		}
+	}
+	return all
+}
+
+func addresses(processes []Process) []string {
+	list := make([]string, len(processes))
+	for i, p := range processes {
+		list[i] = p.Address
+	}
+	return list
+}
+
+func readJSON[T Cluster | layout](path string, into *T) error {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(b, []byte("\ufeff")), into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON[T Cluster | layout](path string, value *T) error {
+	b, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(b, '\n'))
+}

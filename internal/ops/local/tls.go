@@ -1,0 +1,31 @@
+package local
+
+import (
+	"path/filepath"
+
+	"baton.example/baton/internal/sys/certs"
+)
+
+// CertFiles returns the pair that the servers of a cluster with TLS in dir serve.
+func CertFiles(dir string) certs.Files {
+	return certs.Files{Cert: filepath.Join(dir, "cert.pem"), Key: filepath.Join(dir, "key.pem")}
+}
+
+// useTLS moves the servers' S3 ports to TLS.
+func (c *Cluster) useTLS(dir string) {
+	c.CAFile = filepath.Join(dir, "ca.pem")
+	files := CertFiles(dir)
+	for i := range c.Servers {
+		p := &c.Servers[i]
+		p.Endpoint = "https" + p.Endpoint[len("http"):]
+		p.Command = append(p.Command, "--tls-cert", files.Cert, "--tls-key", files.Key, "--domain", certs.LoopbackDomain)
+	}
+}
+
+// issueCertificates keeps those of an earlier run, which clients may trust.
+func (c *Cluster) issueCertificates(dir string) error {
+	if c.CAFile == "" || exists(c.CAFile) {
+		return nil
+	}
+	return certs.IssueLoopback(CertFiles(dir), c.CAFile)
+}

@@ -1,0 +1,66 @@
+package monitor
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"baton.example/baton/internal/ops/admin"
+)
+
+// WatchCluster adds the metrics of the whole cluster. status returns nil unless this process is the controller,
+// so each of them has one source at a time.
+func (m *Monitor) WatchCluster(status func() *admin.Status) {
+	m.registry.MustRegister(clusterCollector(status))
+}
+
+type clusterCollector func() *admin.Status
+
+// Describe sends nothing, which tells the registry that the set of metrics varies.
+func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, labels ...string) func(float64, ...string) {
+		desc := prometheus.NewDesc(name, help, labels, nil)
+		return func(value float64, labels ...string) {
+			metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+			if err == nil { // else a name is not UTF-8
+				out <- metric
+			}
+		}
+	}
+	s := status()
+	gauge("baton_controller", "1 on the control member that leads.")(oneIf(s != nil))
+	if s == nil {
+		return
+	}
+	gauge("baton_cluster_config_version", "The newest config.")(float64(s.Version))
+	gauge("baton_cluster_buckets", "Buckets.")(float64(s.Buckets))
+	routes := gauge("baton_cluster_routes", "Routes, by the state of their last fixed window.", "state")
+	routes(float64(s.Routes.Fixed), string(admin.Fixed))
+	routes(float64(s.Routes.Open), string(admin.Open))
+	routes(float64(s.Routes.Settled), string(admin.Settled))
+	routes(float64(s.Routes.Complete), string(admin.Complete))
+	gauge("baton_cluster_routes_planned", "Routes with a window that is not yet fixed.")(float64(s.Routes.Planned))
+	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up and have room.")(float64(s.Routes.Short))
+	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
+	gauge("baton_cluster_routes_refusing", "Routes without a quorum.")(float64(s.Routes.Refusing))
+	gauge("baton_cluster_floor_age_seconds", "The age of the oldest floor. Nothing newer has been swept there.")(s.FloorAge.Seconds())
+	gauge("baton_cluster_mass_outage", "1 while so many servers are down that none is replaced.")(oneIf(s.MassOutage))
+	overdue := 0
+	for _, p := range s.Plans {
+		overdue += p.Overdue
+	}
+	gauge("baton_cluster_windows_overdue", "Planned windows whose start has passed.")(float64(overdue))
+
+	up := gauge("baton_cluster_server_up", "0 once a server has not been heard from.", "server", "zone")
+	full := gauge("baton_cluster_server_full", "1 while a server is full, or has yet to fetch what it missed while it was.", "server", "zone")
+	offset := gauge("baton_cluster_server_clock_offset_seconds", "How far a server's clock is ahead of the controller's.", "server", "zone")
+	owned := gauge("baton_cluster_server_routes", "The routes whose last fixed window a server owns.", "server", "zone")
+	for _, v := range s.Servers {
+		up(oneIf(v.Health != admin.Down), v.Name, v.Zone)
+		full(oneIf(v.MissesFiles()), v.Name, v.Zone)
+		owned(float64(v.Routes), v.Name, v.Zone)
+		if v.Health == admin.Up {
+			offset(v.ClockOffset.Seconds(), v.Name, v.Zone)
+		}
+	}
+}

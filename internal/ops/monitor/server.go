@@ -1,0 +1,23 @@
+package monitor
+
+import (
+	"baton.example/baton/internal/proto/config"
+)
+
+// Disk is what is watched of a server's store.
+type Disk interface {
+	Usage() (used, free int64)
+	Full() bool
+}
+
+// WatchDisk adds the metrics of a server's store.
+func (m *Monitor) WatchDisk(d Disk) {
+	m.gauge("baton_disk_used_bytes", "What the store takes on its disk.", func() float64 { used, _ := d.Usage(); return float64(used) })
+	m.gauge("baton_disk_free_bytes", "What is still free there.", func() float64 { _, free := d.Usage(); return float64(free) })
+	m.gauge("baton_disk_full", "1 while the store refuses new files.", func() float64 { return oneIf(d.Full()) })
+}
+
+// WatchConfig adds the version of the config that a server works from.
+func (m *Monitor) WatchConfig(current func() *config.Config) {
+	m.gauge("baton_config_version", "The newest config that this server has.", func() float64 { return float64(current().Version) })
+}

@@ -1,0 +1,103 @@
+package config
+
+import (
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple Fix Progress Vouching Planning Unplanning
+
+// Delta is one config change, of any size. Apply takes its parts in the order of the fields.
+type Delta struct {
+	Format        format.Level      `msg:",omitempty"`
+	Settings      *Settings         `msg:",omitempty"`
+	Boots         []Boot            `msg:",omitempty"`
+	Leave         []Leaving         `msg:",omitempty"`
+	GiveUp        []ServerID        `msg:",omitempty"`
+	WriteOff      []WriteOff        `msg:",omitempty"`
+	Split         []RouteID         `msg:",omitempty"`
+	CreateBuckets []NewBucket       `msg:",omitempty"`
+	CreateKeys    []Key             `msg:",omitempty"`
+	RevokeKeys    []KeyID           `msg:",omitempty"`
+	Quotas        []QuotaChange     `msg:",omitempty"`
+	CORS          []CORSChange      `msg:",omitempty"`
+	Settle        []Progress        `msg:",omitempty"`
+	AllPulled     []Progress        `msg:",omitempty"`
+	Complete      []Progress        `msg:",omitempty"`
+	ForgetPlans   []PlanID          `msg:",omitempty"`
+	PutPlans      []Plan            `msg:",omitempty"`
+	Unplan        []Unplanning      `msg:",omitempty"`
+	Plan          []Planning        `msg:",omitempty"`
+	Fix           []Fix             `msg:",omitempty"`
+	Open          []Progress        `msg:",omitempty"`
+	Vouch         []Vouching        `msg:",omitempty"`
+	DeleteBuckets []record.BucketID `msg:",omitempty"`
+	Redeploy      *Redeploy         `msg:",omitempty"`
+	Audits        []Audit           `msg:",omitempty"`
+}
+
+// Boot registers a start of a server. A new name joins the cluster.
+type Boot struct {
+	Name, Zone, Address, Endpoint string
+	Build                         string
+	Weight                        float64
+	Log                           record.Position
+	Intact                        bool // it passed the disk check
+	Formats                       format.Range
+	Domains                       []string `msg:",omitempty"`
+}
+
+// Leaving sets a server's Leaves.
+type Leaving struct {
+	Server ServerID
+	At     Time
+}
+
+// WriteOff lets a window do without those of its owners whose disks are lost, which must be two or all three.
+type WriteOff struct {
+	Route  RouteID
+	Window record.WindowNum
+}
+
+// NewBucket creates a bucket of one route, whose first window is complete from the start.
+type NewBucket struct {
+	Name    string
+	Created Time
+	Owners  Owners
+}
+
+// Progress names a window that has reached a state.
+type Progress struct {
+	Route  RouteID
+	Window record.WindowNum
+}
+
+// Planning adds a planned window.
+type Planning struct {
+	Route   RouteID
+	Planned Planned
+}
+
+// Unplanning removes a planned window, because it was cancelled or is being fixed.
+type Unplanning struct {
+	Route RouteID
+	Plan  PlanID
+	Start Time
+}
+
+// Fix appends a window to a route's chain.
+type Fix struct {
+	Route        RouteID
+	Start        Time
+	Owners       Owners
+	Loan, Closed bool
+	Periodic     bool
+	Back         bool
+	Plan         PlanID
+}
+
+// Vouching vouches for a server's present boot on one route.
+type Vouching struct {
+	Route  RouteID
+	Server ServerID
+}

@@ -1,0 +1,134 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple KeyID Key Grant
+
+// The bounds on access keys.
+const (
+	MaxKeys    = 500_000
+	MaxGrants  = 1000 // of one key
+	MaxKeyName = 128  // bytes
+)
+
+// Right is what a key may do with a bucket. Each includes those before it.
+type Right uint8
+
+// The rights.
+const (
+	NoRight Right = iota
+	Read
+	Write
+	Admin
+)
+
+// KeyID names an access key, and its secret derives from that name: the config holds no secret.
+//
+// Born tells a server that lacks the key whether it has been revoked or has yet to arrive. It also means that a late
+// repeat of a request to create a key cannot bring back one that was revoked meanwhile.
+type KeyID struct {
+	Born  Version
+	Token uint64 // random, and unique among the keys
+}
+
+const (
+	keyPrefix   = "BK"
+	bornDigits  = 10
+	tokenDigits = 16
+)
+
+// String is the access key that S3 clients send.
+func (id KeyID) String() string {
+	return fmt.Sprintf("%s%0*X%0*X", keyPrefix, bornDigits, uint64(id.Born), tokenDigits, id.Token)
+}
+
+// ParseKeyID undoes String.
+func ParseKeyID(text string) (KeyID, bool) {
+	digits, ok := strings.CutPrefix(text, keyPrefix)
+	if !ok || len(digits) != bornDigits+tokenDigits {
+		return KeyID{}, false
+	}
+	born, bornErr := strconv.ParseUint(digits[:bornDigits], 16, 64)
+	token, tokenErr := strconv.ParseUint(digits[bornDigits:], 16, 64)
+	return KeyID{Version(born), token}, bornErr == nil && tokenErr == nil
+}
+
+// Key is an access key. It never changes.
+type Key struct {
+	ID      KeyID
+	Name    string // a label for operators, which several keys may share
+	Created Time
+	Admin   bool
+	Grants  []Grant // in order of bucket
+}
+
+// Grant names its bucket by id, so it does not pass to a later bucket of the same name.
+type Grant struct {
+	Bucket record.BucketID
+	Right  Right
+}
+
+// RightOn takes nil for a bucket that does not exist.
+func (k *Key) RightOn(b *Bucket) Right {
+	switch {
+	case k.Admin:
+		return Admin
+	case b == nil:
+		return NoRight
+	}
+	i, found := slices.BinarySearchFunc(k.Grants, b.ID, func(g Grant, id record.BucketID) int { return cmp.Compare(g.Bucket, id) })
+	if !found {
+		return NoRight
+	}
+	return k.Grants[i].Right
+}
+
+// Key returns nil for a key that was revoked, never existed, or was born after this version.
+func (c *Config) Key(id KeyID) *Key {
+	if k := c.KeyWithToken(id.Token); k != nil && k.ID == id {
+		return k
+	}
+	return nil
+}
+
+// KeyWithToken returns nil for an unknown token.
+func (c *Config) KeyWithToken(token uint64) *Key { k, _ := c.keys.Get(token); return k }
+
+// KeyCount counts the keys that have not been revoked.
+func (c *Config) KeyCount() int { return c.keys.Len() }
+
+// KeysFrom yields the keys in order of token, from the given one on.
+func (c *Config) KeysFrom(token uint64) iter.Seq[*Key] {
+	return func(yield func(*Key) bool) { c.keys.Ascend(token, func(_ uint64, k *Key) bool { return yield(k) }) }
+}
+
+func (e *editor) createKey(k Key) error {
+	_, replaced := e.keys.Set(k.ID.Token, &k)
+	return cmp.Or(require(!replaced && k.ID.Born == e.Version, "a key needs a token of its own, and this version"), e.checkKey(&k))
+}
+
+func (e *editor) revokeKey(id KeyID) error {
+	known := e.Key(id) != nil
+	e.keys.Delete(id.Token)
+	return require(known, "no such key")
+}
+
+func (c *Config) checkKey(k *Key) error {
+	var previous record.BucketID
+	for _, g := range k.Grants {
+		if g.Bucket <= previous || g.Bucket > c.LastBucket || g.Right != Read && g.Right != Write {
+			return require(false, "its grants must be to read or write buckets that were given out, in order")
+		}
+		previous = g.Bucket
+	}
+	return require(k.ID.Born <= c.Version, "it is from a later config")
+}

@@ -1,0 +1,22 @@
+package config
+
+import "baton.example/baton/internal/proto/format"
+
+// checkKnown refuses a config that may hold what this program would skip. It passes old levels, which a history goes through.
+func checkKnown(level format.Level) error {
+	if level <= format.Newest {
+		return nil
+	}
+	return format.Check("the cluster", level)
+}
+
+func (e *editor) raiseFormat(level format.Level) error {
+	if level == 0 {
+		return nil
+	}
+	if err := require(level > e.Format, "the format can only rise"); err != nil {
+		return err
+	}
+	e.Format = level
+	return checkKnown(level)
+}

@@ -1,0 +1,83 @@
+package config
+
+import (
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple Handover
+
+// PlanID names an operator's order, which plans windows for any number of routes.
+type PlanID uint64
+
+// String is the form that operators see.
+func (id PlanID) String() string {
+	if id == RedeployPlan {
+		return "redeploy"
+	}
+	return "p" + strconv.FormatUint(uint64(id), 10)
+}
+
+// ParsePlanID reverses String.
+func ParsePlanID(text string) (PlanID, error) {
+	digits, ok := strings.CutPrefix(text, "p")
+	n, err := strconv.ParseUint(digits, 10, 64)
+	if !ok || err != nil {
+		return 0, fmt.Errorf("%q is not a plan id, such as p12", text)
+	}
+	return PlanID(n), nil
+}
+
+// Kind is the command that made a plan.
+type Kind string
+
+// The kinds of plan.
+const (
+	Move      Kind = "move"
+	Split     Kind = "split"
+	Drain     Kind = "drain"
+	Rebalance Kind = "rebalance"
+)
+
+// Plan remembers an operator's order, so that it can be recognized if it is repeated, and undone after it is fixed.
+// Only the controller reads it: servers go by each route's Planned.
+type Plan struct {
+	ID        PlanID
+	Kind      Kind
+	Token     uint64 // drawn by whoever gave the order
+	Start     Time
+	End       Time // when a loan is handed back, or 0
+	Routes    int
+	Handovers []Handover // dropped when it is cancelled
+	Skipped   int
+	Cancelled *Cancellation
+
+	Bytes  int64           // about how many it copies
+	Server ServerID        // that a drain empties
+	Bucket record.BucketID // that is still to be split, or 0
+	Splits int             // how many routes a split halves
+}
+
+// Handover is what a plan does to a route, and to any that it splits into: To[i] takes the place of From[i].
+type Handover struct {
+	Span     record.Span
+	From, To Owners
+}
+
+// Cancellation is how a plan was undone: how many routes had their window removed, and how many go back at Start.
+type Cancellation struct {
+	Unplanned, HandedBack int
+	Start                 Time
+}
+
+// Plan returns nil for a plan that is unknown or no longer kept.
+func (c *Config) Plan(id PlanID) *Plan { p, _ := c.plans.Get(id); return p }
+
+// Plans yields the plans that are kept, oldest first.
+func (c *Config) Plans() iter.Seq[*Plan] {
+	return func(yield func(*Plan) bool) { c.plans.Scan(func(_ PlanID, p *Plan) bool { return yield(p) }) }
+}

@@ -1,0 +1,85 @@
+package rpc
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"baton.example/baton/internal/check/inject"
+	"baton.example/baton/internal/proto/format"
+)
+
+const (
+	magic            = "baton"
+	handshakeTimeout = 5 * time.Second
+	// Liveness is counted in ticks and not in elapsed time, so a process that was paused does not blame its peers.
+	tick = 200 * time.Millisecond
+)
+
+// hello is what each end sends first. Its layout is the same in every format.
+func hello(speaks format.Range) []byte {
+	b := binary.BigEndian.AppendUint32([]byte(magic), uint32(speaks.Oldest))
+	return binary.BigEndian.AppendUint32(b, uint32(speaks.Newest))
+}
+
+// link is one connection. It ends by closing its socket: closing the TLS stream can block.
+type link struct {
+	socket *socket
+	stream *tls.Conn
+}
+
+func newLink(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, pool *bufferPool) *link {
+	s := &socket{Conn: pool.sealed.Wrap(inject.Conn(conn)), pool: pool}
+	return &link{socket: s, stream: side(s, config)}
+}
+
+func (l *link) close() { _ = l.socket.Close() }
+
+// greet authenticates the peer and checks that they have a format in common.
+func (l *link) greet() error {
+	if err := l.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if err := l.stream.Handshake(); err != nil {
+		if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); foreign {
+			return errors.New("it belongs to a cluster with another secret")
+		}
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	ours := format.Spoken()
+	greeting := hello(ours)
+	if _, err := l.stream.Write(greeting); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(l.stream, greeting); err != nil {
+		return err
+	}
+	rest, ok := bytes.CutPrefix(greeting, []byte(magic))
+	if !ok {
+		return errors.New("it is not the peer port of a Baton process")
+	}
+	theirs := format.Range{Oldest: format.Level(binary.BigEndian.Uint32(rest)), Newest: format.Level(binary.BigEndian.Uint32(rest[4:]))}
+	if !ours.Meets(theirs) {
+		return fmt.Errorf("it speaks %v, and this program %v: upgrade the older one, as the release notes say", theirs, ours)
+	}
+	return l.socket.SetDeadline(time.Time{})
+}
+
+// everyTick calls f at each tick, until stop is closed.
+func everyTick(stop <-chan struct{}, f func()) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-stop:
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
+}

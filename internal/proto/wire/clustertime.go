@@ -1,0 +1,14 @@
+package wire
+
+import "baton.example/baton/internal/proto/config"
+
+// ClusterTime is one process's reading of the cluster's time.
+type ClusterTime struct {
+	Now config.Time
+	// Era rises whenever a controller sets the time, and a reading of a later era overrules one of an earlier.
+	// It is 0 while the time is only a guess, because too few clocks have been heard.
+	Era uint64
+}
+
+// AskTime asks a server for its ClusterTime.
+type AskTime struct{}

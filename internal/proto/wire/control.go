@@ -1,0 +1,116 @@
+package wire
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple RouteProgress RouteLoad
+
+// Watch asks for what follows the sender's config, waiting up to Wait for a change.
+// The answer is Conflict if the receiver's config does not extend the sender's.
+type Watch struct {
+	Have config.Version
+	Hash config.Hash
+	Wait time.Duration
+}
+
+// WatchReply has the next deltas, or a snapshot if those are no longer kept, or nothing.
+type WatchReply struct {
+	Deltas   [][]byte
+	Snapshot []byte
+}
+
+// Witness asks for the furthest Sender that the receiver has seen from a server. It is part of the disk check.
+type Witness struct{ Server config.ServerID }
+
+// Register records a boot in the config, and the reply's Version is the one that did. Previous is the boot that the
+// disk was checked against, or 0 for a new server; the answer is Conflict if that is no longer the latest.
+type Register struct {
+	Boot     config.Boot
+	Previous config.Version
+}
+
+// Report is a server's heartbeat, with the progress that it has not yet reported in this Term.
+type Report struct {
+	Term     uint64
+	Progress []RouteProgress
+	Clock    config.Time // its wall clock
+	Time     ClusterTime
+	Usage    Usage
+	Traffic  *Traffic // nil while it serves no requests
+	// Loads has the routes whose size or traffic has changed noticeably, or in a new Term all of them.
+	Loads []RouteLoad
+}
+
+// RouteLoad is what one server holds and serves of a route.
+type RouteLoad struct {
+	Route config.RouteID
+	// Files and Bytes count its live records. For a split bucket they are estimated from the route's share of the hashes.
+	Files, Bytes int64
+	// Ops is the queries, listings and commits that it takes a second.
+	Ops float64
+}
+
+// RouteProgress names the last window for which the server ended its pull, and the last one that it finished.
+type RouteProgress struct {
+	Route            config.RouteID
+	Pulled, Finished record.WindowNum
+}
+
+// Usage is a server's disk space in bytes.
+type Usage struct {
+	Used, Free int64
+	// Reserved is what must stay free. It allows for writes that are still on their way to the disk.
+	Reserved int64
+	// Behind says that it has been full, and has not fetched all that it missed.
+	Behind bool
+}
+
+// Known is false for the zero Usage, which stands for a server that has not said.
+func (u Usage) Known() bool { return u != Usage{} }
+
+// Room returns how many more bytes of new files the server takes. It is negative once some of the reserve is in use.
+func (u Usage) Room() int64 { return u.Free - u.Reserved }
+
+// Full reports whether the server refuses new files.
+func (u Usage) Full() bool { return u.Known() && u.Room() <= 0 }
+
+// ReportReply names the controller's term. A controller keeps progress only in memory, so a new term needs all of it.
+type ReportReply struct{ Term uint64 }
+
+// BucketAction is a step in the life of a bucket.
+type BucketAction uint8
+
+// The bucket actions.
+const (
+	// CreateBucket answers OK or Exists.
+	CreateBucket BucketAction = iota
+	// CloseBucket fixes a closed window on each of the bucket's routes. The controller reopens a bucket that stays closed.
+	CloseBucket
+	// ReopenBucket and DeleteBucket answer Conflict unless the windows fixed at ClosedAt are still the last.
+	ReopenBucket
+	DeleteBucket
+	SetCORS
+)
+
+// BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.
+// All but CreateBucket name the bucket by ID, and answer Absent if it is gone.
+type BucketChange struct {
+	Action   BucketAction
+	Name     string
+	ID       record.BucketID
+	ClosedAt config.Version
+	CORS     []config.CORSRule `msg:",omitempty"`
+}
+
+// Latest asks for a Version no lower than any that was committed before the request was sent.
+type Latest struct{}
+
+// Admin is an operator's command. Its arguments and its result are JSON in the Payloads.
+type Admin struct {
+	Command string
+	By      string // who gives it, in their own words
+}

@@ -1,0 +1,162 @@
+package wire
+
+import (
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple Under Query Commit Stage Fetch ScanRoute ScanVerdict
+
+// Under heads every query, commit and scan: the window that it runs under, and the floor that it knew when it began.
+type Under struct {
+	Route   config.RouteID
+	Window  record.WindowNum
+	FixedAt config.Version
+	Floor   record.WindowNum
+	// Config is the first version that has both the route and the window.
+	Config config.Version
+}
+
+// NewUnder returns the head of a request that begins now, under a window of a route.
+func NewUnder(r *config.Route, w *config.Window) Under {
+	return Under{Route: r.ID, Window: w.Num, FixedAt: w.FixedAt, Floor: r.Floor(), Config: max(r.Born, w.FixedAt)}
+}
+
+// Query asks for one key's entry, which comes back as the only one of Entries.
+type Query struct {
+	Under   Under
+	Key     record.Key
+	Inline  bool // include an inline body
+	Intent  Intent
+	Version record.Version
+}
+
+// Intent is what a Query is for.
+type Intent uint8
+
+// The intents. With Propose, the reply's Proposed is the highest counter that another write has announced.
+const (
+	Look    Intent = iota // a read
+	Propose               // a write, which announces its Version if it has one yet
+	Promise               // a round, whose ballot is the Version: the owner syncs a promise first
+)
+
+// Withdraw tells an owner that a round has given up its ballot.
+type Withdraw struct {
+	Route  config.RouteID
+	Ballot record.Version
+}
+
+// Commit asks an owner to sync a record, unless it holds a higher one.
+type Commit struct {
+	Under  Under
+	Key    record.Key
+	Record record.Record
+	// WriteBack says that the record is no new file: a query has shown it. So a full disk takes it too.
+	WriteBack bool
+}
+
+// Chunk names one chunk of a blob.
+type Chunk struct {
+	Key   record.Key
+	Blob  record.BlobID
+	Index uint32
+}
+
+//msgp:vartuple Chunk
+
+// Stage asks a server to sync the Payload as a chunk, and to raise its blob's tag.
+type Stage struct {
+	Chunk Chunk
+	Tag   record.WindowNum
+}
+
+// Hold stages blobs again without sending them: the server fetches some of the chunks that it lacks from Holders,
+// and raises the tags. Missing says how many chunks it still lacks.
+type Hold struct {
+	Key     record.Key
+	Blobs   []record.Blob
+	Tag     record.WindowNum
+	Holders []config.ServerID
+}
+
+// Release tells a server that a blob's writer has given it up without ever sending a record that names it.
+type Release struct {
+	Key  record.Key
+	Blob record.BlobID
+}
+
+// Fetch asks for the bytes [From, To) of a chunk, which come back as the Payload with their blob's Tag.
+type Fetch struct {
+	Chunk    Chunk
+	From, To uint32
+}
+
+// Scan asks which entries of some routes have changed. One page comes back.
+type Scan struct {
+	Routes []ScanRoute
+	// Pull raises the source's fences, and is answered whether or not the source counts.
+	Pull bool
+	// LookBack also reads the change log over the fixed span. The first page of a pull sets it.
+	LookBack bool
+}
+
+// ScanRoute is one route of a Scan.
+type ScanRoute struct {
+	Under  Under
+	Cursor Cursor
+}
+
+// Cursor is how much of one source's entries for one route its holder has merged. The zero Cursor is none.
+type Cursor struct {
+	// Log is the place in the source's change log up to which every change has been merged, but for names from Rest on.
+	Log record.Position
+	// Partial is set while the route is being read in order of name, and Rest is the first name not yet read.
+	Partial bool
+	Rest    string
+}
+
+//msgp:vartuple Cursor
+
+// ScanReply is one page of a scan.
+type ScanReply struct {
+	Routes  []ScanVerdict // in the order of the request
+	Digests []record.Digest
+}
+
+// ScanVerdict answers for one route.
+type ScanVerdict struct {
+	Status Status
+	Fence  record.WindowNum
+	Since  config.Version
+	Cursor Cursor // the holder's cursor, once it has merged this page
+	Done   bool   // Cursor has reached the end of the log, as it stood after the scan was admitted
+}
+
+// Collect asks for the whole entries of keys that a Scan showed. It is admitted as that scan was, and its Scan
+// verdicts say for which routes. Entries answers a prefix of Keys, in order; those of refused routes are empty.
+type Collect struct {
+	Routes []Under
+	Keys   []record.Key
+}
+
+// Ping asks for the Sender of the reply, and in Changed for the place in its log of the last change to an entry.
+type Ping struct {
+	// Busy says that the sender's own entries have changed since its last ping, so it is worth asking back.
+	Busy bool `msg:",omitempty"`
+}
+
+// Locate asks what one server holds of a key, whatever the windows say. With Resolve, the server reads the key
+// as a coordinator instead, and Entries has the winner.
+type Locate struct {
+	Key      record.Key
+	Resolve  bool
+	Blobs    []record.Blob    // the blobs to look for
+	Manifest *record.Manifest // and the parts
+}
+
+// LocateReply is what one server holds.
+type LocateReply struct {
+	Version  record.Version // of its record
+	HasBlobs bool           // it has every chunk of the blobs asked for
+}

@@ -1,0 +1,31 @@
+package wire
+
+import "baton.example/baton/internal/proto/record"
+
+// List asks for a server's first entries with a prefix, from a name on, in some routes of one bucket. Inline bodies and
+// the parts of manifests are left out, and so are internal names unless the prefix is one.
+// The reply has Entries and List, and More if it was cut short.
+type List struct {
+	Routes       []Under // in order of hash
+	Prefix, From string
+	Delimiter    string `msg:",omitempty"`
+	// Limit bounds the live entries, and Files those of them that are in no folder.
+	Limit, Files int
+	// Tombstones asks for all of them. Otherwise long runs of them are left out.
+	Tombstones bool `msg:",omitempty"`
+}
+
+// Passes returns the folder whose further entries an answer leaves out after this one, or "". One live file shows a folder.
+func (l *List) Passes(e *record.Entry) string {
+	if !e.Record.Live {
+		return ""
+	}
+	return record.Folder(e.Key.Name, l.Prefix, l.Delimiter)
+}
+
+// ListReply says what the entries in the answer to a List cover.
+type ListReply struct {
+	Routes []ScanVerdict // in the order of the request. Entries count only for routes whose Status is OK.
+	Next   string        `msg:",omitempty"` // with More: the first name that the answer does not cover
+	Hid    bool          `msg:",omitempty"` // tombstones may have been left out
+}

@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple Held Reach BucketUsage Claim
+
+// Measure asks a server what it holds of some buckets. The reply has a Held for each that it can speak for.
+type Measure struct{ Buckets []record.BucketID }
+
+// Held is one server's part of a bucket.
+type Held struct {
+	Bucket record.BucketID
+	// Files and Bytes count its live records, which come from this Share of the bucket's hashes.
+	Files, Bytes int64
+	Share        float64
+	Routes       []Reach
+	Parts        int64 // of multipart uploads and files
+}
+
+// Claim tells a server of the room that one write holds in a bucket. One for no room releases the claim with its ID.
+// The reply has the sum of the bucket's other claims in Claimed.
+type Claim struct {
+	Bucket                record.BucketID
+	ID                    uint64 // random
+	Files, Bytes, Records int64
+}
+
+// Reach says that a server owns a window of a route, and has every record from before it.
+type Reach struct {
+	Route  config.RouteID
+	Window record.WindowNum
+}
+
+// Tally asks a server to measure buckets across their owners, in order of name. The reply has their Usage,
+// and More unless it reaches the last bucket.
+type Tally struct {
+	From  string
+	Limit int
+}
+
+// BucketUsage is what a bucket holds.
+type BucketUsage struct {
+	Name         string
+	Files, Bytes int64
+	Quota        config.Quota
+	Certainty    Certainty
+}
+
+// Certainty says how far a BucketUsage can be trusted.
+type Certainty uint8
+
+// The certainties.
+const (
+	Unknown   Certainty = iota // no owner answered
+	Estimated                  // some did not, or a handover is under way
+	Counted
+)
+
+// String is the word that users see.
+func (c Certainty) String() string {
+	return [...]string{"unknown", "estimated", "counted"}[min(c, Counted)]
+}

@@ -1,0 +1,152 @@
+// Package wire defines the messages that servers and control members exchange, and the network that carries them.
+//
+// A message is immutable once sent, and so is all that it points to: a local call and a slow third copy share it.
+package wire
+
+import (
+	"errors"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:134217728 maps:64"
+//msgp:ignore Handler Network
+//msgp:vartuple Sender
+//msgp:replace pace.Strain with:uint8
+
+// Handler answers a request. It runs as a task of its own and may block.
+type Handler func(*Request) *Reply
+
+// Network carries requests. It may lose, delay, reorder and repeat them.
+type Network interface {
+	// Send never blocks. It calls done exactly once, within the timeout, perhaps before it returns. done must not block.
+	// After an error the request may still take effect.
+	Send(address string, req *Request, timeout time.Duration, done func(*Reply, error))
+}
+
+// ErrTimeout is the error of a request that got no answer in time.
+var ErrTimeout = errors.New("no answer in time")
+
+// Call sends a request and waits for its answer.
+func Call(rt env.Runtime, net Network, address string, req *Request, timeout time.Duration) (reply *Reply, err error) {
+	answered := rt.NewSignal()
+	net.Send(address, req, timeout, func(r *Reply, e error) {
+		reply, err = r, e
+		answered.Notify()
+	})
+	answered.Wait(env.Forever)
+	return reply, err
+}
+
+// Sender says who sent a message and how far it has come. Control members and operators leave it zero.
+type Sender struct {
+	Server config.ServerID
+	Boot   config.Version
+	Config config.Version
+	Log    record.Position
+	Strain pace.Strain
+}
+
+// Request has exactly one of its pointers set.
+type Request struct {
+	From Sender          `msg:"f"`
+	To   config.ServerID `msg:"t"` // a server refuses what was meant for another; 0 for any
+
+	// To a server.
+	Query    *Query    `msg:"q,omitempty"`
+	Commit   *Commit   `msg:"c,omitempty"`
+	List     *List     `msg:"l,omitempty"`
+	Stage    *Stage    `msg:"s,omitempty"`
+	Hold     *Hold     `msg:",omitempty"`
+	Withdraw *Withdraw `msg:",omitempty"`
+	Release  *Release  `msg:",omitempty"`
+	Fetch    *Fetch    `msg:"g,omitempty"`
+	Scan     *Scan     `msg:",omitempty"`
+	Collect  *Collect  `msg:",omitempty"`
+	Ping     *Ping     `msg:",omitempty"`
+	Locate   *Locate   `msg:",omitempty"`
+	Measure  *Measure  `msg:",omitempty"`
+	Tally    *Tally    `msg:",omitempty"`
+	Claim    *Claim    `msg:",omitempty"`
+	Cover    *Cover    `msg:",omitempty"`
+	AskTime  *AskTime  `msg:",omitempty"`
+
+	// To a server or a control member.
+	Watch   *Watch   `msg:",omitempty"`
+	Witness *Witness `msg:",omitempty"`
+
+	// To the controller.
+	Register *Register     `msg:",omitempty"`
+	Report   *Report       `msg:",omitempty"`
+	Bucket   *BucketChange `msg:",omitempty"`
+	Latest   *Latest       `msg:",omitempty"`
+	Admin    *Admin        `msg:",omitempty"`
+
+	// Payload travels beside the message, uncopied.
+	Payload []byte `msg:"-"`
+}
+
+// Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
+func (r *Request) Bulk() bool {
+	return r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
+}
+
+// Status is how a request, or one route of a scan, was taken.
+type Status uint8
+
+// The statuses.
+const (
+	OK           Status = iota
+	Redirect            // the window is below the owner's fence
+	BelowMark           // the request began under a floor below the owner's mark
+	BelowPromise        // the commit is below a promise
+	NoRoute             // the route has been deleted
+	NotReady            // ask again: the server is behind on the config, has not pulled since it booted, or is busy
+	Absent              // no such chunk or bucket
+	Exists              // the bucket exists
+	Full                // the disk is full
+	NotLeader           // this control member is not the controller
+	Conflict            // the config has changed in a way that voids the request
+	Failed              // see Problem
+)
+
+// Reply answers a Request. Only the fields that the request names are set.
+type Reply struct {
+	From    Sender `msg:"f"`
+	Status  Status `msg:"s,omitempty"`
+	Problem string `msg:",omitempty"`
+	// Controller comes with NotLeader: where the controller is thought to be, if that is known.
+	Controller string `msg:",omitempty"`
+
+	Fence    record.WindowNum `msg:",omitempty"`  // with Redirect
+	Since    config.Version   `msg:"v,omitempty"` // the sender counts for the route's windows fixed after this
+	Entries  []record.Entry   `msg:"e,omitempty"`
+	Proposed uint64           `msg:"p,omitempty"` // see Intent
+	NoRoom   bool             `msg:",omitempty"`  // the sender's disk takes no new files
+	More     bool             `msg:",omitempty"`
+	Tag      record.WindowNum `msg:"t,omitempty"`
+	Missing  uint32           `msg:",omitempty"`
+	Version  config.Version   `msg:",omitempty"`
+	Changed  record.Seq       `msg:",omitempty"`
+
+	Scan    *ScanReply    `msg:",omitempty"`
+	List    *ListReply    `msg:",omitempty"`
+	Watch   *WatchReply   `msg:",omitempty"`
+	Witness *Sender       `msg:",omitempty"`
+	Report  *ReportReply  `msg:",omitempty"`
+	Locate  *LocateReply  `msg:",omitempty"`
+	Held    []Held        `msg:",omitempty"`
+	Usage   []BucketUsage `msg:",omitempty"`
+	Claimed *Claim        `msg:",omitempty"`
+	Cover   *CoverReply   `msg:",omitempty"`
+	Time    *ClusterTime  `msg:",omitempty"` // answers AskTime, Report and Latest
+
+	Payload []byte `msg:"-"`
+}
+
+// Fail returns the reply that reports err.
+func Fail(err error) *Reply { return &Reply{Status: Failed, Problem: err.Error()} }

@@ -1,0 +1,147 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
+)
+
+// Completion is a request to make a file of an upload's parts.
+type Completion struct {
+	Bucket string
+	record.Upload
+	// ETag is the file's, and is not empty. Completions with the same ETag are attempts at one thing.
+	ETag string
+	// Assemble is given the upload's headers and the latest part of each number. It picks the file's parts, in order
+	// of number, and describes the file. It may be called several times.
+	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
+	// If, Call and Abandoned are as in a Write.
+	Call      string
+	If        func(present *record.Record) error
+	Abandoned func() bool
+}
+
+// errCompleted fails the write of a file that another attempt has written.
+var errCompleted = errors.New("the file has been written")
+
+// Complete claims the upload, writes the file and ends the upload. It moves no bytes, and returns the file's record.
+// It may be repeated, for as long as the upload has not ended or the file has not been replaced.
+func (c *Coordinator) Complete(req Completion) (record.Record, error) {
+	m, _, err := c.findUpload(req.Bucket, req.Upload)
+	var file record.Record
+	if err == nil {
+		file, err = m.complete(&req)
+	}
+	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, errCompleted) || errors.Is(err, ErrIndeterminate) {
+		return file, err
+	}
+	if file, err = m.read(m.File); err != nil {
+		return record.Record{}, err
+	} else if !file.Manifest.Of(m.ID) || file.Meta.ETag != req.ETag {
+		return record.Record{}, ErrNoSuchUpload
+	}
+	return file, nil
+}
+
+// claim is a Complete's hold on an upload, which no Abort can then win.
+type claim struct {
+	origin record.Version
+	// alone is set if the upload was open. Until the claim is taken over, no other attempt can write the file.
+	alone   bool
+	headers []record.Header
+	file    record.Record
+}
+
+func (m *multipart) complete(req *Completion) (record.Record, error) {
+	held, err := m.claim(req)
+	if err != nil {
+		return record.Record{}, err
+	}
+	w := m.op(m.File).writer(Write{Abandoned: req.Abandoned, Call: req.Call, If: func(present *record.Record) error {
+		if present.Manifest.Of(m.ID) {
+			return errCompleted
+		}
+		if req.If != nil {
+			if err := req.If(present); err != nil {
+				return err
+			}
+		}
+		// A round calls this after it has left its promise. So whoever ends the upload and then reads the file
+		// either made this check fail, or meets the promise and settles the round. Tidy rests on that.
+		_, err := m.state()
+		return err
+	}})
+	w.value = held.file
+	_, err = w.conclude()
+	switch {
+	case errors.Is(err, ErrIndeterminate):
+	case err == nil, errors.Is(err, errCompleted):
+		// The file is stored whether or not this succeeds. An upload that is left claimed expires like any other.
+		_, _ = m.op(m.Name()).writer(Write{}).write()
+		m.tidySoon()
+	case held.alone:
+		// If this fails, the upload stays claimed, and can still be completed or aborted.
+		_, _ = m.swap(held.origin, bodiless(record.Meta{Headers: held.headers}))
+	}
+	return w.value, err
+}
+
+func (m *multipart) claim(req *Completion) (*claim, error) {
+	for o := m.op(m.Name()); !o.expired(); {
+		stored, state, err := m.parts(1, math.MaxUint16)
+		if err != nil {
+			return nil, err
+		} else if claimed(&state) && state.Meta.ETag != req.ETag {
+			return nil, ErrNoSuchUpload
+		}
+		held := &claim{alone: !claimed(&state), headers: state.Meta.Headers}
+		held.file = record.Record{Live: true, Manifest: &record.Manifest{Upload: m.ID}}
+		if held.file.Manifest.Parts, held.file.Meta, err = req.Assemble(held.headers, stored); err != nil {
+			return nil, err
+		}
+		for _, p := range held.file.Manifest.Parts {
+			held.file.Size += p.Blob.Size
+		}
+		w := bodiless(record.Meta{ETag: req.ETag, Headers: held.headers})
+		w.Abandoned = req.Abandoned
+		if held.origin, err = m.swap(state.Origin, w); !errors.Is(err, errChanged) {
+			return held, err
+		}
+	}
+	return nil, fmt.Errorf("%w: %s", ErrUnavailable, errChanged.Error())
+}
+
+const (
+	// claimWait is how long an Abort waits for a Complete that is under way.
+	claimWait = 5 * time.Second
+	claimPoll = 20 * time.Millisecond
+)
+
+// Abort ends an upload. If it returns nil, no file was or will be made of the upload.
+func (c *Coordinator) Abort(bucket string, u record.Upload) error {
+	m, state, err := c.findUpload(bucket, u)
+	for began := c.Runtime.Elapsed(); err == nil; state, err = m.state() {
+		waited := c.Runtime.Elapsed() - began
+		if waited > patience {
+			return fmt.Errorf("%w: %s", ErrUnavailable, errChanged.Error())
+		}
+		if claimed(&state) && waited < claimWait {
+			env.Sleep(c.Runtime, max(claimPoll, waited/4))
+			continue
+		}
+		if _, err := m.swap(state.Origin, Write{}); errors.Is(err, errChanged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if m.tidySoon(); claimed(&state) {
+			return fmt.Errorf("%w: the upload has ended, but a stalled Complete may have written its file", ErrIndeterminate)
+		}
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// patience is how long a request goes on without progress before it fails.
+	patience = 20 * time.Second
+	// configWait is how long to wait for a config that some other process is known to have.
+	configWait = time.Second
+	maxBackOff = time.Second
+)
+
+// Options are the parts of a booted server that a Coordinator needs.
+type Options struct {
+	Runtime env.Runtime
+	Feed    *feed.Feed
+	Peers   *peers.Peers
+	Control *wire.ControlPlane
+	// Now returns the cluster time. It dates files, and no other answer depends on it.
+	Now func() time.Time
+	// CatchUp waits for a config version that the controller has named.
+	CatchUp func(config.Version, time.Duration) (*config.Config, bool)
+	// CacheBytes bounds the cache of files' bytes. Zero is none.
+	CacheBytes uint64
+}
+
+// Coordinator runs requests. Its methods block, and are safe for concurrent use.
+type Coordinator struct {
+	Options
+	access *config.Key // nil unless As has confined it
+	// As copies a Coordinator, so all state is behind pointers.
+	recency *recency
+	meters  *meters
+	tidying *atomic.Int32
+	heldUp  *atomic.Int32 // uploads that are waiting for a chunk to be staged
+	cache   *chunkCache
+}
+
+// New returns a Coordinator.
+func New(o Options) *Coordinator {
+	c := &Coordinator{Options: o, tidying: new(atomic.Int32), recency: new(recency), meters: new(meters)}
+	c.cache, c.heldUp = newChunkCache(o.CacheBytes), new(atomic.Int32)
+	return c
+}
+
+// Config returns this server's copy of the config.
+func (c *Coordinator) Config() *config.Config { return c.Feed.Current() }
+
+// These end a phase of a request. None reaches the caller.
+var (
+	errAgain        = errors.New("query again")
+	errBelowMark    = errors.New("the floor has risen")
+	errRouteGone    = errors.New("the route has been split or deleted")
+	errBelowPromise = errors.New("a higher ballot is under way")
+)
+
+// op is one request's place in the config. Each pass of the request starts with route, and keeps what that chose:
+// answers are only ever weighed against the windows that were known when they were asked for.
+type op struct {
+	*Coordinator
+	bucket   string // empty if the request names its bucket by id
+	key      record.Key
+	only     config.RouteID // if set, the request is for this route rather than for the key's
+	deadline time.Duration
+
+	config *config.Config
+	chain  *config.Route
+	window *config.Window
+	opened record.WindowNum // the latest window known to have opened
+	floor  record.WindowNum
+	// pinned is set once a record may have been sent. The floor then stays the one under which its version was chosen.
+	pinned bool
+	// closing lets the request run under a closed window.
+	closing bool
+
+	counter  uint64 // the highest seen
+	setbacks int
+}
+
+func (c *Coordinator) newOp(bucket string, key record.Key) *op {
+	o := &op{Coordinator: c, bucket: bucket, key: key}
+	o.progressed()
+	return o
+}
+
+func (o *op) progressed() { o.deadline = o.Runtime.Elapsed() + patience }
+
+func (o *op) expired() bool { return o.Runtime.Elapsed() >= o.deadline }
+
+func (o *op) under() wire.Under {
+	u := wire.NewUnder(o.chain, o.window)
+	u.Floor = o.floor
+	return u
+}
+
+// holders returns the servers that may have a key's bytes: the owners of every window back to the floor.
+func (o *op) holders() []config.ServerID { return config.OwnersOf(o.chain.Windows) }
+
+// route picks the window to run under, by this server's clock or by what it has been told.
+func (o *op) route() error {
+	for {
+		if err := o.findChain(); err != nil {
+			return err
+		}
+		o.window = o.chain.Current(o.Peers.Now(), o.opened)
+		for o.window.Closed && o.window != o.chain.Last() {
+			o.window = o.chain.Window(o.window.Num + 1)
+		}
+		o.opened = max(o.opened, o.window.Num)
+		if !o.pinned {
+			o.floor = o.chain.Floor()
+		}
+		if !o.window.Closed || o.closing || o.outlastClosing() {
+			return nil
+		}
+		if o.expired() {
+			return fmt.Errorf("%w: the bucket is being deleted", ErrUnavailable)
+		}
+		o.Feed.Await(o.config.Version+1, configWait)
+	}
+}
+
+func (o *op) findChain() (err error) {
+	o.config = o.Feed.Current()
+	if o.bucket != "" {
+		var b *config.Bucket
+		if o.config, b, err = o.findBucket(o.bucket); err != nil {
+			return err
+		}
+		if b.ID != o.key.Bucket {
+			if o.pinned {
+				return fmt.Errorf("%w: the bucket was deleted and created again", ErrUnavailable)
+			}
+			o.key.Bucket, o.opened = b.ID, 0
+		}
+	} else if err := o.denial(o.config, o.config.Bucket(o.key.Bucket)); err != nil {
+		return err
+	}
+	if o.only != 0 {
+		if o.chain = o.config.Route(o.only); o.chain == nil {
+			return errRouteGone
+		}
+	} else if o.chain = o.config.RouteOf(o.key); o.chain == nil {
+		return ErrNoSuchBucket
+	}
+	return nil
+}
+
+// run repeats pass, each time under the newest config, until it has an outcome or the request is out of patience.
+func (o *op) run(pass func() error) error {
+	for {
+		if err := o.route(); err != nil {
+			return err
+		}
+		began := o.Runtime.Elapsed()
+		err := pass()
+		switch {
+		case errors.Is(err, errBelowMark):
+			if o.pinned && o.Feed.Current().Route(o.chain.ID) == o.chain {
+				return err // neither the floor nor the servers to ask will change
+			}
+		case errors.Is(err, errBelowPromise), errors.Is(err, peers.ErrNoHolder):
+			o.backOff(o.Runtime.Elapsed() - began)
+		case !errors.Is(err, errAgain):
+			return err
+		}
+		if o.expired() {
+			return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+	}
+}
+
+// backOff waits for a random and growing time, so that rival rounds do not keep displacing each other.
+// A round wins only if it is left alone for as long as it takes, so the unit is the time that the lost pass took.
+func (o *op) backOff(took time.Duration) {
+	o.setbacks = min(o.setbacks+1, 7)
+	limit := min(max(took, time.Millisecond)<<o.setbacks, maxBackOff)
+	env.Sleep(o.Runtime, time.Duration(o.Runtime.Uint64()%uint64(limit)))
+}

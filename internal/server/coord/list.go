@@ -1,0 +1,134 @@
+package coord
+
+import (
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+// Selection is the files with a prefix, from a name on. With a delimiter, a page has only its first file of each folder.
+type Selection struct {
+	Prefix, Delimiter, From string
+	Limit                   int
+	// Abandoned, when set, reports whether the client has stopped waiting.
+	Abandoned func() bool
+}
+
+// List returns a page of Limit files, or fewer if it is the last. Each is as a read would have returned it.
+func (c *Coordinator) List(bucket string, s Selection) (Page, error) {
+	return c.newOp(bucket, record.Key{}).list(s)
+}
+
+// lister fills one page, in as many surveys as that takes. Its From moves on as it goes.
+type lister struct {
+	*op
+	Selection
+	page   Page
+	routes map[config.RouteID]*op
+
+	// askAll is set once an owner has hidden tombstones. The next surveys will then need every owner too.
+	askAll bool
+	// misses counts the surveys in a row that needed an owner who did not answer. After each, as many ask for every tombstone.
+	misses, plainLeft int
+}
+
+func (o *op) list(s Selection) (Page, error) {
+	l := lister{op: o, Selection: s, routes: map[config.RouteID]*op{}}
+	for !l.page.Last && len(l.page.Files) < l.Limit {
+		var s *survey
+		err := o.run(func() (err error) {
+			s, err = l.survey()
+			return err
+		})
+		if err == nil && l.accept(s) {
+			err = l.collect(s)
+		}
+		if err != nil {
+			return Page{}, err
+		}
+		o.progressed()
+	}
+	l.page.Next = l.From
+	return l.page, nil
+}
+
+func (l *lister) abandoned() bool { return l.Abandoned != nil && l.Abandoned() }
+
+// accept reports whether a survey can be used, and chooses how the next will ask.
+func (l *lister) accept(s *survey) bool {
+	switch {
+	case l.plainLeft > 0:
+		l.plainLeft--
+	case s.lacksAnOwner():
+		l.misses++
+		l.askAll, l.plainLeft = true, l.misses
+		return false
+	default:
+		l.askAll, l.misses = s.hid(), 0
+	}
+	return true
+}
+
+// collect adds a survey's files to the page. It stops at the first name that some answer did not reach,
+// since that server might hold a higher version of it, or a tombstone.
+func (l *lister) collect(s *survey) error {
+	next, last := s.reach()
+	for c := range s.candidates() {
+		if c.Name < l.From {
+			continue // its folder has been shown
+		}
+		if !last && c.Name >= next {
+			break
+		}
+		if len(l.page.Files) == l.Limit {
+			next, last = c.Name, false
+			break
+		}
+		if err := l.confirm(&c); err != nil {
+			return err
+		}
+		if c.Record.Live {
+			l.page.Files = append(l.page.Files, c.Listed)
+			if folder := record.Folder(c.Name, l.Prefix, l.Delimiter); folder != "" {
+				l.From = record.PastFolder(folder)
+			}
+		} else if c.lastHeard {
+			// That server took this file to be live, so no quorum has been heard about the names after it.
+			next, last = record.Key{Name: c.Name}.Next().Name, false
+		}
+	}
+	l.From, l.page.Last = max(l.From, next), last
+	return nil
+}
+
+func (l *lister) confirm(c *candidate) (err error) {
+	if c.confirmed {
+		return nil
+	}
+	if l.abandoned() {
+		return ErrAbandoned
+	}
+	r := reader{op: l.newOp("", record.Key{Bucket: l.key.Bucket, Name: c.Name})}
+	r.closing = l.closing
+	c.Record, err = r.resolve()
+	c.Record.Inline = nil
+	return err
+}
+
+// each yields the live records that have a prefix, in order from a name on, each as a read would have returned it.
+func (o *op) each(prefix, from string, pageSize int, yield func(Listed) bool) error {
+	for {
+		page, err := o.list(Selection{Prefix: prefix, From: from, Limit: pageSize})
+		if err != nil {
+			return err
+		}
+		for _, f := range page.Files {
+			if !yield(f) {
+				return nil
+			}
+		}
+		if page.Last {
+			return nil
+		}
+		from = page.Next
+	}
+}

@@ -1,0 +1,215 @@
+package coord
+
+import (
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// firstTimeout doubles with each call to a server in one phase, so a slow server is heard in the end.
+	firstTimeout = time.Second
+	// reconsider is how often a phase that is held up asks its failed servers again, or gives way to a newer config.
+	reconsider = 50 * time.Millisecond
+	// outvoteWait is how long a commit that one owner has refused waits for the other two to take it.
+	outvoteWait = 250 * time.Millisecond
+	// firstRest doubles with each chunk that a server turns away. Sending a chunk costs both ends nearly as much as storing
+	// it, so prompt repeats would keep a busy cluster busy.
+	firstRest = 200 * time.Millisecond
+)
+
+// verdict is what a phase makes of an answer of status OK.
+type verdict uint8
+
+const (
+	needMore  verdict = iota // it counts, but is not yet enough
+	useless                  // ask this server again later
+	wouldLike                // enough to go on, though the rest are worth a short wait
+	enough
+)
+
+// phase sends one kind of request to several servers until their answers are enough.
+// Calls that are still out when it ends run on: the third copy of a write is never cancelled.
+type phase struct {
+	op      *op
+	request func(rank int) wire.Request
+	box     *env.Mailbox[peers.Answer]
+	calls   []call
+	// abort, when set, ends a phase that is held up, so that the request queries again.
+	abort func() bool
+}
+
+type call struct {
+	server  config.ServerID
+	tries   int
+	waiting bool
+	heard   bool
+	status  wire.Status // of its last answer
+	// rest is how long to leave the server alone if it refuses the last call, and restUntil is when that is over.
+	rest, restUntil time.Duration
+}
+
+// start asks the first eager servers.
+func (o *op) start(servers []config.ServerID, eager int, request func(rank int) wire.Request) *phase {
+	p := &phase{op: o, request: request, box: env.NewMailbox[peers.Answer](o.Runtime), calls: make([]call, len(servers))}
+	for i, id := range servers {
+		if p.calls[i].server = id; i < eager {
+			p.ask(i)
+		}
+	}
+	return p
+}
+
+// broadcast starts a phase that sends one request to all the window's owners.
+func (o *op) broadcast(req wire.Request) *phase {
+	return o.start(o.window.Owners[:], len(o.window.Owners), func(int) wire.Request { return req })
+}
+
+// tell sends a request that may be lost, and waits for no answer.
+func (o *op) tell(servers []config.ServerID, req wire.Request) {
+	o.start(servers, len(servers), func(int) wire.Request { return req })
+}
+
+func (p *phase) ask(i int) {
+	c, req := &p.calls[i], p.request(i)
+	timeout := firstTimeout << min(c.tries, 4)
+	if req.Stage != nil {
+		c.rest = firstRest << min(c.tries, 3)
+	}
+	c.tries++
+	c.waiting = true
+	p.op.Peers.Post(p.box, c.server, req, timeout)
+}
+
+// askIdle asks those that have not been heard, are neither being waited for nor resting, and have been asked at most tries times.
+func (p *phase) askIdle(tries int) {
+	for i, c := range p.calls {
+		if !c.waiting && !c.heard && c.tries <= tries && p.op.Runtime.Elapsed() >= c.restUntil {
+			p.ask(i)
+		}
+	}
+}
+
+func (p *phase) count(match func(call) bool) (n int) {
+	for _, c := range p.calls {
+		if match(c) {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *phase) waiting() int { return p.count(func(c call) bool { return c.waiting }) }
+
+func (p *phase) answered(s wire.Status) int {
+	return p.count(func(c call) bool { return c.status == s })
+}
+
+func (p *phase) callTo(id config.ServerID) *call {
+	i := 0
+	for p.calls[i].server != id {
+		i++
+	}
+	return &p.calls[i]
+}
+
+// wait hands each good answer to take, each server's at most once unless take found it useless.
+func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
+	o := p.op
+	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
+	defer func() { o.Peers.Pacer.Observe(o.Runtime.Elapsed() - began) }()
+	hedge := o.Peers.QueryHedge()
+	wake := began + hedge
+	for hedged := false; ; {
+		a, ok := p.box.Take(wake - o.Runtime.Elapsed())
+		if !ok {
+			switch {
+			case satisfied:
+				return nil
+			case p.answered(wire.BelowPromise) > 0 && (p.waiting() == 0 || o.Runtime.Elapsed()-began >= outvoteWait):
+				return errBelowPromise // the other two could have made up a quorum, but not promptly
+			case hedged && p.answered(wire.BelowMark) > 0:
+				return errBelowMark
+			case o.expired():
+				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
+			case hedged && (o.outdated() || p.abort != nil && p.abort()):
+				return errAgain
+			}
+			p.askIdle(1 << 30)
+			hedged, wake = true, o.Runtime.Elapsed()+reconsider
+			continue
+		}
+		c := p.callTo(a.From)
+		if c.waiting, c.status = false, wire.Failed; a.Err == nil {
+			c.status, c.restUntil = a.Reply.Status, o.Runtime.Elapsed()+c.rest
+		}
+		v := useless
+		if err := a.Problem(); err == nil {
+			v = take(a.From, a.Reply)
+		} else if problem = err; a.Err == nil {
+			if err := o.refused(a.Reply); err != nil {
+				return err
+			}
+		}
+		if c.heard = v != useless; v != needMore && v != enough {
+			p.askIdle(0)
+		}
+		if v == wouldLike && !satisfied {
+			satisfied, wake = true, o.Runtime.Elapsed()+hedge
+		}
+		switch {
+		case v == enough, satisfied && p.waiting() == 0:
+			return nil
+		case p.answered(wire.Full) >= config.Quorum:
+			return ErrFull
+		case p.answered(wire.BelowPromise) >= config.Quorum:
+			return errBelowPromise
+		case p.answered(wire.BelowMark) >= config.Quorum:
+			return errBelowMark
+		}
+	}
+}
+
+// outdated reports whether a new pass would ask other servers.
+func (o *op) outdated() bool {
+	now := o.Feed.Current().Route(o.chain.ID)
+	return now == nil || now.Settled != o.chain.Settled || now.Current(o.Peers.Now(), o.window.Num).Num != o.window.Num
+}
+
+// refused returns the error with which a refusal ends the pass, or nil if other servers may still make up a quorum.
+func (o *op) refused(r *wire.Reply) error {
+	if r.Status != wire.Redirect && r.Status != wire.BelowMark && r.Status != wire.NoRoute {
+		return nil
+	}
+	if w := o.chain.Window(r.Fence); w != nil {
+		o.Peers.Opened(w)
+	} else if _, ok := o.Feed.Await(r.From.Config, configWait); !ok {
+		return nil
+	}
+	if r.Status == wire.BelowMark {
+		if o.pinned {
+			return nil // it cannot start again, and the other owners' marks may still be low
+		}
+		return errBelowMark
+	}
+	o.opened = max(o.opened, r.Fence)
+	return errAgain
+}
+
+// quorum waits for two good answers.
+func (p *phase) quorum(good func(config.ServerID, *wire.Reply) bool) error {
+	n := 0
+	return p.wait(func(id config.ServerID, r *wire.Reply) verdict {
+		if !good(id, r) {
+			return useless
+		}
+		if n++; n < config.Quorum {
+			return needMore
+		}
+		return enough
+	})
+}

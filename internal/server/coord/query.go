@@ -1,0 +1,146 @@
+package coord
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// tally weighs the entries that servers have shown for one key.
+type tally struct {
+	winner  record.Record
+	promise record.Version
+	holders []config.Voter // those that showed the winner
+	// proposed is the highest counter that the owners have heard other writes announce.
+	proposed uint64
+}
+
+// counter returns what a new version must count past. A file from format 1 has a date that is not its counter.
+func (t *tally) counter() uint64 {
+	return max(t.winner.Version.Counter, uint64(max(t.winner.Meta.Modified, 0)), t.promise.Counter, t.proposed)
+}
+
+func (t *tally) add(voter config.Voter, e *record.Entry) {
+	t.promise = t.promise.Max(e.Promise)
+	switch order := e.Record.Version.Compare(t.winner.Version); {
+	case order > 0:
+		t.winner, t.holders = e.Record, append(t.holders[:0], voter)
+	case order == 0:
+		if t.holders = append(t.holders, voter); t.winner.LacksInline() {
+			t.winner = e.Record
+		}
+	}
+}
+
+// contested reports whether a round may be about to replace the winner.
+func (t *tally) contested() bool { return t.promise.Above(t.winner.Version) }
+
+// confirmed reports whether the winner may be returned as it stands (rule 4).
+func (t *tally) confirmed(w *config.Window) bool {
+	return !t.contested() && w.Votes(t.holders) >= config.Quorum
+}
+
+// consult is rule 2: it hears from two owners of every window from the settled one to the request's own.
+// It asks the fewest and quickest servers that could do, and the rest when one of those is slow or no use.
+// Once that much has been heard, done says whether it is enough.
+func (o *op) consult(request func(spare, best bool) wire.Request, take func(config.Voter, *wire.Reply), done func() verdict) error {
+	windows := o.chain.Consulted(o.window.Num)
+	servers := config.OwnersOf(windows)
+	o.Peers.Rank(servers)
+	eager := o.bringForward(servers, windows)
+
+	voters := make([]config.Voter, 0, len(servers))
+	p := o.start(servers, eager, func(rank int) wire.Request { return request(rank >= eager, rank == 0) })
+	return p.wait(func(id config.ServerID, r *wire.Reply) verdict {
+		// A server's own word says for which windows it counts: our config may predate its restart (rule 8).
+		voter, owned, counted := config.Voter{Server: id, Since: r.Since}, 0, 0
+		for i := range windows {
+			if windows[i].Owners.Has(id) {
+				owned++
+			}
+			if windows[i].Counts(id, r.Since) {
+				counted++
+			}
+		}
+		if counted == 0 {
+			return useless
+		}
+		voters = append(slices.DeleteFunc(voters, func(v config.Voter) bool { return v.Server == id }), voter)
+		take(voter, r)
+		v := needMore
+		if config.Covered(windows, voters) {
+			v = done()
+		}
+		if v == needMore && (counted < owned || r.NoRoom) {
+			return useless // it may be vouched for, or find room
+		}
+		return v
+	})
+}
+
+// bringForward moves to the front the first servers that between them cover the windows, and returns their number.
+func (o *op) bringForward(servers []config.ServerID, windows []config.Window) int {
+	chosen := make([]config.Voter, 0, len(servers))
+	for i, id := range servers {
+		voter := config.Voter{Server: id, Since: o.config.Since(o.chain, id)}
+		if slices.ContainsFunc(windows, func(w config.Window) bool { return w.Counts(id, voter.Since) && w.Votes(chosen) < w.Quorum() }) {
+			copy(servers[len(chosen)+1:i+1], servers[len(chosen):i])
+			servers[len(chosen)] = id
+			chosen = append(chosen, voter)
+		}
+	}
+	if !config.Covered(windows, chosen) {
+		return len(servers)
+	}
+	return len(chosen)
+}
+
+// inline says who is asked for an inline body.
+type inline uint8
+
+const (
+	fromNobody inline = iota
+	fromBest          // and from the spare servers, in case the best is the slow one
+	fromAll
+)
+
+// question is what a pass wants from its query.
+type question struct {
+	inline  inline
+	intent  wire.Intent
+	version record.Version
+	// confirm asks the third owner before settling for a winner that would have to be written back.
+	confirm bool
+	// room fails the query with ErrFull unless two owners can take a new file.
+	room bool
+}
+
+func (o *op) query(q question) (*tally, error) {
+	under, key, window := o.under(), o.key, o.window
+	t := &tally{holders: make([]config.Voter, 0, 3)}
+	var room roomTally
+	err := o.consult(func(spare, best bool) wire.Request {
+		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
+		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version}}
+	}, func(voter config.Voter, r *wire.Reply) {
+		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
+		t.add(voter, &r.Entries[0])
+		t.proposed = max(t.proposed, r.Proposed)
+		room.add(window, voter.Server, !r.NoRoom)
+	}, func() verdict {
+		switch {
+		case q.room && room.inDoubt():
+			return needMore // a write that only one owner took would have no clear outcome
+		case q.confirm && !t.confirmed(window):
+			return wouldLike
+		}
+		return enough
+	})
+	if err == nil && q.room && room.lacking() {
+		err = ErrFull
+	}
+	o.counter = max(o.counter, t.counter())
+	return t, err
+}

@@ -1,0 +1,288 @@
+package coord
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// All servers together may admit one part in slack of a quota without asking anyone.
+	slack      = 100
+	quotaGrace = 20 * time.Millisecond
+	// splitGrace is longer, since a split bucket's count needs every owner, and each may first wait for a sync or two.
+	splitGrace = 100 * time.Millisecond
+	// doubtFor is how long a write whose fate depends on which owner is right waits for them to agree.
+	doubtFor  = 2 * time.Second
+	maxMeters = 1 << 17
+
+	// A record takes space however small its file or part is. So a quota of bytes allows one record
+	// for each bytesPerRecord of them, and at least leastRecords.
+	bytesPerRecord = 256
+	leastRecords   = 100
+)
+
+// growth is what a write adds to a bucket, or the room for that. Files and parts both count as records.
+type growth struct{ files, bytes, records int64 }
+
+func (g growth) within(room growth) bool {
+	return g.files <= max(room.files, 0) && g.bytes <= max(room.bytes, 0) && g.records <= max(room.records, 0)
+}
+
+func (g growth) plus(o growth) growth {
+	return growth{g.files + o.files, g.bytes + o.bytes, g.records + o.records}
+}
+
+func (g growth) minus(o growth) growth {
+	return growth{g.files - o.files, g.bytes - o.bytes, g.records - o.records}
+}
+
+func limitOf(q config.Quota) growth {
+	const none = math.MaxInt64 / 2
+	bytes := cmp.Or(q.Bytes, none)
+	return growth{cmp.Or(q.Files, none), bytes, max(bytes/bytesPerRecord, leastRecords)}
+}
+
+// meters holds nothing that cannot be measured, or claimed, again.
+type meters struct {
+	claims claimTable
+
+	mu  sync.Mutex
+	all map[record.BucketID]*meter
+}
+
+func (m *meters) of(b *config.Bucket) *meter {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	found := m.all[b.ID]
+	if found == nil || found.quota != b.Quota {
+		if m.all == nil || len(m.all) == maxMeters {
+			m.all = map[record.BucketID]*meter{}
+		}
+		found = &meter{quota: b.Quota}
+		m.all[b.ID] = found
+	}
+	return found
+}
+
+// meter is this server's account of one bucket under one quota.
+type meter struct {
+	quota   config.Quota
+	measure relay[measurement]
+
+	mu sync.Mutex
+	// allowance is what this server may admit without a claim or a count. It is part of lastRoom.
+	allowance, lastRoom growth
+	// Running totals of the writes that the allowance has admitted. Any that had not ended when a measurement began
+	// may be missing from it.
+	spent, ended growth
+}
+
+type measurement struct {
+	usage
+	ended   growth
+	servers int64
+}
+
+func (m *meter) room(seen measurement) growth {
+	return limitOf(m.quota).minus(growth{seen.Files, seen.Bytes, seen.Files + seen.parts})
+}
+
+// spend admits a write out of the allowance.
+func (m *meter) spend(g growth) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	ok := g.within(m.allowance)
+	if ok {
+		m.allowance, m.spent = m.allowance.minus(g), m.spent.plus(g)
+	}
+	return ok
+}
+
+func (m *meter) end(g growth) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ended = m.ended.plus(g)
+}
+
+func (m *meter) allows(g growth) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return g.within(m.allowance)
+}
+
+func (m *meter) likelyFits(g growth) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return g.within(m.lastRoom)
+}
+
+// admit decides on a write that has made its claim, by a measurement that began after that.
+// It makes this server's part of the room that is left its allowance.
+func (m *meter) admit(g, rivals growth, seen measurement) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	uncounted := m.spent.minus(seen.ended)
+	room := m.room(seen).minus(seen.doubt).minus(rivals)
+	ok := g.within(room.minus(uncounted))
+	if ok {
+		room = room.minus(g)
+	}
+	part := func(room, limit int64) int64 { return min(room, limit/slack) / seen.servers }
+	limit := limitOf(m.quota)
+	share := growth{part(room.files, limit.files), part(room.bytes, limit.bytes), part(room.records, limit.records)}
+	m.allowance, m.lastRoom = share.minus(uncounted), room
+	return ok
+}
+
+// refusal says why a write does not fit beside what is stored, however the writes under way end. It is nil if it may fit.
+func (m *meter) refusal(g growth, seen measurement) error {
+	room, limit := m.room(seen).plus(seen.doubt), limitOf(m.quota)
+	switch {
+	case g.within(room):
+		return nil
+	case g.files > max(room.files, 0):
+		return fmt.Errorf("%w: it holds %d files, and may hold %d", ErrOverQuota, seen.Files, limit.files)
+	case g.records > max(room.records, 0):
+		return fmt.Errorf("%w: it holds %d files and parts, and a quota of %d bytes allows %d",
+			ErrOverQuota, seen.Files+seen.parts, limit.bytes, limit.records)
+	case room.bytes <= 0:
+		return fmt.Errorf("%w: it holds %d bytes, and may hold %d", ErrOverQuota, seen.Bytes, limit.bytes)
+	}
+	return fmt.Errorf("%w: it holds %d bytes, this write adds %d, and it may hold %d", ErrOverQuota, seen.Bytes, g.bytes, limit.bytes)
+}
+
+// charge is the room that a write holds until it ends. The zero charge holds none.
+type charge struct{ release func() }
+
+func (c charge) end() {
+	if c.release != nil {
+		c.release()
+	}
+}
+
+func (c *Coordinator) measureFor(m *meter, id record.BucketID) measurement {
+	return m.measure.await(c.Runtime, func() measurement {
+		cfg := c.Feed.Current()
+		m.mu.Lock()
+		seen := measurement{ended: m.ended, servers: int64(cfg.ServerCount())}
+		m.mu.Unlock()
+		if b := cfg.Bucket(id); b != nil {
+			grace := quotaGrace
+			if len(b.Routes) > 1 {
+				grace = splitGrace
+			}
+			seen.usage = c.measure(cfg, []*config.Bucket{b}, grace)[0]
+		}
+		return seen
+	})
+}
+
+// metered returns the meter of the write's bucket, or nil if no quota concerns the write, and the most that it adds.
+func (w *writer) metered() (*meter, growth) {
+	// Neither a delete, nor a Complete, nor a change to an upload's record adds anything.
+	if w.Body == nil || w.If != nil && record.Internal(w.key.Name) {
+		return nil, growth{}
+	}
+	b := w.Feed.Current().Bucket(w.key.Bucket)
+	if b == nil || b.Quota == (config.Quota{}) {
+		return nil, growth{}
+	}
+	g := growth{files: 1, bytes: max(w.Size, 1), records: 1} // a full bucket takes no empty file either
+	if record.IsPart(w.key.Name) {
+		g.files = 0
+	}
+	return w.meters.of(b), g
+}
+
+// checkRoom fails if the write could not fit now. It takes no room.
+func (w *writer) checkRoom() error {
+	m, g := w.metered()
+	if m == nil || m.allows(g) {
+		return nil
+	}
+	defer w.progressed()
+	_, err := w.addition(m, g, w.measureFor(m, w.key.Bucket))
+	return err
+}
+
+// takeRoom holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
+// so it depends on no control plane, and a handover or restart loses nothing that lasts longer than a write.
+func (w *writer) takeRoom() (charge, error) {
+	m, g := w.metered()
+	switch {
+	case m == nil:
+		return charge{}, nil
+	case m.spend(g):
+		return charge{func() { m.end(g) }}, nil
+	}
+	defer w.progressed()
+	return w.claimRoom(m, g)
+}
+
+// claimRoom claims first and counts second. So any other write is among the claims, or is in the count,
+// or will hear of this one. Rivals that keep each other out all withdraw, and try again after random waits.
+func (w *writer) claimRoom(m *meter, most growth) (charge, error) {
+	began := w.Runtime.Elapsed()
+	count := func() measurement {
+		seen := w.measureFor(m, w.key.Bucket)
+		if w.Runtime.Elapsed()-began > doubtFor {
+			seen.doubt = growth{}
+		}
+		return seen
+	}
+	for likely := m.likelyFits(most); !w.expired(); likely = false {
+		g, tried := most, w.Runtime.Elapsed()
+		if !likely {
+			// A write that cannot fit makes no claim, which could keep out one that can.
+			var err error
+			if g, err = w.addition(m, most, count()); err != nil || g == (growth{}) {
+				return charge{}, err
+			}
+		}
+		claim, rivals := w.claim(w.key.Bucket, g)
+		// If the owners serve but cannot count, the quota gives way.
+		if seen := count(); seen.Certainty == wire.Unknown || m.admit(g, rivals, seen) {
+			return charge{func() { w.releaseOnceCounted(claim) }}, nil
+		}
+		claim.Open()
+		w.backOff(w.Runtime.Elapsed() - tried)
+	}
+	return charge{}, fmt.Errorf("%w: other writes hold the rest of the quota", ErrUnavailable)
+}
+
+// addition returns what the write adds beyond the file that it replaces, or an error if that cannot fit.
+func (w *writer) addition(m *meter, g growth, seen measurement) (growth, error) {
+	// If no owner has answered, this read also waits for them, as the write would.
+	present, err := w.Confirmed(w.key, patience)
+	if err != nil {
+		return g, err
+	}
+	if present.Live {
+		g = growth{bytes: max(w.Size-present.Size, 0)}
+	}
+	if seen.Certainty == wire.Unknown {
+		return g, nil
+	}
+	return g, m.refusal(g, seen)
+}
+
+// releaseOnceCounted ends the claim of a write that has ended. A split bucket's count has only two thirds of the write
+// until the third owner has it too.
+func (w *writer) releaseOnceCounted(claim *env.Latch) {
+	if b := w.Feed.Current().Bucket(w.key.Bucket); b == nil || len(b.Routes) == 1 {
+		claim.Open()
+		return
+	}
+	w.Runtime.Go(func() {
+		env.Sleep(w.Runtime, splitGrace)
+		claim.Open()
+	})
+}

@@ -1,0 +1,39 @@
+package coord
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// firstYield is how long a request waits for a round under way. It doubles with each new round that the request sees,
+	// so that a round has the time it needs however slow the disks are.
+	firstYield = 20 * time.Millisecond
+	// leastPoll is about how long a key is quiet between two rounds that follow each other at once.
+	leastPoll = time.Millisecond
+)
+
+// rivalry is a request's patience with other requests' rounds on its key. Readers and conditional writers both leave
+// a round alone, and look for the quiet moment after it. They keep looking often: one that backed off further and
+// further would starve behind a client that never has to wait.
+type rivalry struct {
+	promise      record.Version // the last one seen
+	since, yield time.Duration
+}
+
+// giveWay waits a moment for the round that made a promise. It reports false instead if that promise has stood
+// for so long that the request must run a round itself.
+func (r *rivalry) giveWay(rt env.Runtime, promise record.Version) bool {
+	now := rt.Elapsed()
+	if promise != r.promise {
+		r.promise, r.since, r.yield = promise, now, min(max(2*r.yield, firstYield), maxBackOff)
+	}
+	stood := now - r.since
+	if stood >= r.yield {
+		return false
+	}
+	env.Sleep(rt, env.Jitter(rt, leastPoll+stood/2))
+	return true
+}

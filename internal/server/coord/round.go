@@ -1,0 +1,148 @@
+package coord
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// keptLineage is how many conditional writes can overtake a writer before its outcome becomes indeterminate.
+const keptLineage = 16
+
+// errOvertaken means that a later value has won, and does not say whether ours came before it.
+var errOvertaken = errors.New("a later write hides the outcome")
+
+// errReplaced means that a concurrent write with no condition has won. A write with no condition has then succeeded:
+// if it did not take effect earlier, it did so just before that one, where nobody could see it.
+var errReplaced = errors.New("a concurrent write has replaced this one")
+
+// errPropose means that the write's own value should replace the winner.
+var errPropose = errors.New("the write has yet to take effect")
+
+// beforeRounds makes the query that comes before each round of a conditional write, and leaves no promise.
+// It finds the counter to start from. If the winner is confirmed, that often ends the write as cheaply as a read.
+func (w *writer) beforeRounds() error {
+	t, err := w.query(question{intent: wire.Propose, room: w.value.Live && !w.sent, confirm: true})
+	if err != nil {
+		return err
+	}
+	w.replaced = t.winner.Manifest
+	switch {
+	case !t.confirmed(w.window):
+		underWay := !t.promise.IsZero() && !t.winner.Version.Above(t.promise) && t.promise.Write != w.id
+		if underWay && w.giveWay(w.Runtime, t.promise) {
+			return errAgain
+		}
+	case !w.value.Version.Above(t.winner.Version): // so nothing that the write has sent can still win
+		if outcome := w.judge(&t.winner); !errors.Is(outcome, errPropose) {
+			w.sent = w.sent && errors.Is(outcome, errOvertaken)
+			return outcome
+		}
+	}
+	w.rounds = true
+	return errAgain
+}
+
+// round is one round of Paxos on the key: a query that leaves a promise, then a commit under that ballot.
+// Conditional writes go this way, and so does a plain write that has met a higher promise.
+func (w *writer) round() error {
+	// A conditional write that loses a round goes back to a plain query, which the rival's value usually ends.
+	w.rounds = w.If == nil
+	ballot := w.choose(w.id, w.attempt)
+	winner, err := w.prepare(ballot)
+	if err != nil {
+		return err
+	}
+	outcome := w.judge(&winner)
+	switch {
+	case errors.Is(outcome, errPropose):
+		return w.propose(ballot, successionOf(&winner))
+	case errors.Is(outcome, errOvertaken):
+		return outcome
+	}
+	// The outcome rests on the winner, so that is committed first.
+	winner.Version = ballot
+	if err := w.recommit(winner); err != nil {
+		return err
+	}
+	w.sent = false
+	return outcome
+}
+
+// prepare is the first half of a round: it leaves a promise on two owners, and returns the highest record.
+func (o *op) prepare(ballot record.Version) (record.Record, error) {
+	t, err := o.query(question{inline: fromAll, intent: wire.Promise, version: ballot})
+	if err == nil && t.promise.Max(t.winner.Version).Above(ballot) {
+		err = errBelowPromise
+	}
+	if err != nil {
+		o.tell(o.window.Owners[:], wire.Request{Withdraw: &wire.Withdraw{Route: o.chain.ID, Ballot: ballot}})
+	}
+	return t.winner, err
+}
+
+// successionOf returns the origins of a value and of those known to have come before it, latest first.
+func successionOf(r *record.Record) []record.Version {
+	return append([]record.Version{r.Origin}, r.Lineage...)
+}
+
+// judge returns the write's outcome if the key's value is the winner, or errPropose.
+func (w *writer) judge(winner *record.Record) error {
+	succession := successionOf(winner)
+	ours := slices.IndexFunc(succession, func(v record.Version) bool { return v.Write == w.id })
+	switch {
+	case ours >= 0:
+		w.value.Origin = succession[ours]
+		return nil
+	case !w.pinned || !winner.Origin.Above(w.first):
+		return w.test(winner)
+	case !succession[len(succession)-1].Above(w.first):
+		// Every value since ours was chosen is known, and ours is not among them.
+		return w.afterLosing(winner)
+	case w.If == nil && len(winner.Lineage) < keptLineage:
+		// The lineage is whole, so its oldest value had no condition.
+		return errReplaced
+	case !w.sent && w.Reserved != nil:
+		return ErrReservationExpired
+	}
+	return errOvertaken
+}
+
+// test returns errPropose, or the error with which the write's condition rejects the winner.
+func (w *writer) test(winner *record.Record) error {
+	if w.If == nil {
+		return errPropose
+	}
+	return cmp.Or(w.If(winner), errPropose)
+}
+
+// afterLosing is judge for a write that has had no effect, and whose version a later value has passed.
+// A blob that it has named may have been dropped as superseded by now, so then it is the client that must try again.
+func (w *writer) afterLosing(winner *record.Record) error {
+	outcome := w.test(winner)
+	switch {
+	case w.Reserved != nil:
+		return ErrReservationExpired // a new version would put it above writes that began after its reservation
+	case !errors.Is(outcome, errPropose), w.bytes == nil:
+		return outcome
+	case w.If != nil:
+		return ErrConflict
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, ErrConflict.Error())
+}
+
+// propose commits the write's own value in place of the first of a succession of values.
+func (w *writer) propose(ballot record.Version, succession []record.Version) error {
+	w.originate(ballot)
+	if w.If != nil {
+		w.value.Lineage = succession[:min(len(succession), keptLineage)]
+	}
+	if w.bytes != nil && w.sent {
+		w.bytes.doubt()
+	}
+	return w.commit()
+}

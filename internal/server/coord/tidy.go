@@ -1,0 +1,83 @@
+package coord
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// maxTidying bounds the uploads that requests have left to be tidied. Package reclaim finds any others.
+	maxTidying = 16
+	// partDeleters is how many parts of one upload are being deleted at once.
+	partDeleters = 8
+)
+
+// Expired reports whether an open upload with this record has been sent nothing for upload-expiry.
+// Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
+func (c *Coordinator) Expired(id record.UploadID, state *record.Record) bool {
+	now := c.Peers.Clock.Read()
+	return now.Era != 0 && id.Abandoned(state, now.Now.Std(), c.Config().Settings.UploadExpiry)
+}
+
+// Tidy ends an upload that has expired. If the upload has ended, it deletes the parts that its file does not name.
+// Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
+func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
+	m := &multipart{c, bucket, u}
+	state, err := m.read(m.Name())
+	if err != nil {
+		return err
+	}
+	if state.Live {
+		if !c.Expired(u.ID, &state) {
+			return nil
+		}
+		_, err := m.swap(state.Origin, Write{})
+		if errors.Is(err, errChanged) {
+			return nil // it has been renewed, claimed or ended meanwhile
+		} else if err != nil {
+			return err
+		}
+	}
+	// The upload has ended, so this read settles every Complete that may still send its record. See complete.
+	file, err := m.read(m.File)
+	if err != nil {
+		return err
+	}
+	var unnamed []string
+	if err := m.eachPart(m.PartsPrefix(), "", func(p Part) bool {
+		if !file.Manifest.Names(u.ID, p.Part) {
+			unnamed = append(unnamed, u.PartName(p.Part))
+		}
+		return true
+	}); err != nil {
+		return err
+	}
+	var failure atomic.Pointer[error]
+	env.Each(c.Runtime, unnamed, partDeleters, func(name string) {
+		if failure.Load() != nil {
+			return
+		}
+		if _, err := m.op(name).writer(Write{}).write(); err != nil {
+			failure.Store(&err)
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// tidySoon frees an upload's parts without holding up the request that made them garbage.
+func (m *multipart) tidySoon() {
+	if m.tidying.Add(1) > maxTidying {
+		m.tidying.Add(-1)
+		return
+	}
+	m.Runtime.Go(func() {
+		defer m.tidying.Add(-1)
+		_ = m.Tidy(m.bucket, m.Upload) // package reclaim tries again
+	})
+}

@@ -1,0 +1,42 @@
+package coord
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+func (c *Coordinator) newWriteID() record.WriteID { return record.WriteID(c.Runtime.Uint64()) }
+
+// choose returns a version above all that the request has seen. Its counter is the cluster time if that is high enough.
+// The time dates the file, and makes it likely that a version chosen before any query is already the highest.
+func (o *op) choose(id record.WriteID, attempt uint32) record.Version {
+	o.counter = max(o.counter+1, uint64(max(o.Now().UnixNano(), 0)))
+	return record.Version{Window: o.window.Num, Counter: o.counter, Write: id, Attempt: attempt}
+}
+
+// announce returns a version that two owners of the window have heard of. It is above every version that was announced,
+// promised or committed before the call. So a write that begins later counts past it, however late its record is sent.
+//
+// The first query proposes a guess. If the owners know of nothing as high, that is the only round trip.
+func (o *op) announce(id record.WriteID, attempt uint32, q question) (record.Version, *tally, error) {
+	q.intent, q.version = wire.Propose, o.choose(id, attempt)
+	t, err := o.query(q)
+	if err != nil || q.version.Counter > t.counter() {
+		return q.version, t, err
+	}
+	// What the second query finds above the new version began after this call did, and may win.
+	q.version = o.choose(id, attempt)
+	t, err = o.query(q)
+	return q.version, t, err
+}
+
+// callID returns the id that all retries of a client's call share. The content is part of it,
+// so a client that uses one name for two different writes is not told that the second has happened.
+func callID(call string, value *record.Record) record.WriteID {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %t %d %q %q", call, value.Live, value.Size, value.Meta.ETag, value.Meta.Headers))
+	return record.WriteID(binary.BigEndian.Uint64(sum[:]))
+}

@@ -1,0 +1,226 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/pace"
+)
+
+const (
+	// collectKeys bounds a batch, which a request's commit may have to wait behind in the journal.
+	collectKeys = 128
+	// Within nearBoundary of a boundary, a source rests for at most hurriedRest times as long as it has worked.
+	nearBoundary = 30 * time.Second
+	hurriedRest  = 8
+)
+
+// errYield ends a page of background work because a pull is waiting for its source. What it has merged stays merged.
+var errYield = errors.New("a pull comes first")
+
+// catchUp returns once this server has synced all that the digests show, or something higher,
+// for each route whose verdict is still good and that is not cramped.
+func (h *Handover) catchUp(p *page, digests []record.Digest) error {
+	wanted, err := h.lacking(p, digests)
+	if err != nil {
+		return err
+	}
+	mine, theirs, others, release := h.claims.claim(wanted)
+	err = h.collectAll(p, mine)
+	if release(); err != nil {
+		return err
+	}
+	deadline := h.Runtime.Elapsed() + claimWait
+	for _, other := range others {
+		if left := deadline - h.Runtime.Elapsed(); left > 0 {
+			other.Wait(h.Runtime, left)
+		}
+	}
+	if wanted, err = h.lacking(p, theirs); err != nil {
+		return err
+	}
+	return h.collectAll(p, wanted)
+}
+
+// lacking returns the digests that show something higher than this server has.
+func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
+	for _, d := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), digests) {
+		if p.overtaken() {
+			return nil, errYield
+		}
+		i, ok := p.place(d.Key)
+		if !ok {
+			continue
+		}
+		mine, err := h.Store.Get(d.Key, false)
+		if err != nil {
+			return nil, err
+		}
+		switch {
+		case !d.Version.Above(mine.Record.Version) && !d.Promise.Above(mine.Promise):
+		case p.links[i].duty.onlyTracks(h.self, p.source.id):
+			p.verdicts[i].Status = wire.NotReady // until a fellow owner has supplied it, or a floor has dropped it
+		default:
+			wanted = append(wanted, d)
+		}
+	}
+	return wanted, nil
+}
+
+// collectAll collects the entries a batch at a time. Unless it is a pull, it may rest between batches.
+func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
+	keys := make([]record.Key, len(wanted))
+	for i, d := range wanted {
+		keys[i] = d.Key
+	}
+	for len(keys) > 0 {
+		began := h.Runtime.Elapsed()
+		if keys, err = h.collect(p, keys); err != nil {
+			return err
+		}
+		if p.request.Pull {
+			continue
+		}
+		if rest := h.rest(p, h.Runtime.Elapsed()-began); rest > 0 {
+			p.source.wake.Wait(rest)
+		}
+		if len(keys) > 0 && (h.Tasks.Stopped() || p.overtaken()) {
+			return errYield
+		}
+	}
+	return nil
+}
+
+// rest paces the pages that read routes whole. What a page puts off falls due in the next pull, all at once.
+// So those that follow the log do not rest, and those whose boundary is near rest less.
+func (h *Handover) rest(p *page, worked time.Duration) (rest time.Duration) {
+	for i, v := range p.verdicts {
+		route := p.request.Routes[i]
+		if v.Status != wire.OK || !v.Cursor.Partial && !route.Cursor.Partial && (route.Cursor != wire.Cursor{}) {
+			continue
+		}
+		rest = h.Peers.Pacer.Rest(worked)
+		r := p.config.Route(route.Under.Route)
+		if ahead := windowsFrom(r, h.openWindow(r)); len(ahead) > 1 && ahead[1].Start < h.Peers.Now()+config.Time(nearBoundary) {
+			rest = min(rest, hurriedRest*worked)
+		}
+		break
+	}
+	return rest
+}
+
+// collect fetches and merges the entries of some of the keys, and returns the others.
+func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
+	req := &wire.Collect{}
+	var places []int
+	slots := map[int]int{} // from a place in the page to one in req.Routes
+	asked := min(len(keys), collectKeys)
+	var sources []int // for each of req.Keys, its place in keys
+	for n, k := range keys[:asked] {
+		i, ok := p.place(k)
+		if !ok {
+			continue
+		}
+		if _, ok := slots[i]; !ok {
+			slots[i] = len(places)
+			places, req.Routes = append(places, i), append(req.Routes, p.links[i].duty.under)
+		}
+		req.Keys, sources = append(req.Keys, k), append(sources, n)
+	}
+	if len(req.Keys) == 0 {
+		return keys[asked:], nil
+	}
+	reply, err := h.Peers.Call(p.source.id, wire.Request{Collect: req}, scanTimeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.From.Boot != p.boot:
+		return nil, fmt.Errorf("server %d has restarted", p.source.id)
+	case reply.Scan == nil || len(reply.Scan.Routes) != len(places) || len(reply.Entries) == 0 || len(reply.Entries) > len(req.Keys):
+		return nil, errMalformed
+	}
+	for slot, v := range reply.Scan.Routes {
+		if v.Status != wire.OK {
+			p.verdicts[places[slot]] = v
+		}
+	}
+	entries := make([][]record.Entry, len(p.links))
+	for _, e := range reply.Entries {
+		if i, ok := p.place(e.Key); ok {
+			entries[i] = append(entries[i], e)
+		}
+	}
+	return keys[sources[len(reply.Entries)-1]+1:], h.mergeAll(p, places, entries)
+}
+
+// mergeAll syncs the entries of the routes at some places in the page. One route's trouble leaves the others alone.
+func (h *Handover) mergeAll(p *page, places []int, entries [][]record.Entry) error {
+	tickets := make([]*records.Ticket, len(places))
+	for n, i := range places {
+		if len(entries[i]) == 0 {
+			continue
+		}
+		if tickets[n] = h.merge(p.links[i].duty, entries[i], false); tickets[n] == nil {
+			p.verdicts[i].Status = wire.NotReady
+		}
+	}
+	for n, i := range places {
+		if tickets[n] == nil {
+			continue
+		}
+		err := tickets[n].Wait()
+		if errors.Is(err, records.ErrFull) && slices.ContainsFunc(entries[i], hasBody) {
+			err = h.mergeWhenFull(p, i, entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeWhenFull merges a route's entries without the bodies that two other servers hold. The few others go into the
+// reserve in a pull, which must end, and otherwise wait. Once the reserve is spent, only entries that came without
+// a body go in: the tombstones among them are what will make room.
+func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
+	l := p.links[i]
+	merge := func(entries []record.Entry, essential bool) error {
+		ticket := h.merge(l.duty, entries, essential)
+		if ticket == nil {
+			p.verdicts[i].Status = wire.NotReady
+			return nil
+		}
+		return ticket.Wait()
+	}
+	light := slices.Clone(entries)
+	h.dropSharedBodies(p.config.Route(l.duty.under.Route), p.source.id, light)
+	if !p.request.Pull && slices.ContainsFunc(light, hasBody) {
+		l.cramped, light = true, slices.DeleteFunc(light, hasBody)
+	}
+	if err := merge(light, true); !errors.Is(err, records.ErrFull) {
+		return err
+	}
+	l.cramped = true
+	return merge(slices.DeleteFunc(entries, hasBody), false)
+}
+
+func hasBody(e record.Entry) bool { return len(e.Record.Inline) > 0 }
+
+// merge queues entries unless their duty has ended. The lock keeps a pull from ending in between.
+func (h *Handover) merge(d *duty, entries []record.Entry, essential bool) *records.Ticket {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if d.ended {
+		return nil
+	}
+	if essential {
+		return h.Owner.MergeEssential(d.under, entries)
+	}
+	return h.Owner.Merge(d.under, entries)
+}

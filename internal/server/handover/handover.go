@@ -1,0 +1,133 @@
+// Package handover moves records and bytes to where the config says that they belong:
+// pre-copy, the pull at a boundary or a restart (rule 5), repair (rule 6), and finishing a window.
+//
+// All four are one mechanism. Each route gives this server a duty, and each duty names the servers whose change logs
+// it follows. One task for each of those servers scans for all its routes at once, pulls first.
+package handover
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+)
+
+const (
+	// clockCheck bounds how late a window opens after the wall clock jumps.
+	clockCheck = 250 * time.Millisecond
+	// saveCursorsEvery bounds how much of its peers' logs a restarted server reads again.
+	saveCursorsEvery = 10 * time.Second
+)
+
+// Options are the parts of a booted server that Handover needs.
+type Options struct {
+	Runtime env.Runtime
+	Tasks   *env.Group
+	Store   *records.Store
+	Feed    *feed.Feed
+	Owner   *owner.Owner
+	Peers   *peers.Peers
+	Changed *Changes
+	// Displace is the coordinator's.
+	Displace func(record.Key, record.Version, time.Duration) error
+	Log      *slog.Logger
+}
+
+// Handover is safe for concurrent use. Its lock is taken before the owner's, never after.
+type Handover struct {
+	Options
+	self   config.ServerID
+	claims claims
+	behind atomic.Bool
+
+	mu      sync.Mutex
+	duties  btree.Map[config.RouteID, *duty]
+	sources btree.Map[config.ServerID, *source]
+	// starts holds the next start of each route that has a duty and a fixed window still to open.
+	starts *btree.BTreeG[start]
+	// fetching holds the duties that have merged both other owners, and lack only bytes to finish.
+	fetching btree.Map[config.RouteID, *duty]
+	finisher env.Signal
+}
+
+type start struct {
+	at    config.Time
+	route config.RouteID
+}
+
+// New returns a Handover with no duties. It learns of routes through Changed.
+func New(o Options) *Handover {
+	h := &Handover{Options: o, self: o.Peers.Self, finisher: o.Tasks.NewSignal()}
+	h.claims.keys = map[record.Key]*env.Latch{}
+	h.starts = btree.NewBTreeGOptions(func(a, b start) bool {
+		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.route, b.route)) < 0
+	}, btree.Options{NoLocks: true})
+	return h
+}
+
+// Start begins the background work.
+func (h *Handover) Start() {
+	h.Tasks.Go(h.plan)
+	// A missing third copy must not wait for a whole route to arrive.
+	h.Tasks.Go(func() { h.fetch(resident) })
+	h.Tasks.Go(func() { h.fetch(incoming) })
+	h.Tasks.Go(h.finish)
+	h.Tasks.Go(func() {
+		for h.Tasks.Sleep(saveCursorsEvery) {
+			h.Owner.SaveCursors()
+		}
+	})
+}
+
+// plan keeps the duties up to date. It looks only at routes that have changed or whose next window has opened.
+func (h *Handover) plan() {
+	var turn uint64
+	for stint := h.Peers.Pacer.Begin(pace.Pull); !h.Tasks.Stopped(); {
+		wait := h.noteStarts()
+		changed := h.Changed.take()
+		for _, c := range changed {
+			h.mu.Lock()
+			h.assign(c.route)
+			if d, _ := h.duties.Get(c.route); d != nil && c.fenced {
+				turn++
+				d.turn = min(d.turn, turn)
+			}
+			h.mu.Unlock()
+			stint.Step()
+		}
+		if len(changed) == 0 {
+			h.Changed.signal.Wait(wait)
+			stint = h.Peers.Pacer.Begin(pace.Pull)
+		}
+	}
+}
+
+// noteStarts marks the routes whose next window has opened, and returns how long it is until the next one does.
+func (h *Handover) noteStarts() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := h.Peers.Now()
+	for {
+		next, ok := h.starts.Min()
+		if !ok {
+			return env.Forever
+		}
+		if next.at > now {
+			return min(time.Duration(next.at-now), clockCheck)
+		}
+		h.starts.Delete(next)
+		h.Changed.Add(next.route)
+	}
+}

@@ -1,0 +1,146 @@
+package handover
+
+import (
+	"errors"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+)
+
+// page is one exchange with a source: it shows digests, and this server collects the entries that it lacks.
+// Most entries are here already, since writes go to all three owners, so their bodies are not sent again.
+type page struct {
+	source *source
+	boot   config.Version // of the source, when it showed the digests
+	// links, spans, request.Routes and verdicts line up. A verdict turns bad when the route's answer must be discarded.
+	links    []*link
+	request  wire.Scan
+	verdicts []wire.ScanVerdict
+	config   *config.Config
+	spans    []record.Span
+	byBucket map[record.BucketID][]int // places in links
+}
+
+var errMalformed = errors.New("the answer does not match the request")
+
+// overtaken reports whether the page should give way to a pull.
+func (p *page) overtaken() bool { return !p.request.Pull && p.source.pullWaits.Load() }
+
+// read runs a page. Cursors move only at its end, when all that it brought is synced.
+func (h *Handover) read(p *page) error {
+	if err := h.prepare(p); err != nil || len(p.links) == 0 {
+		return err
+	}
+	reply, err := h.Peers.Call(p.source.id, wire.Request{Scan: &p.request}, scanTimeout)
+	if err != nil {
+		return err
+	}
+	if reply.Scan == nil || len(reply.Scan.Routes) != len(p.links) {
+		return errMalformed
+	}
+	p.verdicts = append(p.verdicts, reply.Scan.Routes...)
+	p.discardUncounted()
+	p.boot = reply.From.Boot
+	if err := h.catchUp(p, reply.Scan.Digests); err != nil {
+		return err
+	}
+	h.conclude(p)
+	return nil
+}
+
+// prepare fills in the request. A pull's own fence is synced before it asks anyone (rule 5).
+func (h *Handover) prepare(p *page) error {
+	p.config, p.byBucket = h.Feed.Current(), make(map[record.BucketID][]int, len(p.links))
+	candidates := p.links
+	p.links = nil
+	var tickets []*records.Ticket
+	for _, l := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), candidates) {
+		if p.overtaken() {
+			return errYield
+		}
+		u := l.duty.under
+		ticket := h.Owner.Prepare(u, p.request.Pull)
+		r := p.config.Route(u.Route)
+		if ticket == nil || r == nil {
+			h.mu.Lock()
+			h.setBack(l)
+			h.mu.Unlock()
+			continue
+		}
+		p.byBucket[r.Span.Bucket], p.spans = append(p.byBucket[r.Span.Bucket], len(p.links)), append(p.spans, r.Span)
+		p.links, tickets = append(p.links, l), append(tickets, ticket)
+		if l.cramped = l.cramped && h.Store.Full(); !l.cramped {
+			l.scout = h.Owner.Cursor(u.Route, p.source.id)
+		}
+		p.request.Routes = append(p.request.Routes, wire.ScanRoute{Under: u, Cursor: l.scout})
+	}
+	return waitAll(tickets)
+}
+
+func waitAll(tickets []*records.Ticket) error {
+	for _, t := range tickets {
+		if err := t.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardUncounted ignores an owner that has restarted since the window was fixed (rule 8), except in a pull,
+// which may need it for an earlier or later window and weighs it when it has been read to the end.
+func (p *page) discardUncounted() {
+	for i, l := range p.links {
+		r := p.config.Route(l.duty.under.Route)
+		if r == nil || p.request.Pull {
+			continue
+		}
+		w := r.Window(l.duty.under.Window)
+		if v := &p.verdicts[i]; v.Status == wire.OK && w != nil && w.Owners.Has(p.source.id) && !w.Counts(p.source.id, v.Since) {
+			v.Status = wire.NotReady
+		}
+	}
+}
+
+// place returns where in the page a key's route is, if its answer still stands.
+func (p *page) place(k record.Key) (int, bool) {
+	for _, i := range p.byBucket[k.Bucket] {
+		if p.spans[i].Has(k) {
+			return i, p.verdicts[i].Status == wire.OK
+		}
+	}
+	return 0, false
+}
+
+// conclude moves the cursors, and decides when each link is next due.
+func (h *Handover) conclude(p *page) {
+	for i, l := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), p.links) {
+		v, d := p.verdicts[i], l.duty
+		h.mu.Lock()
+		switch {
+		case v.Status == wire.OK && l.cramped:
+			if l.scout, l.lookedBack = v.Cursor, true; v.Done {
+				l.due = h.Runtime.Elapsed() + repairEvery
+			}
+		case v.Status != wire.OK || !h.Owner.Advance(d.under, p.source.id, v.Cursor):
+			d.opened = max(d.opened, v.Fence)
+			h.setBack(l)
+		case d.ended || !v.Done:
+			l.lookedBack, l.due = true, h.Runtime.Elapsed()
+		case h.hear(d, config.Voter{Server: p.source.id, Since: v.Since}):
+			l.lookedBack, l.due, l.reached = true, env.Forever, v.Cursor.Log
+		default:
+			l.lookedBack, l.due = true, h.Runtime.Elapsed()+retryAfter
+		}
+		h.mu.Unlock()
+	}
+}
+
+// setBack tries a refused link again later, and has its duty looked at meanwhile. The caller holds the lock.
+func (h *Handover) setBack(l *link) {
+	l.due = h.Runtime.Elapsed() + retryAfter
+	h.Changed.Add(l.duty.under.Route)
+}

@@ -1,0 +1,73 @@
+package handover
+
+import (
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// quietPingEvery is how often a source is asked while no entry changes, there or here.
+	quietPingEvery = 10 * time.Second
+	// refreshEvery is how often cursors move past a stretch of log that changes no entry, well before it is trimmed.
+	refreshEvery = 10 * time.Minute
+)
+
+// pulse decides when a source is pinged. Only stirred is touched outside the source's task.
+type pulse struct {
+	stirred           atomic.Bool // the source's entries may be changing
+	mine              record.Seq  // this server's last change, as of the last ping
+	pinged, refreshed time.Duration
+}
+
+// ping makes the links that have caught up due again if the source's entries have changed. So idle routes cost nothing,
+// and an idle source next to nothing. It returns when to call it again.
+// It does not wait for the answer, which would keep a pull waiting behind a silent source.
+func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
+	p, mine := &s.pulse, h.Store.Changed()
+	busy := mine != p.mine
+	if !p.stirred.Swap(false) && !busy && now-p.pinged < quietPingEvery {
+		return now.Truncate(repairEvery) + repairEvery // the quiet sources share one wake-up
+	}
+	refresh := now-p.refreshed >= refreshEvery
+	if p.mine, p.pinged = mine, now; refresh {
+		p.refreshed = now
+	}
+	h.Peers.Send(s.id, wire.Request{Ping: &wire.Ping{Busy: busy}}, scanTimeout, func(reply *wire.Reply, err error) {
+		if err != nil || reply.Status != wire.OK {
+			p.stirred.Store(true)
+			return
+		}
+		wanted := record.Position{Epoch: reply.From.Log.Epoch, Seq: reply.Changed}
+		if refresh {
+			wanted = reply.From.Log
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		s.links.Scan(func(_ config.RouteID, l *link) bool {
+			if l.due == env.Forever && (l.reached.Epoch != wanted.Epoch || l.reached.Seq < wanted.Seq) && l.duty.stage != pulling {
+				l.due = 0
+				p.stirred.Store(true)
+				s.wake.Notify()
+			}
+			return true
+		})
+	})
+	return now + env.Jitter(h.Runtime, repairEvery)
+}
+
+// Pinged answers another server's ping.
+func (h *Handover) Pinged(from config.ServerID, ping *wire.Ping) *wire.Reply {
+	if ping.Busy {
+		h.mu.Lock()
+		if s, ok := h.sources.Get(from); ok {
+			s.pulse.stirred.Store(true)
+		}
+		h.mu.Unlock()
+	}
+	return &wire.Reply{Changed: h.Store.Changed()}
+}

@@ -1,0 +1,142 @@
+package handover
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// repairEvery is how often a source is asked whether its entries have changed, unless all is quiet.
+	repairEvery = time.Second
+	// retryAfter is the wait after a scan has failed, or a route has been refused.
+	retryAfter = 100 * time.Millisecond
+	// scanTimeout is generous for one page, yet short enough that a lost message does not hold up a restart for long.
+	scanTimeout = 2 * time.Second
+	scanRoutes  = 4096
+	// pullRoutes is few enough for the busiest routes to settle well before the rest.
+	pullRoutes = 192
+	warnEvery  = time.Minute
+	// A pre-copy starts on its sources over a span of precopyGap for each, and of at most precopySources such gaps.
+	// Pacing acts only after a page, and the first pages from forty sources at once would stall requests.
+	precopyGap     = 50 * time.Millisecond
+	precopySources = 60
+)
+
+// source is another server whose change log this one follows.
+type source struct {
+	id    config.ServerID
+	wake  env.Signal
+	links btree.Map[config.RouteID, *link]
+	pulse pulse
+	phase time.Duration // random, and below precopyGap
+	// pullWaits is set when a pull has begun since the page in hand was put together.
+	pullWaits atomic.Bool
+}
+
+// link is one duty's interest in one source.
+type link struct {
+	duty *duty
+	// due is when to scan next. It is Forever once the link has reached what was then the end of the source's log.
+	due     time.Duration
+	reached record.Position
+	// lookedBack is set once a pull has asked for the look-back span.
+	lookedBack bool
+	// cramped is set when a full disk has turned entries away. Until there is room the link reads on from scout,
+	// to hear of deletes, while the real cursor stays behind the gap. Only the source's task touches these two.
+	cramped bool
+	scout   wire.Cursor
+}
+
+// source returns the server's source, starting its task on first use. The caller holds the lock.
+func (h *Handover) source(id config.ServerID) *source {
+	s, ok := h.sources.Get(id)
+	if !ok {
+		s = &source{id: id, wake: h.Tasks.NewSignal(), phase: time.Duration(h.Runtime.Uint64() % uint64(precopyGap))}
+		h.sources.Set(id, s)
+		h.Tasks.Go(func() { h.follow(s) })
+	}
+	return s
+}
+
+// firstDue returns when a new duty first scans a source. The caller holds the lock.
+func (h *Handover) firstDue(d *duty, s *source) time.Duration {
+	if d.owners.Has(h.self) {
+		return 0
+	}
+	return h.Runtime.Elapsed() + s.phase*time.Duration(min(h.sources.Len(), precopySources))
+}
+
+// follow scans one source for every route that needs it, a page at a time.
+func (h *Handover) follow(s *source) {
+	var nextRepair, nextWarning time.Duration
+	for !h.Tasks.Stopped() {
+		p, nextDue, idle := h.nextPage(s)
+		now := h.Runtime.Elapsed()
+		switch {
+		case idle:
+			s.wake.Wait(env.Forever)
+		case now >= nextRepair && (p == nil || !p.request.Pull):
+			nextRepair = h.ping(s, now)
+		case p == nil:
+			s.wake.Wait(min(nextDue, nextRepair) - now)
+		default:
+			if err := h.read(p); err != nil && !errors.Is(err, errYield) {
+				if now >= nextWarning {
+					h.Log.Warn("cannot read a server's changes", "server", s.id, "error", err)
+					nextWarning = now + warnEvery
+				}
+				h.Tasks.Sleep(retryAfter)
+			}
+		}
+	}
+}
+
+// nextPage gathers the links that are due, of the most urgent kind. If none is, it says when one will be.
+func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle bool) {
+	const (
+		newPull = iota
+		pull
+		other
+	)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, best := h.Runtime.Elapsed(), other
+	s.pullWaits.Store(false)
+	var due []*link
+	nextDue = env.Forever
+	s.links.Scan(func(_ config.RouteID, l *link) bool {
+		kind := other
+		if l.duty.stage == pulling {
+			if kind = newPull; l.lookedBack {
+				kind = pull
+			}
+		}
+		switch {
+		case l.due > now:
+			nextDue = min(nextDue, l.due)
+		case kind < best:
+			best, due = kind, append(due[:0], l)
+		case kind == best && (kind == newPull || len(due) < scanRoutes):
+			due = append(due, l)
+		}
+		return true
+	})
+	if best == newPull && len(due) > pullRoutes {
+		slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.duty.turn, b.duty.turn) })
+		due = due[:max(pullRoutes, len(due)/16)]
+	}
+	if len(due) > 0 {
+		p = &page{source: s, links: due, request: wire.Scan{Pull: best != other, LookBack: best == newPull}}
+	}
+	return p, nextDue, s.links.Len() == 0
+}

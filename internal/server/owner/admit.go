@@ -1,0 +1,139 @@
+package owner
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+)
+
+// configWait is how long a request waits for the config that fixed its window.
+const configWait = 500 * time.Millisecond
+
+// access is what a request wants of a route.
+type access uint8
+
+const (
+	follow access = iota // pre-copy, repair and completion obey the fence without raising it
+	pull                 // raises the fence
+	serve                // a query or commit raises the fence, and waits for the pull after a restart
+)
+
+// admission is the decision on one request.
+type admission struct {
+	wire.ScanVerdict
+	route  *config.Route
+	held   *holding // good only while the lock is held
+	span   record.Span
+	counts bool            // this server is a voter of the request's window
+	synced *records.Ticket // the answer waits for this
+}
+
+func (a admission) reply() *wire.Reply {
+	return &wire.Reply{Status: a.Status, Fence: a.Fence, Since: a.Since}
+}
+
+// refusal returns why a request under u cannot be taken now, or OK.
+func (o *Owner) refusal(v view, u wire.Under) wire.Status {
+	switch {
+	case v.config.Version < u.Config, v.config.Server(o.Self).Boot != o.Boot:
+		return wire.NotReady
+	case v.route == nil:
+		return wire.NoRoute
+	case u.Floor < v.mark():
+		return wire.BelowMark
+	case u.Window < v.fence():
+		return wire.Redirect
+	}
+	return wire.OK
+}
+
+func (v view) mark() record.WindowNum {
+	if v.holding == nil {
+		return v.route.Floor()
+	}
+	return v.Mark
+}
+
+// fence is never below the floor: every owner of the floor's window has raised its own, and nobody else holds records
+// from before it.
+func (v view) fence() record.WindowNum {
+	if v.holding == nil {
+		return v.route.Floor()
+	}
+	return max(v.Fence, v.route.Floor())
+}
+
+// admit is rule 1. The caller holds the lock.
+func (o *Owner) admit(u wire.Under, how access) (a admission) {
+	v := o.look(u.Route)
+	if a.Status = o.refusal(v, u); a.Status != wire.OK {
+		if a.Status == wire.Redirect {
+			a.Fence = v.fence()
+		}
+		return a
+	}
+	if how == follow && u.Floor > v.route.Floor() {
+		// A planned owner that has yet to hear of the floor still has records that it is about to drop,
+		// and the reader may have forgotten the tombstones that cancel them.
+		a.Status = wire.NotReady
+		return a
+	}
+	window := v.route.Window(u.Window)
+	if window == nil || window.FixedAt != u.FixedAt {
+		a.Status = wire.Conflict // the sender's config and ours have forked
+		return a
+	}
+	o.hold(&v)
+	if how != follow && u.Window > v.Fence {
+		v.Fence = u.Window
+		o.save(v.holding)
+		o.Fenced(u.Route)
+	}
+	a.Since, a.span, a.synced = v.config.Since(v.route, o.Self), v.Span, v.saved
+	a.route, a.held = v.route, v.holding
+	a.counts = window.Counts(o.Self, a.Since)
+	if how == serve {
+		v.served++
+		if a.counts && o.catchingUp(v) {
+			a.Status = wire.NotReady
+		}
+	}
+	return a
+}
+
+// catchingUp reports whether this server owned the route before it booted and has not pulled since (rule 8).
+func (o *Owner) catchingUp(v view) bool {
+	return v.pulled == 0 && v.route.OwnedBefore(o.Self, o.Boot)
+}
+
+// enter admits a request and, in the same step, queues the batch that write returns, if any. write may still refuse it.
+// It returns once all that the request may see or has written is synced.
+func (o *Owner) enter(u wire.Under, write func(*admission) *records.Batch) (admission, error) {
+	o.Feed.Await(u.Config, configWait)
+	o.mu.Lock()
+	a := o.admit(u, serve)
+	if a.Status == wire.OK && write != nil {
+		if b := write(&a); b != nil {
+			a.synced = o.Store.Submit(*b)
+		}
+	}
+	o.mu.Unlock()
+	if a.Status != wire.OK {
+		return a, nil
+	}
+	return a, a.synced.Wait()
+}
+
+// recheck decides again after a read, which runs outside the lock. If the fence or the mark has risen meanwhile,
+// the read may have seen what a later window merged, or missed what a later floor dropped.
+func (o *Owner) recheck(u wire.Under, verdict *wire.ScanVerdict) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	v := o.look(u.Route)
+	if verdict.Status = o.refusal(v, u); verdict.Status == wire.Redirect {
+		verdict.Fence = v.fence()
+	}
+}

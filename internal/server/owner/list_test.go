@@ -1,0 +1,50 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+func TestAListShowsAFolderUpToItsFirstLiveFile(t *testing.T) {
+	r := newRig(t)
+	u := r.under("")
+	for folder, files := range map[string]int{"p/large": 3 * maxSteps, "p/small": 3, "q": 1} {
+		for i := range files {
+			r.commit(u, fmt.Sprintf("%s/%02d", folder, i), 1)
+		}
+	}
+	r.commit(u, "p/large0", 1) // the least name past its folder
+	deleted := commitOf(u, "p/large/00", 2)
+	deleted.Record.Live = false
+	r.do(func() { r.Commit(deleted) })
+
+	all := []string{"p/large/00", "p/large/01", "p/large0", "p/small/00"}
+	for limit := 1; limit < len(all); limit++ { // the tombstone does not count
+		var reply *wire.Reply
+		r.do(func() {
+			reply = r.List(&wire.List{Routes: []wire.Under{u}, Prefix: "p/", Delimiter: "/", Limit: limit, Files: limit + 1})
+		})
+		var names []string
+		for _, e := range r.want(reply, wire.OK).Entries {
+			names = append(names, e.Key.Name)
+		}
+		if !slices.Equal(names, all[:limit+1]) || reply.More != (limit+1 < len(all)) {
+			t.Errorf("limit %d: %v, more: %v", limit, names, reply.More)
+		}
+	}
+}
+
+func TestAListSeeksPastALargeFolder(t *testing.T) {
+	run := listing{List: &wire.List{Delimiter: "/", Limit: 10}, spans: []record.Span{{Bucket: 1, To: 1<<64 - 1}}, reply: &wire.Reply{}}
+	read := 1
+	for read < 1000 && run.take(&record.Entry{Key: record.Key{Bucket: 1, Name: fmt.Sprintf("large/%03d", read)}, Record: record.Record{Live: true}}) {
+		read++
+	}
+	if read > 10 || !run.seek || run.from != "large0" {
+		t.Fatalf("read %d entries, and then seeks (%v) to %q", read, run.seek, run.from)
+	}
+}

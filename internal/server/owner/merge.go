@@ -1,0 +1,117 @@
+package owner
+
+import (
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/pace"
+)
+
+// Standing is how far this server has come with a route.
+type Standing struct {
+	Fence, Pulled, Finished record.WindowNum
+}
+
+// Standing returns zero for a route that is not held.
+func (o *Owner) Standing(id config.RouteID) Standing {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	v := o.look(id)
+	if v.holding == nil {
+		return Standing{}
+	}
+	return Standing{v.Fence, v.pulled, v.Finished}
+}
+
+// Prepare readies this server to scan others under u. For a pull it raises its own fence first.
+// It returns nil if u is already out of date. Once the ticket is done, the store shows what the cursors stand for.
+func (o *Owner) Prepare(u wire.Under, pulling bool) *records.Ticket {
+	how := follow
+	if pulling {
+		how = pull
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.admit(u, how).synced
+}
+
+// Cursor returns how much of a source's log has been merged for a route.
+func (o *Owner) Cursor(id config.RouteID, source config.ServerID) wire.Cursor {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if v := o.look(id); v.holding != nil {
+		return *v.cursor(source)
+	}
+	return wire.Cursor{}
+}
+
+// current returns the route's holding, unless an answer to a scan under u must be discarded (rule 5).
+func (o *Owner) current(u wire.Under) *holding {
+	v := o.look(u.Route)
+	if o.refusal(v, u) != wire.OK {
+		return nil
+	}
+	return v.holding
+}
+
+// Merge queues entries that a scan under u has brought. It returns nil if they must be discarded.
+func (o *Owner) Merge(u wire.Under, entries []record.Entry) *records.Ticket {
+	return o.merge(u, entries, false)
+}
+
+// MergeEssential is a Merge that may use the reserve of a full disk.
+func (o *Owner) MergeEssential(u wire.Under, entries []record.Entry) *records.Ticket {
+	return o.merge(u, entries, true)
+}
+
+func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *records.Ticket {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	h := o.current(u)
+	if h == nil {
+		return nil
+	}
+	// What this server may already have forgotten is left out, or owners that sweep at different moments would keep
+	// handing it back to each other.
+	kept := make([]record.Entry, 0, len(entries))
+	for _, e := range entries {
+		if !e.Record.Live && e.Record.Stamp < h.Mark {
+			e.Record = record.Record{}
+		}
+		if e.Promise.Window < h.Mark {
+			e.Promise = record.Version{}
+		}
+		if !e.Record.Version.IsZero() || !e.Promise.IsZero() {
+			kept = append(kept, e)
+		}
+	}
+	return o.Store.Submit(records.Batch{Merge: kept, Essential: essential})
+}
+
+// Advance moves a cursor, once all that it stands for is synced here. It reports false if the scan must be discarded.
+func (o *Owner) Advance(u wire.Under, source config.ServerID, to wire.Cursor) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	h := o.current(u)
+	if h == nil {
+		return false
+	}
+	if c := h.cursor(source); *c != to {
+		*c, h.cursorsMoved = to, true
+	}
+	return true
+}
+
+// SaveCursors writes the cursors that have moved, which shortens the scans after a restart.
+func (o *Owner) SaveCursors() {
+	for _, id := range pace.Gently(o.Store.Pacer, pace.Chore, o.Held()) {
+		o.mu.Lock()
+		if h, ok := o.held.Get(id); ok && h.cursorsMoved {
+			// Nothing waits for this write, so it must not become h.saved and hold up queries.
+			o.Store.Submit(records.Batch{Values: []records.Value{h.value()}})
+			h.cursorsMoved = false
+		}
+		o.mu.Unlock()
+	}
+}

@@ -1,0 +1,52 @@
+package owner
+
+import (
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+)
+
+// Pulled notes that the pull under u has ended. The caller merges nothing more for that pull.
+func (o *Owner) Pulled(u wire.Under) {
+	o.progress(u, func(h *holding) { h.pulled = u.Window })
+}
+
+// Finished records that this server has merged the other owners of u's window and has all the bytes.
+func (o *Owner) Finished(u wire.Under) {
+	o.progress(u, func(h *holding) {
+		h.Finished = u.Window
+		o.save(h)
+	})
+}
+
+func (o *Owner) progress(u wire.Under, note func(*holding)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if h := o.current(u); h != nil {
+		note(h)
+		o.unreported.Insert(u.Route)
+		o.Progressed()
+	}
+}
+
+// Progress returns what the config does not show yet: all of it, or only what no earlier call has returned.
+func (o *Owner) Progress(all bool) ([]wire.RouteProgress, error) {
+	o.mu.Lock()
+	ids := o.unreported.Keys()
+	if all {
+		ids = o.held.Keys()
+	}
+	o.unreported.Clear()
+	o.mu.Unlock()
+
+	var news []wire.RouteProgress
+	for _, id := range ids {
+		s, r := o.Standing(id), o.Feed.Current().Route(id)
+		if r != nil && (s.Pulled > r.AllPulled || s.Finished > r.Floor()) {
+			news = append(news, wire.RouteProgress{Route: id, Pulled: s.Pulled, Finished: s.Finished})
+		}
+	}
+	// Finished must be on disk before it is reported. So must a third source's merge that was queued as the pull ended:
+	// the other owners finish on the belief that nothing from earlier windows will appear here any more.
+	// With no news the wait still counts: a server whose disk has stalled must fall silent, so that it is taken to be down.
+	return news, o.Store.Submit(records.Batch{}).Wait()
+}

@@ -1,0 +1,194 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// maxProposals bounds the proposals that a route remembers one by one.
+	maxProposals = 256
+	// turnWait is the longest that a round waits for the lower proposals on its key.
+	turnWait = 250 * time.Millisecond
+)
+
+// proposal is a version that a coordinator has announced, and has not committed here yet.
+type proposal struct {
+	// subject is the hash of the name whose later writes must count past the version.
+	subject uint64
+	version record.Version
+	// over opens once no round needs to wait for the proposal any longer.
+	over *env.Latch
+}
+
+// proposals are a route's writes that are between their query and their commit. They are kept in memory only.
+//
+// They make a write that hangs in a paused coordinator lose to every write that begins later, because the later
+// write's query meets the proposal on at least one owner. They also let rounds take turns.
+type proposals struct {
+	open []proposal
+	// overflow stands for all the proposals that did not fit. It has their highest window and their highest counter.
+	overflow record.Version
+}
+
+// highest returns the highest counter that another write may have proposed for a subject.
+func (p *proposals) highest(subject uint64, own record.Version) uint64 {
+	counter := p.overflow.Counter
+	for _, other := range p.open {
+		if other.subject == subject && other.version != own {
+			counter = max(counter, other.version.Counter)
+		}
+	}
+	return counter
+}
+
+// add remembers a proposal. It takes the place of the same attempt's lower one.
+func (p *proposals) add(subject uint64, v record.Version) {
+	sameAttempt := func(q proposal) bool {
+		return q.subject == subject && q.version.Write == v.Write && q.version.Attempt == v.Attempt
+	}
+	if i := slices.IndexFunc(p.open, sameAttempt); i >= 0 && !v.Above(p.open[i].version) {
+		return
+	}
+	p.drop(sameAttempt)
+	if len(p.open) == maxProposals {
+		p.spill()
+	}
+	p.open = append(p.open, proposal{subject, v, new(env.Latch)})
+}
+
+// spill folds the lower half of the proposals into overflow.
+func (p *proposals) spill() {
+	slices.SortStableFunc(p.open, func(a, b proposal) int { return cmp.Compare(b.version.Counter, a.version.Counter) })
+	for _, low := range p.open[maxProposals/2:] {
+		p.overflow.Window = max(p.overflow.Window, low.version.Window)
+		p.overflow.Counter = max(p.overflow.Counter, low.version.Counter)
+		low.over.Open()
+	}
+	p.open = slices.Delete(p.open, maxProposals/2, maxProposals)
+}
+
+// ahead returns something that a round must wait for, which is another write's lower proposal, or nil.
+func (p *proposals) ahead(subject uint64, ballot record.Version) *env.Latch {
+	for _, other := range p.open {
+		if other.subject == subject && other.version.Write != ballot.Write && ballot.Above(other.version) && !other.over.IsOpen() {
+			return other.over
+		}
+	}
+	return nil
+}
+
+// drop forgets the proposals that match.
+func (p *proposals) drop(match func(proposal) bool) {
+	p.open = slices.DeleteFunc(p.open, func(q proposal) bool {
+		if !match(q) {
+			return false
+		}
+		q.over.Open()
+		return true
+	})
+}
+
+// dropBefore forgets what was proposed before a floor. Every new version has a higher window than those.
+func (p *proposals) dropBefore(floor record.WindowNum) {
+	p.drop(func(q proposal) bool { return q.version.Window < floor })
+	if p.overflow.Window < floor {
+		p.overflow = record.Version{}
+	}
+}
+
+func (p *proposals) clone() proposals { return proposals{slices.Clone(p.open), p.overflow} }
+
+// hearProposal notes what an admitted query proposes, and returns the highest counter that others have proposed.
+// The caller holds the lock.
+func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
+	if !a.counts || q.Intent == wire.Look {
+		return 0
+	}
+	if q.Intent == wire.Propose && q.Under.FixedAt <= o.Boot {
+		// The restart has wiped this window's proposals. The renewal that follows a restart has lost none.
+		if a.route.Last().Num > q.Under.Window {
+			a.Status, a.Fence = wire.Redirect, q.Under.Window+1
+		} else {
+			a.Status = wire.NotReady
+		}
+		return 0
+	}
+	subject := subjectOf(q.Key)
+	highest := a.held.proposals.highest(subject, q.Version)
+	if !q.Version.IsZero() {
+		a.held.proposals.add(subject, q.Version)
+	}
+	return highest
+}
+
+// promise syncs a round's promise, once the lower proposals on its key have been committed or turnWait has passed.
+// A promise would get those commits refused, and a write that only some owners took may never learn its outcome.
+// No answer's safety depends on the wait.
+func (o *Owner) promise(q *wire.Query) (admission, error) {
+	deadline := o.Runtime.Elapsed() + turnWait
+	for {
+		var ahead *env.Latch
+		a, err := o.enter(q.Under, func(a *admission) *records.Batch {
+			o.hearProposal(q, a) // so that later writes count past the ballot while it waits
+			ahead = a.held.proposals.ahead(subjectOf(q.Key), q.Version)
+			if ahead != nil || !a.counts {
+				return nil
+			}
+			return &records.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Version}}}
+		})
+		if ahead == nil || err != nil {
+			return a, err
+		}
+		ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0))
+		ahead.Open() // if it has stalled, no other round waits for it again
+	}
+}
+
+// Withdraw stops rounds from waiting for a ballot under which nothing will be committed.
+func (o *Owner) Withdraw(w *wire.Withdraw) *wire.Reply {
+	o.withProposals(w.Route, func(p *proposals) {
+		for _, q := range p.open {
+			if q.version == w.Ballot {
+				q.over.Open()
+			}
+		}
+	})
+	return &wire.Reply{}
+}
+
+// committed forgets the proposals that a key's synced record or promise now stands for, and that no round waits for.
+func (o *Owner) committed(route config.RouteID, k record.Key, v record.Version) {
+	subject := xxhash.Sum64String(k.Name) // never that of a part's proposal, which the part's own record does not stand for
+	o.withProposals(route, func(p *proposals) {
+		p.drop(func(q proposal) bool {
+			return q.subject == subject && !q.version.Above(v) && (q.version.Write == v.Write || q.over.IsOpen())
+		})
+	})
+}
+
+func (o *Owner) withProposals(route config.RouteID, change func(*proposals)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if h, ok := o.held.Get(route); ok {
+		change(&h.proposals)
+	}
+}
+
+// subjectOf gives all attempts at one part of an upload the same subject: they have different keys, and the highest counts.
+func subjectOf(k record.Key) uint64 {
+	if !record.IsPart(k.Name) {
+		return xxhash.Sum64String(k.Name)
+	}
+	upload, part := record.ParseInternal(k.Name)
+	return xxhash.Sum64String(upload.NumberPrefix(part.Number))
+}

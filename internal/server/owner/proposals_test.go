@@ -1,0 +1,141 @@
+package owner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+func queryOf(u wire.Under, name string, intent wire.Intent, counter uint64) *wire.Query {
+	v := record.Version{Window: u.Window, Counter: counter, Write: record.WriteID(counter)}
+	return &wire.Query{Under: u, Key: key(name), Intent: intent, Version: v}
+}
+
+func (r *rig) propose(u wire.Under, name string, counter uint64) (reply *wire.Reply) {
+	r.do(func() { reply = r.Query(queryOf(u, name, wire.Propose, counter)) })
+	return reply
+}
+
+func (r *rig) commitProposal(u wire.Under, name string, counter uint64) (reply *wire.Reply) {
+	c := commitOf(u, name, counter)
+	c.Record.Version.Write = record.WriteID(counter)
+	r.do(func() { reply = r.Commit(c) })
+	return reply
+}
+
+// wantProposed holds that a write which begins now must count past a number.
+func (r *rig) wantProposed(u wire.Under, name string, counter uint64) {
+	r.t.Helper()
+	var reply *wire.Reply
+	r.do(func() { reply = r.Query(&wire.Query{Under: u, Key: key(name), Intent: wire.Propose}) })
+	if got := r.want(reply, wire.OK).Proposed; got != counter {
+		r.t.Fatalf("%q shows the proposal %d, want %d", name, got, counter)
+	}
+}
+
+func TestAProposalShowsUntilARecordStandsForIt(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	r.propose(u, "a", 50)
+	if got := r.propose(u, "a", 50).Proposed; got != 0 {
+		t.Fatalf("a repeated query met its own proposal, %d", got)
+	}
+	r.wantProposed(u, "b", 0)
+	r.commit(u, "a", 40)
+	r.wantProposed(u, "a", 50)
+	r.commitProposal(u, "a", 50)
+	r.wantProposed(u, "a", 0)
+}
+
+func TestAttemptsAtOnePartCountPastEachOther(t *testing.T) {
+	r := newRig(t)
+	upload := record.Upload{File: "a"}
+	first, second := upload.PartName(record.Part{Number: 1, Attempt: 1}), upload.PartName(record.Part{Number: 1, Attempt: 2})
+	u := r.under("a")
+	r.propose(u, first, 50)
+	r.commitProposal(u, first, 50)
+	r.wantProposed(u, second, 50)
+	r.wantProposed(u, upload.PartName(record.Part{Number: 2}), 0)
+}
+
+func TestProposalsAreBoundedAndNoneIsLost(t *testing.T) {
+	r := newRig(t)
+	u := r.under("")
+	const keys = 3 * maxProposals
+	for i := range uint64(keys) {
+		r.propose(u, fmt.Sprint(i), 1+i)
+	}
+	held, _ := r.held.Get(u.Route)
+	if n := len(held.proposals.open); n > maxProposals {
+		t.Fatalf("%d proposals are kept", n)
+	}
+	for i := range uint64(keys) {
+		if got := held.proposals.highest(subjectOf(key(fmt.Sprint(i))), record.Version{}); got <= i {
+			t.Fatalf("key %d shows the proposal %d", i, got)
+		}
+	}
+	u = r.fix(config.Owners{1, 2, 3})
+	r.do(func() { r.Finished(u) })
+	r.complete(u)
+	r.wantProposed(r.under(""), "0", 0)
+}
+
+func TestBothHalvesOfASplitKeepTheProposals(t *testing.T) {
+	r := newRig(t)
+	for i := range 8 {
+		r.propose(r.under(""), fmt.Sprint(i), 50)
+	}
+	r.change(config.Delta{Split: []config.RouteID{1}})
+	for i := range 8 {
+		r.wantProposed(r.under(fmt.Sprint(i)), fmt.Sprint(i), 50)
+	}
+}
+
+// A vouch lets a restarted server count for the window again. It serves reads, but cannot say what was proposed.
+func TestARestartedOwnerTakesNoWriteUnderTheOldWindow(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	r.propose(u, "a", 50)
+	r.reboot(r.disk)
+	r.change(config.Delta{Vouch: []config.Vouching{{Route: u.Route, Server: self}}})
+	r.do(func() { r.Pulled(u) })
+	r.want(r.query(u, "a"), wire.OK)
+	r.want(r.propose(u, "a", 40), wire.NotReady)
+
+	renewal := r.fix(config.Owners{1, 2, 3})
+	if got := r.want(r.propose(u, "a", 40), wire.Redirect).Fence; got != renewal.Window {
+		t.Fatalf("redirected to window %d", got)
+	}
+	r.want(r.propose(renewal, "a", 40), wire.OK)
+}
+
+func TestARoundWaitsForLowerProposals(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	r.propose(u, "a", 50)
+	var promised *wire.Reply
+	r.process.Go(func() { promised = r.Query(queryOf(u, "a", wire.Promise, 60)) })
+	r.do(func() { r.process.NewSignal().Wait(turnWait / 2) })
+	r.wantProposed(u, "a", 60)
+	r.want(r.commit(u, "a", 55), wire.OK) // this does not stand for the lower write, whose own commit must still be taken
+	r.do(func() { r.process.NewSignal().Wait(turnWait / 10) })
+	r.want(r.commitProposal(u, "a", 50), wire.OK)
+	r.do(func() { r.process.NewSignal().Wait(turnWait / 10) })
+	if promised == nil || promised.Entries[0].Record.Version.Counter != 55 {
+		t.Fatalf("the round did not follow the commit: %+v", promised)
+	}
+
+	// The round at 60 never commits. It holds up the next one, but not for long. One that is withdrawn holds up none.
+	for i, limit := range []time.Duration{2 * turnWait, turnWait / 10} {
+		counter, began := uint64(70+10*i), r.world.Elapsed()
+		r.do(func() { promised = r.Query(queryOf(u, "a", wire.Promise, counter)) })
+		if took := r.world.Elapsed() - began; promised.Status != wire.OK || took > limit {
+			t.Fatalf("round %d: %v after %v", counter, promised.Status, took)
+		}
+		r.Withdraw(&wire.Withdraw{Route: u.Route, Ballot: queryOf(u, "a", wire.Promise, counter).Version})
+	}
+}

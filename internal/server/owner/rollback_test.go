@@ -1,0 +1,34 @@
+package owner
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// The cursor's sequence number is a place in the log again, but other entries lie before it.
+func TestACursorIsVoidOnceARolledBackLogHasGrownPastIt(t *testing.T) {
+	r := newRig(t)
+	u := r.under("")
+	old := r.disk.Clone(rand.New(rand.NewPCG(2, 2)))
+	r.commit(u, "lost", 1)
+	_, cursor := r.scanAll(u, wire.Cursor{})
+
+	r.reboot(old)
+	renewal := r.fix(config.Owners{1, 2, 3})
+	r.scanAll(renewal, wire.Cursor{})
+	r.Pulled(renewal)
+	written := []string{"a", "b", "c", "d", "e", "f"}
+	for _, name := range written {
+		r.want(r.commit(renewal, name, 1), wire.OK)
+	}
+	if head := r.Store.Head(); head.Seq < cursor.Log.Seq {
+		t.Fatalf("the test needs the log, now at %v, to pass %v", head, cursor.Log)
+	}
+	if names, _ := r.scanAll(renewal, cursor); !slices.Equal(names, written) {
+		t.Fatalf("the scan showed %v", names)
+	}
+}

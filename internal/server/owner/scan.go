@@ -1,0 +1,219 @@
+package owner
+
+import (
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/pace"
+)
+
+// These bound the work for a page, for each key that it may hold.
+const (
+	examinedPerKey = 8
+	bytesPerKey    = 256
+)
+
+// scan is one page of a scan, as its source builds it.
+type scan struct {
+	owner   *Owner
+	urgency pace.Urgency
+	under   []wire.Under
+	spans   []record.Span
+	reply   wire.ScanReply
+	places  map[record.Key]int // in reply.Digests
+}
+
+// begin admits every route, and waits once for all their fences.
+func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
+	s := &scan{owner: o, urgency: how == pull, under: under, places: map[record.Key]int{}}
+	var newest config.Version
+	for _, u := range under {
+		newest = max(newest, u.Config)
+	}
+	o.Feed.Await(newest, configWait)
+	admitted := make([]admission, len(under))
+	for i, u := range pace.Gently(o.Store.Pacer, s.urgency, under) {
+		o.mu.Lock()
+		admitted[i] = o.admit(u, how)
+		o.mu.Unlock()
+	}
+	for _, a := range admitted {
+		if a.Status == wire.OK {
+			if err := a.synced.Wait(); err != nil {
+				return nil, err
+			}
+		}
+		s.reply.Routes, s.spans = append(s.reply.Routes, a.ScanVerdict), append(s.spans, a.span)
+	}
+	return s, nil
+}
+
+// end withdraws the routes whose admission has lapsed during the read.
+func (s *scan) end() *wire.Reply {
+	for i, u := range pace.Gently(s.owner.Store.Pacer, s.urgency, s.under) {
+		if v := &s.reply.Routes[i]; v.Status == wire.OK {
+			s.owner.recheck(u, v)
+		}
+	}
+	return &wire.Reply{Scan: &s.reply}
+}
+
+// Scan is the source's side of rules 5 and 6: it says which entries have changed since each route's cursor.
+func (o *Owner) Scan(req *wire.Scan) *wire.Reply {
+	under := make([]wire.Under, len(req.Routes))
+	for i, r := range req.Routes {
+		under[i] = r.Under
+	}
+	how := follow
+	if req.Pull {
+		how = pull
+	}
+	s, err := o.begin(under, how)
+	if err != nil {
+		return Failure(err)
+	}
+	// The fences are synced, so every commit admitted under an earlier window lies at or before head.
+	head := o.Store.Head()
+	s.placeCursors(req, head)
+	if err := s.readByName(); err != nil {
+		return Failure(err)
+	}
+	if err := s.readLog(head); err != nil {
+		return Failure(err)
+	}
+	return s.end()
+}
+
+// placeCursors starts each route from its cursor or the look-back span, whichever is earlier.
+// A route whose cursor is void is read whole, and its log from here on.
+func (s *scan) placeCursors(req *wire.Scan, head record.Position) {
+	st := s.owner.Store
+	trimmed, lookBack := st.Trimmed(), head.Seq
+	if req.LookBack {
+		lookBack = st.SeqBefore(s.owner.Feed.Current().Settings.LookBack)
+	}
+	for i, r := range req.Routes {
+		c := r.Cursor
+		if st.Continues(c.Log) && c.Log.Seq >= trimmed {
+			c.Log = record.Position{Epoch: head.Epoch, Seq: min(c.Log.Seq, lookBack)}
+		} else {
+			c = wire.Cursor{Log: head, Partial: true}
+		}
+		s.reply.Routes[i].Cursor = c
+	}
+}
+
+func (s *scan) add(d record.Digest) {
+	if i, ok := s.places[d.Key]; ok {
+		s.reply.Digests[i] = d
+		return
+	}
+	s.places[d.Key] = len(s.reply.Digests)
+	s.reply.Digests = append(s.reply.Digests, d)
+}
+
+// readByName carries on the routes that are being read whole.
+func (s *scan) readByName() error {
+	examined := 0
+	full := func() bool { return len(s.reply.Digests) >= s.owner.Page || examined >= s.owner.Page*examinedPerKey }
+	for i, span := range s.spans {
+		v := &s.reply.Routes[i]
+		if v.Status != wire.OK || !v.Cursor.Partial || full() {
+			continue
+		}
+		rest := wire.Cursor{Log: v.Cursor.Log}
+		err := s.owner.Store.Entries(record.Key{Bucket: span.Bucket, Name: v.Cursor.Rest}, func(e *record.Entry) bool {
+			if full() {
+				rest.Partial, rest.Rest = true, e.Key.Name
+				return false
+			}
+			if examined++; span.Has(e.Key) {
+				s.add(record.Digest{Key: e.Key, Version: e.Record.Version, Promise: e.Promise})
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		v.Cursor = rest
+	}
+	return nil
+}
+
+// readLog reads the change log once for all the routes that are not being read whole.
+func (s *scan) readLog(head record.Position) error {
+	byBucket := map[record.BucketID][]int{}
+	var reading []int
+	from := head.Seq
+	for i, v := range s.reply.Routes {
+		if v.Status == wire.OK && !v.Cursor.Partial {
+			reading = append(reading, i)
+			byBucket[s.spans[i].Bucket] = append(byBucket[s.spans[i].Bucket], i)
+			from = min(from, v.Cursor.Log.Seq)
+		}
+	}
+	reached, examined, limit := head.Seq, 0, len(s.reply.Digests)+s.owner.Page
+	err := s.owner.Store.Changes(from, head.Seq, func(seq record.Seq, d record.Digest) bool {
+		if slices.ContainsFunc(byBucket[d.Key.Bucket], func(i int) bool {
+			return seq > s.reply.Routes[i].Cursor.Log.Seq && s.spans[i].Has(d.Key)
+		}) {
+			s.add(d)
+		}
+		if examined++; len(s.reply.Digests) < limit && examined < s.owner.Page*examinedPerKey {
+			return true
+		}
+		reached = seq
+		return false
+	})
+	for _, i := range reading {
+		v := &s.reply.Routes[i]
+		v.Cursor.Log.Seq = max(v.Cursor.Log.Seq, reached)
+		v.Done = v.Cursor.Log.Seq == head.Seq
+	}
+	return err
+}
+
+func (s *scan) fail(k record.Key) {
+	for i, span := range s.spans {
+		if span.Has(k) {
+			s.reply.Routes[i].Status = wire.Failed
+		}
+	}
+}
+
+func lacksBody(e record.Entry) bool { return e.Record.LacksInline() }
+
+// Collect answers with the whole entries of keys that a scan showed. Asked under no route, it shows what this server
+// itself holds of them, and borrows no body.
+func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
+	s, err := o.begin(req.Routes, follow)
+	if err != nil {
+		return Failure(err)
+	}
+	var entries []record.Entry
+	for size := 0; len(entries) < len(req.Keys) && size < o.Page*bytesPerKey; {
+		e, err := o.Store.Get(req.Keys[len(entries)], true)
+		if err != nil && (!errors.Is(err, records.ErrCorrupt) || !e.Record.LacksInline()) {
+			return Failure(err)
+		}
+		entries, size = append(entries, e), size+e.Msgsize()
+		if e.Record.LacksInline() {
+			size += int(e.Record.Size)
+		}
+	}
+	if len(req.Routes) > 0 && slices.ContainsFunc(entries, lacksBody) {
+		o.BorrowBodies(entries)
+	}
+	for _, e := range entries {
+		if lacksBody(e) {
+			s.fail(e.Key) // only its own route has to wait for the body to be healed
+		}
+	}
+	reply := s.end()
+	reply.Entries = entries
+	return reply
+}

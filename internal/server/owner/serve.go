@@ -1,0 +1,112 @@
+package owner
+
+import (
+	"errors"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+)
+
+// Query answers with a key's synced entry, after noting the proposal or making the promise that it carries.
+func (o *Owner) Query(q *wire.Query) *wire.Reply {
+	var proposed uint64
+	var a admission
+	var err error
+	if q.Intent == wire.Promise {
+		a, err = o.promise(q)
+	} else {
+		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
+			// The proposals are read before the entry. One that is committed in between shows in the entry.
+			proposed = o.hearProposal(q, a)
+			return nil
+		})
+	}
+	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
+		reply.Proposed = proposed
+		e, err := o.Store.Get(q.Key, q.Inline)
+		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
+		if q.Intent != wire.Look && e.Record.Version.Write == q.Version.Write {
+			o.committed(q.Under.Route, q.Key, e.Record.Version) // the commit has overtaken this query
+		}
+		// An overwritten record may go without its body, since the fellow owner's will win.
+		if errors.Is(err, records.ErrCorrupt) && e.Record.LacksInline() && o.BorrowBodies(reply.Entries) {
+			return nil
+		}
+		return err
+	})
+}
+
+// read fills in the reply to an admitted request, and withdraws it if the admission has lapsed by then.
+func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply) error) *wire.Reply {
+	reply := a.reply()
+	if err == nil && a.Status == wire.OK {
+		err = fill(reply)
+		o.recheck(u, &a.ScanVerdict)
+	}
+	switch {
+	case err != nil:
+		return Failure(err)
+	case a.Status != wire.OK:
+		return a.reply()
+	}
+	return reply
+}
+
+// Commit acknowledges once the record, or a higher one, is synced.
+func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
+	a, err := o.enter(c.Under, func(a *admission) *records.Batch {
+		if !a.counts {
+			return nil // its Since tells the coordinator that this is no acknowledgement
+		}
+		return &records.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}, Essential: c.WriteBack}
+	})
+	if err != nil {
+		return Failure(err)
+	}
+	if a.Status != wire.OK || !a.counts {
+		return a.reply()
+	}
+	o.committed(c.Under.Route, c.Key, c.Record.Version)
+	if a.synced.Refused() {
+		a.Status = wire.BelowPromise
+	}
+	return a.reply()
+}
+
+// Fetch answers with part of a chunk, having checked all of it.
+func (o *Owner) Fetch(f *wire.Fetch) *wire.Reply {
+	data, tag, err := o.Store.ReadRange(f.Chunk.Key, f.Chunk.Blob, f.Chunk.Index, f.From, f.To)
+	if err != nil {
+		return Failure(err)
+	}
+	return &wire.Reply{Payload: data, Tag: tag}
+}
+
+// Locate says what this server holds of a key, for an operator. No protocol decision may rest on it.
+func (o *Owner) Locate(l *wire.Locate) *wire.Reply {
+	e, err := o.Store.Get(l.Key, false)
+	if err != nil {
+		return Failure(err)
+	}
+	held := &wire.LocateReply{Version: e.Record.Version, HasBlobs: true}
+	for k, b := range (&record.Record{Blobs: l.Blobs, Manifest: l.Manifest}).Pieces(l.Key) {
+		missing, err := o.Store.Missing(k, b)
+		if err != nil {
+			return Failure(err)
+		}
+		held.HasBlobs = held.HasBlobs && len(missing) == 0
+	}
+	return &wire.Reply{Locate: held}
+}
+
+// Failure returns the reply that reports an error of the store.
+func Failure(err error) *wire.Reply {
+	switch {
+	case errors.Is(err, records.ErrFull):
+		return &wire.Reply{Status: wire.Full}
+	case errors.Is(err, records.ErrAbsent):
+		return &wire.Reply{Status: wire.Absent}
+	}
+	return wire.Fail(err)
+}

@@ -1,0 +1,83 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+)
+
+//go:generate go tool msgp -file state.go -o codec_gen.go -io=false -tests=false -unexported -d "limit arrays:4096 maps:64"
+//msgp:ignore holding
+//msgp:vartuple sourceCursor
+
+const (
+	statePrefix = "route/"
+	stateFormat = 1
+)
+
+// state is what a server keeps durably for a route whose records it may hold.
+// A route with no state has no records here, no fence, and the config's floor as its mark.
+type state struct {
+	Route config.RouteID
+	Span  record.Span
+	// Fence is the highest window that a query, commit or pull has come under (rule 1).
+	Fence record.WindowNum
+	// Floor is the floor under which the records are held. Mark <= Floor is the floor below which requests are refused.
+	Floor, Mark record.WindowNum
+	// Finished is the last window for which this server has done its part of completing.
+	Finished record.WindowNum
+	// Cursors only ever trail the merges that they stand for, so an old copy of them is safe.
+	Cursors []sourceCursor
+}
+
+type sourceCursor struct {
+	Source config.ServerID
+	Cursor wire.Cursor
+}
+
+// holding is a route's state as it will be once the journal has caught up.
+type holding struct {
+	state
+	// saved is the last write of the state. Nothing that depends on the state is answered before it is synced.
+	saved *records.Ticket
+	// pulled is the last window whose pull has ended since this boot.
+	pulled       record.WindowNum
+	cursorsMoved bool
+	proposals    proposals
+
+	served   int // requests since the load was last measured
+	reported wire.RouteLoad
+}
+
+func stateName(id config.RouteID) string { return fmt.Sprintf("%s%016x", statePrefix, uint64(id)) }
+
+func (s *state) value() records.Value {
+	data, err := s.MarshalMsg([]byte{stateFormat})
+	if err != nil {
+		panic(fmt.Sprintf("encoding the state of route %d: %v", s.Route, err))
+	}
+	return records.Value{Name: stateName(s.Route), Data: data}
+}
+
+func decodeState(v records.Value) (s state, err error) {
+	if len(v.Data) == 0 || v.Data[0] != stateFormat {
+		return s, fmt.Errorf("%s is not in format %d", v.Name, stateFormat)
+	}
+	if _, err := s.UnmarshalMsg(v.Data[1:]); err != nil {
+		return s, fmt.Errorf("%s: %w", v.Name, err)
+	}
+	return s, nil
+}
+
+// cursor returns the cursor in a source's log, adding an empty one if there is none.
+func (s *state) cursor(source config.ServerID) *wire.Cursor {
+	i := slices.IndexFunc(s.Cursors, func(c sourceCursor) bool { return c.Source == source })
+	if i < 0 {
+		i, s.Cursors = len(s.Cursors), append(s.Cursors, sourceCursor{Source: source})
+	}
+	return &s.Cursors[i].Cursor
+}

@@ -1,0 +1,240 @@
+// Package peers is how one server calls the others, itself included. It learns from every answer who is quick,
+// how far each server's log has come, and whether a newer config exists.
+package peers
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+)
+
+const (
+	// shunFor is how long a failed call puts a server last, unless it answers another.
+	shunFor       = time.Second
+	maxLocalCalls = 8192
+
+	leastQueryHedge = 5 * time.Millisecond
+	leastFetchHedge = 10 * time.Millisecond
+)
+
+// Options are the parts of a booted server that Peers needs.
+type Options struct {
+	Runtime env.Runtime
+	Network wire.Network
+	Feed    *feed.Feed
+	Self    config.ServerID
+	Boot    config.Version
+	Head    func() record.Position
+	Local   wire.Handler
+	Pacer   *pace.Pacer
+	Clock   *ClusterClock
+	// Behind is told of a server whose config is newer. It must not block.
+	Behind func(config.Version, config.ServerID)
+}
+
+// Peers is safe for concurrent use.
+type Peers struct {
+	Options
+
+	queries, fetches hedge
+	opened           atomic.Int64 // a config.Time
+
+	mu      sync.Mutex
+	known   map[config.ServerID]*peer
+	silence silence
+}
+
+type peer struct {
+	furthest wire.Sender
+	latency  time.Duration // a moving average over queries
+	waiting  int
+	askedIn  uint64        // the last silence in which it was asked, plus one
+	heard    time.Duration // when it last answered, or was first asked since
+	shunned  time.Duration // until when
+}
+
+// New returns Peers that know nobody yet.
+func New(o Options) *Peers {
+	p := &Peers{Options: o, known: map[config.ServerID]*peer{}}
+	p.queries.least, p.fetches.least = leastQueryHedge, leastFetchHedge
+	return p
+}
+
+func (p *Peers) peer(id config.ServerID) *peer {
+	k := p.known[id]
+	if k == nil {
+		k = &peer{}
+		p.known[id] = k
+	}
+	return k
+}
+
+// Sender returns this server's stamp for a message.
+func (p *Peers) Sender() wire.Sender {
+	return wire.Sender{Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Strain: p.Pacer.Strain()}
+}
+
+// Observe notes the stamp of a message that has arrived.
+func (p *Peers) Observe(from wire.Sender) {
+	if from.Server == 0 || from.Server == p.Self {
+		return
+	}
+	p.mu.Lock()
+	k := p.peer(from.Server)
+	if cmp.Or(cmp.Compare(from.Boot, k.furthest.Boot), cmp.Compare(from.Log.Seq, k.furthest.Log.Seq)) > 0 {
+		k.furthest = from
+	}
+	p.mu.Unlock()
+	if from.Config > p.Feed.Current().Version {
+		p.Behind(from.Config, from.Server)
+	}
+}
+
+// Furthest returns the latest boot and log position seen from a server, or zero.
+func (p *Peers) Furthest(id config.ServerID) wire.Sender {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if k := p.known[id]; k != nil {
+		return k.furthest
+	}
+	return wire.Sender{}
+}
+
+// Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
+func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	req.To = to
+	server := p.Feed.Current().Server(to)
+	if server == nil {
+		done(nil, fmt.Errorf("server %d is unknown", to))
+		return
+	}
+	began, waiting := p.asked(to)
+	answered := func(reply *wire.Reply, err error) {
+		p.answered(to, began, req.Query != nil, err)
+		if err == nil {
+			p.Observe(reply.From)
+			if req.Bulk() {
+				p.Pacer.Hear(reply.From.Strain)
+			}
+		}
+		done(reply, err)
+	}
+	switch {
+	case to != p.Self:
+		req.From = p.Sender()
+		p.Network.Send(server.Address, &req, timeout, answered)
+	case waiting > maxLocalCalls:
+		answered(nil, errors.New("too many calls are waiting for this server's disk"))
+	default:
+		p.Runtime.Go(func() { answered(p.Local(&req), nil) })
+	}
+}
+
+// Call sends a request and waits for an answer of status OK.
+func (p *Peers) Call(to config.ServerID, req wire.Request, timeout time.Duration) (*wire.Reply, error) {
+	box := env.NewMailbox[Answer](p.Runtime)
+	p.Post(box, to, req, timeout)
+	a, ok := box.Take(timeout)
+	if !ok {
+		return nil, wire.ErrTimeout
+	}
+	return a.Reply, a.Problem()
+}
+
+// Answer is the outcome of one call. Reply is nil if Err is set.
+type Answer struct {
+	From  config.ServerID
+	Reply *wire.Reply
+	Err   error
+}
+
+// Problem returns nil if the answer's status is OK.
+func (a Answer) Problem() error {
+	switch {
+	case a.Err != nil:
+		return fmt.Errorf("server %d: %w", a.From, a.Err)
+	case a.Reply.Status != wire.OK:
+		return fmt.Errorf("server %d: %v %s", a.From, a.Reply.Status, a.Reply.Problem)
+	}
+	return nil
+}
+
+// Post sends a request whose answer goes to a mailbox.
+func (p *Peers) Post(box *env.Mailbox[Answer], to config.ServerID, req wire.Request, timeout time.Duration) {
+	p.Send(to, req, timeout, func(reply *wire.Reply, err error) { box.Put(Answer{to, reply, err}) })
+}
+
+func (p *Peers) asked(id config.ServerID) (began time.Duration, waiting int) {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.peer(id)
+	if id != p.Self {
+		p.silence.asked(k, now, len(p.known))
+	}
+	if k.waiting++; k.waiting == 1 {
+		k.heard = now
+	}
+	return now, k.waiting
+}
+
+func (p *Peers) answered(id config.ServerID, began time.Duration, timed bool, err error) {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.peer(id)
+	k.waiting--
+	if err != nil {
+		k.shunned = now + shunFor
+		return
+	}
+	if k.heard, k.shunned = now, 0; id != p.Self {
+		p.silence.end()
+	}
+	if timed {
+		k.latency += (now - began - k.latency) / 8
+		if id != p.Self {
+			p.queries.observe(now - began)
+		}
+	} else {
+		k.latency -= k.latency / 16 // so that a server that was slow once is tried again
+	}
+}
+
+// Rank sorts servers by how soon they are likely to answer. This server is first unless it is clearly slower.
+func (p *Peers) Rank(ids []config.ServerID) { p.rank(ids, config.Owners{}) }
+
+func (p *Peers) rank(ids []config.ServerID, preferred config.Owners) {
+	const lead = 2 * time.Millisecond
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	cost := func(id config.ServerID) time.Duration {
+		k := p.peer(id)
+		c := k.latency
+		if k.waiting > 0 {
+			c = max(c, now-k.heard)
+		}
+		if now < k.shunned {
+			c += time.Minute
+		}
+		if id == p.Self {
+			c -= 2 * lead
+		} else if preferred.Has(id) {
+			c -= lead
+		}
+		return c
+	}
+	slices.SortStableFunc(ids, func(a, b config.ServerID) int { return cmp.Compare(cost(a), cost(b)) })
+}

@@ -1,0 +1,158 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/check/inject"
+)
+
+// maxBuffers is the most that one pwritev call takes.
+const maxBuffers = 1024
+
+type osDir struct{ dir *os.File }
+
+// OpenDir creates a directory if need be, and locks it against other processes until Close.
+func OpenDir(path string) (FS, error) {
+	if err := makeDir(filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("locking %s, which another process may be using: %w", path, err), dir.Close())
+	}
+	return osDir{dir}, nil
+}
+
+// makeDir is os.MkdirAll with every new name synced.
+func makeDir(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func (d osDir) path(name string) string { return filepath.Join(d.dir.Name(), name) }
+
+func (d osDir) List() ([]string, error) {
+	entries, err := withDescriptor(func() ([]os.DirEntry, error) { return os.ReadDir(d.dir.Name()) })
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
+func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
+func (d osDir) SyncDir() error                   { return d.dir.Sync() }
+func (d osDir) Close() error                     { return d.dir.Close() }
+
+func (d osDir) open(name string, flags int) (File, error) {
+	f, err := withDescriptor(func() (*os.File, error) { return os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600) })
+	if err != nil {
+		return nil, quotaAsFull(err)
+	}
+	return osFile{f}, nil
+}
+
+func (d osDir) Space() (free, total int64, err error) {
+	var s unix.Statfs_t
+	err = call("statfs", d.dir, func(fd int) error { return unix.Fstatfs(fd, &s) })
+	return int64(s.Bavail) * s.Bsize, int64(s.Blocks) * s.Bsize, err
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
+	for len(buffers) > 0 {
+		var n int
+		err := call("write", f.File, func(fd int) (err error) {
+			n, err = unix.Pwritev(fd, buffers[:min(len(buffers), maxBuffers)], off)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		off += int64(n)
+		for len(buffers) > 0 && n >= len(buffers[0]) {
+			n, buffers = n-len(buffers[0]), buffers[1:]
+		}
+		if n > 0 {
+			buffers = slices.Concat([][]byte{buffers[0][n:]}, buffers[1:])
+		}
+	}
+	return nil
+}
+
+func (f osFile) Allocate(size int64) error {
+	have, err := f.Size()
+	if err != nil || have >= size {
+		return err
+	}
+	err = call("allocate", f.File, func(fd int) error { return unix.Fallocate(fd, 0, have, size-have) })
+	if err != nil {
+		// A failed call may have taken the last free blocks.
+		return errors.Join(err, f.Truncate(have))
+	}
+	return nil
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) ReadAt(b []byte, off int64) (int, error) {
+	inject.Device(100 * time.Microsecond)
+	return f.File.ReadAt(b, off)
+}
+
+func (f osFile) Sync() error {
+	defer inject.Sync()()
+	return call("sync", f.File, unix.Fdatasync)
+}
+
+// call makes a system call on f, again if a signal interrupts it.
+func call(op string, f *os.File, syscall func(fd int) error) error {
+	err := syscall(int(f.Fd()))
+	for errors.Is(err, unix.EINTR) {
+		err = syscall(int(f.Fd()))
+	}
+	if err != nil {
+		return &fs.PathError{Op: op, Path: f.Name(), Err: quotaAsFull(err)}
+	}
+	return nil
+}
+
+// quotaAsFull makes a file system's quota an ErrNoSpace, since it too ends when room is made.
+func quotaAsFull(err error) error {
+	if errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return err
+}

@@ -1,0 +1,153 @@
+package records
+
+import (
+	"fmt"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/seglog"
+)
+
+// maxListLen is the longest list that package record decodes. A longer one could be stored, and never read again.
+const maxListLen = 16384
+
+// Batch is a set of changes. They take effect in the order of the fields. An empty batch is a barrier.
+type Batch struct {
+	// Void drops every entry in these spans, at a cost to the caller that does not depend on how many there are.
+	// Their blobs turn loose soon after.
+	Void []record.Span
+	// Values sets named values. A nil Data deletes.
+	Values []Value
+	// Merge keeps the higher record and the higher promise of each key. A record of equal version changes nothing.
+	// A record that lacks its inline body is kept, and its body is wanted.
+	Merge []record.Entry
+	// Commit is a merge of a record that is refused if its version is below the key's promise.
+	Commit *record.Entry
+	// Essential lets the batch use the reserve, all but its last segment. It is for what reads wait on, never for new files.
+	Essential bool
+}
+
+// Value is a named piece of state that the layers above keep here, in one order with the records.
+type Value struct {
+	Name string
+	Data []byte
+}
+
+// Submit queues a batch and never blocks, so a caller can order it under a lock of its own.
+// Only a batch that is essential or carries inline bodies (ErrFull, ErrBusy), or has a malformed record, can be
+// turned away. Any other failure is fatal. What the batch's entries and values point to must not change afterwards.
+func (s *Store) Submit(b Batch) *Ticket {
+	if len(b.Void)+len(b.Values)+len(b.Merge) == 0 && b.Commit == nil {
+		return s.lanes[journalLane].submit(&write{barrier: true})
+	}
+	w := &write{batch: &journalOp{Void: append([]record.Span(nil), b.Void...), Commit: b.Commit != nil}}
+	for _, v := range b.Values {
+		w.batch.Values = append(w.batch.Values, valueOp{v.Name, v.Data, v.Data == nil})
+	}
+	for i := range b.Merge {
+		if err := w.addEntry(b.Merge[i]); err != nil {
+			return finished(err)
+		}
+	}
+	if b.Commit != nil {
+		if b.Commit.Record.LacksInline() {
+			return finished(fmt.Errorf("the commit of %q lacks its inline body", b.Commit.Key.Name))
+		}
+		if err := w.addEntry(*b.Commit); err != nil {
+			return finished(err)
+		}
+	}
+	w.optional = w.frame.DataLen > 0 && !b.Essential
+	if w.optional && s.space.refusesInline() || b.Essential && s.space.refusesEssential() {
+		return finished(ErrFull)
+	}
+	return s.journal(w)
+}
+
+func (w *write) addEntry(e record.Entry) error {
+	r, body := &e.Record, place{}
+	longest := max(len(r.Blobs), len(r.Meta.Headers), len(r.Lineage))
+	if r.Manifest != nil {
+		longest = max(longest, len(r.Manifest.Parts))
+	}
+	if longest > maxListLen || len(r.Inline) > record.InlineLimit ||
+		len(r.Inline) > 0 && (len(r.Blobs) > 0 || r.Manifest != nil || r.LacksInline()) {
+		return fmt.Errorf("the record of %q is malformed: size %d, %d inline bytes, %d blobs, and a longest list of %d",
+			e.Key.Name, r.Size, len(r.Inline), len(r.Blobs), longest)
+	}
+	if f := &w.frame; len(r.Inline) > 0 {
+		body = place{journalLane, seglog.Pos(f.DataLen), uint32(len(r.Inline)), seglog.Sum(0, r.Inline)}
+		if f.DataLen == 0 {
+			f.DataSum = body.Sum
+		} else {
+			f.DataSum = seglog.Sum(f.DataSum, r.Inline)
+		}
+		f.Data, f.DataLen = append(f.Data, r.Inline), f.DataLen+len(r.Inline)
+	}
+	r.Inline = nil
+	w.batch.Entries, w.batch.Bodies = append(w.batch.Entries, e), append(w.batch.Bodies, body)
+	return nil
+}
+
+func (s *Store) journal(w *write) *Ticket {
+	w.batch.Clock = s.clock()
+	var err error
+	if w.frame.Meta, err = w.batch.MarshalMsg(nil); err != nil {
+		return finished(err)
+	}
+	if w.size() > seglog.MaxFrame {
+		return finished(fmt.Errorf("a batch of %d bytes is over the limit of %d", w.size(), seglog.MaxFrame))
+	}
+	return s.lanes[journalLane].submit(w)
+}
+
+// body returns the place of the inline body of an entry in the frame f.
+func (op *journalOp) body(entry int, f *seglog.Frame) place {
+	body := op.Bodies[entry]
+	if body.Len > 0 {
+		body.Pos += f.DataPos()
+	}
+	return body
+}
+
+// applyBatch reports whether the batch's commit was refused. Every seq comes from the frame's place in the journal,
+// so replay gives the same ones: the frame's start for its voids, the numbers after that for its entries, and its
+// end for the head.
+func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
+	seq := record.Seq(f.Pos)
+	t.markTime(op.Clock)
+	if op.Epoch != 0 {
+		t.beginEpoch(op.Epoch)
+	}
+	for i, span := range op.Void {
+		t.addVoid(void{voidRow{span, seq}, uint64(seq) + uint64(i)})
+	}
+	for _, v := range op.Values {
+		if v.Delete {
+			t.delete(valueKey(v.Name))
+		} else {
+			t.set(valueKey(v.Name), v.Data)
+		}
+	}
+	for i := range op.Entries {
+		e := &op.Entries[i]
+		old := t.entry(e.Key)
+		if refused = op.Commit && i == len(op.Entries)-1 && old.Promise.Above(e.Record.Version); !refused {
+			t.merge(old, e, op.body(i, f), seq+1+record.Seq(i))
+		}
+	}
+	if op.Forget != nil {
+		t.forget(op.Forget.Key, op.Forget.Floor)
+	}
+	t.s.state.Head = record.Seq(f.End())
+	return refused
+}
+
+// Values returns the values whose names have the prefix, in order of name.
+func (s *Store) Values(prefix string) ([]Value, error) {
+	var found []Value
+	err := s.index.Range(valueKey(prefix), prefixEnd(valueKey(prefix)))(func(key, data []byte) bool {
+		found = append(found, Value{string(key[1:]), append([]byte{}, data...)})
+		return true
+	})
+	return found, s.checked(err)
+}

@@ -1,0 +1,127 @@
+package records
+
+import (
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+const (
+	// tickLength is the grain at which the change log knows the time.
+	tickLength = 250 * time.Millisecond
+	// keptEpochs outlasts many hours of starts that fail at once. The disk check needs the last one that registered.
+	keptEpochs = 1 << 16
+)
+
+func tickOf(clock time.Duration) uint64 { return uint64(max(clock, 0)/tickLength) + 1 }
+
+// Head returns the end of the change log. Every change up to it is visible.
+func (s *Store) Head() record.Position {
+	epochs := s.view.Load().epochs
+	return record.Position{Epoch: epochs[len(epochs)-1].Epoch, Seq: record.Seq(s.head.Load())}
+}
+
+// Changed returns a place in the log after which no entry has changed in this epoch. Named values move only Head.
+func (s *Store) Changed() record.Seq { return record.Seq(s.changed.Load()) }
+
+// Continues reports whether this log provably holds the whole history up to p, which Head once returned.
+// It is false for a position from another disk, or from after the moment to which this disk was rolled back.
+func (s *Store) Continues(p record.Position) bool {
+	if head := s.Head(); p.Epoch == head.Epoch {
+		return p.Seq <= head.Seq
+	}
+	for _, e := range slices.Backward(s.view.Load().epochs) {
+		if e.Epoch == p.Epoch {
+			return p.Seq <= e.End
+		}
+	}
+	return false
+}
+
+// Trimmed returns the place up to which the change log has been discarded.
+func (s *Store) Trimmed() record.Seq { return s.view.Load().trimmed }
+
+// SeqBefore returns a place in the change log from at least d ago, but not below Trimmed.
+// A change dates from its Submit, and time for which the store was closed does not count.
+func (s *Store) SeqBefore(d time.Duration) record.Seq {
+	seq := s.Head().Seq
+	v, err := scan(s, marks.number(tickOf(s.clock()-d)), marks.end(), func(_ *view, _ []byte, m *markRow) bool {
+		seq = m.Head
+		return false
+	})
+	if err != nil {
+		return v.trimmed
+	}
+	return max(seq, v.trimmed)
+}
+
+// Changes yields each change to an entry in (after, upTo], in order, with the entry's digest after it.
+// Each change has a Seq of its own. It fails with ErrTrimmed if part of that range has been trimmed.
+func (s *Store) Changes(after, upTo record.Seq, yield func(record.Seq, record.Digest) bool) error {
+	if after >= upTo {
+		return nil
+	}
+	if r := s.shown.Load(); after >= r.after && after >= s.Trimmed() {
+		r.each(after, upTo, yield)
+		return nil
+	}
+	from, to := changes.number(uint64(after)+1), prefixEnd(changes.number(uint64(upTo)))
+	v, err := scan(s, from, to, func(v *view, key []byte, c *changeRow) bool {
+		return after >= v.trimmed && yield(record.Seq(numberOf(key)), c.Digest)
+	})
+	if err == nil && after < v.trimmed {
+		return ErrTrimmed
+	}
+	return err
+}
+
+func (t *txn) logChange(seq record.Seq, d record.Digest) {
+	t.put(changes.number(uint64(seq)), &changeRow{d})
+	t.s.gaps.cut(d.Key)
+	t.s.state.Changes++
+	t.s.changed.Store(uint64(seq))
+	t.s.recent.add(change{seq, d}, t.s.tuning.recentChanges())
+}
+
+func (s *Store) showRecent() {
+	shown := s.recent
+	s.shown.Store(&shown)
+}
+
+func (t *txn) markTime(clock time.Duration) {
+	st := &t.s.state
+	st.Clock = max(st.Clock, clock)
+	if tick := tickOf(st.Clock); tick > st.Tick {
+		st.Tick = tick
+		t.put(marks.number(tick), &markRow{st.Head, st.Changes})
+	}
+}
+
+func (t *txn) beginEpoch(e record.Epoch) {
+	v := t.editView()
+	if n := len(v.epochs); n > 0 {
+		v.epochs[n-1].End = t.s.state.Head
+	}
+	v.epochs = append(v.epochs[max(0, len(v.epochs)+1-keptEpochs):], epochEnd{Epoch: e})
+	t.put(epochs.start(), &v.epochs)
+}
+
+// trimChanges discards the ticks that are too old or too many changes back. The newest tick stays.
+// More changes than files are not worth their space, since scanning the files would then cost less.
+func (t *txn) trimChanges() {
+	st := &t.s.state
+	oldest := tickOf(t.s.clock() - t.s.tuning.Retention)
+	keptChanges := uint64(max(t.s.sizes.files, t.s.tuning.SegmentSize/32))
+	var tick uint64
+	var upTo record.Seq
+	t.check(scanRows(marks.all(t.rows), func(key []byte, m *markRow) bool {
+		tick, upTo = numberOf(key), m.Head
+		return tick < oldest || st.Changes-m.Changes > keptChanges
+	}))
+	if upTo > st.Trimmed {
+		t.rows.DeleteRange(marks.start(), marks.number(tick))
+		t.rows.DeleteRange(changes.number(uint64(st.Trimmed)), changes.number(uint64(upTo)+1))
+		st.Trimmed, t.editView().trimmed = upTo, upTo
+	}
+}

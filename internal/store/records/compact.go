@@ -1,0 +1,226 @@
+package records
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/seglog"
+)
+
+const (
+	// spaceTarget is the ratio of stored to live bytes above which compaction runs.
+	spaceTarget = 1.32
+	// maxLiveShare is the share of live bytes above which a segment is never worth rewriting.
+	maxLiveShare = 0.95
+	// packInterval is how often an idle store looks at its garbage and at the free space.
+	packInterval = 2 * time.Second
+	// skipFailedFor is how long a segment is left alone after its compaction has failed, so that others get their turn.
+	skipFailedFor = 10 * time.Minute
+	// moveBytes is how much compaction reads before it waits for its writes.
+	moveBytes = 4 << 20
+)
+
+// plan is what the compactor should do next.
+type plan struct {
+	victim segmentID // zero if there is none
+	ended  bool      // whether the victim has ended
+	// flush says that enough segments are empty to be worth a checkpoint, which unlinks them.
+	flush bool
+}
+
+// runCompactor keeps the garbage in the segments within bounds.
+func (s *Store) runCompactor() {
+	failedAt := map[segmentID]time.Duration{}
+	for !s.background.Stopped() && s.failed() == nil {
+		maps.DeleteFunc(failedAt, func(_ segmentID, at time.Duration) bool { return s.clock()-at > skipFailedFor })
+		s.space.measure()
+		var err error
+		switch p := s.plan(failedAt); {
+		case p.flush:
+			err = s.checkpoint()
+		case p.victim == 0:
+			err = s.space.keepBallast()
+			s.wakePack.Wait(packInterval)
+		case !p.ended:
+			err = s.lanes[p.victim.lane()].roll(p.victim.number()).Wait()
+		default:
+			err = s.compact(p.victim)
+			if err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, ErrBusy) {
+				failedAt[p.victim] = s.clock()
+			}
+		}
+		if err != nil && s.failed() == nil {
+			s.log.Warn("compaction is held up", "error", err)
+			s.background.Sleep(packInterval)
+		}
+	}
+}
+
+// plan picks the segment with the most garbage for the cost of moving the rest. It weights that by age, since a young
+// segment's bytes are likely to die by themselves. On a nearly full disk it does not wait for that.
+func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
+	low, now := s.space.low(), s.clock()
+	room := max(s.space.room()-s.tuning.SegmentSize/2, 0) // the rest is for deletes
+	var stored, live, empty int64
+	var best float64
+	s.applyMu.Lock()
+	defer s.applyMu.Unlock()
+	s.segments.Scan(func(id segmentID, r segmentRow) bool {
+		ended := s.state.ended(id)
+		switch {
+		case ended && r.Live == 0:
+			empty += r.Size
+			return true
+		case ended:
+			stored, live = stored+r.Size, live+min(r.Live, r.Size)
+		case !low || r.Size-r.Live < s.tuning.SegmentSize/4:
+			return true
+		}
+		share := float64(r.Live) / float64(r.Size)
+		score := (1 - share) / (1 + share)
+		if !low {
+			score *= math.Sqrt(float64(max(now-r.Written, 1)))
+		}
+		_, skip := skipped[id]
+		if !skip && share <= maxLiveShare && score > best && r.Live <= room {
+			best, p.victim, p.ended = score, id, ended
+		}
+		return true
+	})
+	if !low && float64(stored) <= spaceTarget*float64(live) {
+		p.victim = 0
+	}
+	p.flush = empty > 0 && low || empty > max(2*s.tuning.SegmentSize, live/32)
+	return p
+}
+
+// compact moves a segment's live pieces to the moved lane. The next checkpoint unlinks it.
+func (s *Store) compact(id segmentID) error {
+	m := mover{s: s}
+	err := s.segmentPieces(id, m.move)
+	if m.wait(); m.err != nil || s.background.Stopped() || s.isEmpty(id) {
+		return m.err
+	}
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	// The segment's own account of its pieces is damaged, but each piece has its checksum in the index.
+	s.log.Error("searching the index for what a damaged segment holds", "segment", id.fileName(), "error", err)
+	err = s.indexedPieces(id, m.move)
+	if m.wait(); m.err == nil && err == nil && !s.background.Stopped() && !s.isEmpty(id) {
+		return errors.New(id.fileName() + " counts live bytes that nothing points to")
+	}
+	return cmp.Or(m.err, err)
+}
+
+func (s *Store) isEmpty(id segmentID) bool {
+	s.applyMu.Lock()
+	defer s.applyMu.Unlock()
+	r, _ := s.segments.Get(id)
+	return r.Live == 0
+}
+
+// segmentPieces yields every piece that was ever written to a segment, live or not.
+func (s *Store) segmentPieces(id segmentID, yield func(piece) bool) error {
+	r, err := seglog.OpenReader(s.disk, id.lane().String(), id.number())
+	if err != nil {
+		return err
+	}
+	var bad error
+	err = r.Frames(func(f seglog.Frame) bool {
+		var w *write
+		if w, bad = decodeFrame(id.lane(), f); bad != nil {
+			return false
+		}
+		for _, p := range w.pieces(id.lane()) {
+			if p.place.Len > 0 && !yield(p) {
+				return false
+			}
+		}
+		return true
+	})
+	return errors.Join(err, bad, r.Close())
+}
+
+// indexedPieces yields a segment's live pieces, at the cost of reading the whole index.
+func (s *Store) indexedPieces(id segmentID, yield func(piece) bool) error {
+	for from := []byte(nil); ; {
+		page, next, err := s.piecePage(from)
+		for _, p := range page {
+			if p.place.segment() == id && !yield(p) {
+				return err
+			}
+		}
+		if from = next; from == nil || err != nil || s.background.Stopped() {
+			return err
+		}
+	}
+}
+
+func (w *write) pieces(lane laneID) (all []piece) {
+	if op := w.piece; op != nil {
+		return []piece{{op.Key, op.Kind != moveBody, op.Blob, op.Index, op.place(lane, &w.frame)}}
+	}
+	for i := 0; w.batch != nil && i < len(w.batch.Entries); i++ {
+		all = append(all, piece{key: w.batch.Entries[i].Key, place: w.batch.body(i, &w.frame)})
+	}
+	return all
+}
+
+// mover copies pieces to the moved lane, a bounded number of bytes at a time.
+type mover struct {
+	s       *Store
+	tickets []*Ticket
+	bytes   int
+	err     error
+}
+
+// move copies a piece if it is live, and reports whether to go on.
+func (m *mover) move(p piece) bool {
+	op, err := m.s.moveOf(p)
+	if op != nil {
+		var data []byte
+		if data, err = m.s.readPiece(p); err == nil {
+			m.s.space.copied.Add(int64(len(data) + pieceOverhead))
+			m.tickets = append(m.tickets, m.s.submitPiece(movedLane, op, data))
+			m.bytes += len(data) + pieceOverhead
+		} else if errors.Is(err, errMoved) || errors.Is(err, ErrCorrupt) {
+			err = nil // the index no longer points at it
+		}
+	}
+	if m.err = err; m.bytes >= moveBytes {
+		m.wait()
+	}
+	return m.err == nil && !m.s.background.Stopped()
+}
+
+func (m *mover) wait() {
+	for _, t := range m.tickets {
+		m.err = cmp.Or(m.err, t.Wait())
+	}
+	m.tickets, m.bytes = nil, 0
+}
+
+// moveOf returns the frame that would move a piece, or nil if the index does not point at it.
+func (s *Store) moveOf(p piece) (*pieceOp, error) {
+	var at place
+	var version record.Version
+	var err error
+	kind := moveChunk
+	if p.chunk {
+		_, err = s.get(chunkKey(p.key, p.blob, p.index), &at)
+	} else {
+		// A voided row counts: applying the move erases it.
+		var r entryRow
+		_, err = s.get(entries.key(p.key), &r)
+		kind, at, version = moveBody, r.Body, r.Record.Version
+	}
+	if err != nil || at != p.place {
+		return nil, err
+	}
+	return &pieceOp{Kind: kind, Key: p.key, Blob: p.blob, Index: p.index, Version: version}, nil
+}

@@ -1,0 +1,58 @@
+package records
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/env"
+)
+
+// The store's own directories, within the one that it is given.
+const (
+	storeDir = "store"
+	indexDir = "index" // within storeDir
+)
+
+// indexRoom is the free space that the index waits for, once the device has refused it.
+const indexRoom = 1 << 20
+
+// OpenDir opens the store in dir on the real disk, and locks it against other processes.
+// If the disk fails later, the store logs why and ends the process.
+func OpenDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Store, error) {
+	return openDir(rt, dir, log, tuning, func(err error) {
+		log.Error("stopping, since the disk cannot be trusted", "error", err)
+		os.Exit(1)
+	})
+}
+
+func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit func(error)) (*Store, error) {
+	files, err := disk.OpenDir(filepath.Join(dir, storeDir))
+	if err != nil {
+		return nil, err
+	}
+	// This comes before Pebble, whose background work could meet the damage again and end the process at every start.
+	if err := checkNotCondemned(files); err != nil {
+		return nil, errors.Join(err, files.Close())
+	}
+	fatal := func(err error) {
+		condemn(files, err, log)
+		exit(err)
+	}
+	// Pebble retries a write once after this returns, and cannot survive some of its writes failing.
+	indexFiles := vfs.OnDiskFull(vfs.Default, func() {
+		for free, _, err := files.Space(); err == nil && free < indexRoom; free, _, err = files.Space() {
+			awaitRoom(rt, files, log)
+		}
+	})
+	index, err := disk.OpenPebble(indexFiles, filepath.Join(dir, storeDir, indexDir), cmp.Or(tuning.IndexCache, 256<<20), log, fatal)
+	if err != nil {
+		return nil, errors.Join(err, files.Close())
+	}
+	return Open(Options{Runtime: rt, Disk: files, Index: index, Log: log, Fatal: fatal, Tuning: tuning})
+}

@@ -1,0 +1,118 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+func (r *entryRow) entry(k record.Key) record.Entry {
+	return record.Entry{Key: k, Record: r.Record, Promise: r.Promise}
+}
+
+func (r *entryRow) isZero() bool { return r.Record.Version.IsZero() && r.Promise.IsZero() }
+
+func (r *entryRow) lostBody() bool { return r.Record.LacksInline() && r.Body.Len == 0 }
+
+// Get returns a key's entry, which is zero but for its Key if there is none.
+// If the inline body is asked for and is damaged or lost, it returns the rest of the entry with ErrCorrupt.
+func (s *Store) Get(k record.Key, inline bool) (record.Entry, error) {
+	for {
+		r, err := s.entryRow(k)
+		e := r.entry(k)
+		if err != nil || !inline || !e.Record.LacksInline() {
+			return e, err
+		}
+		if r.lostBody() {
+			return e, fmt.Errorf("%w: the body of %q awaits repair", ErrCorrupt, k.Name)
+		}
+		if e.Record.Inline, err = s.readPiece(piece{key: k, place: r.Body}); !errors.Is(err, errMoved) {
+			return e, err
+		}
+	}
+}
+
+func (s *Store) entryRow(k record.Key) (*entryRow, error) {
+	r := new(entryRow)
+	s.viewMu.RLock()
+	v := s.view.Load()
+	_, err := getRow(s.index, entries.key(k), r)
+	s.viewMu.RUnlock()
+	if err != nil || v.hides(k, r.Seq) {
+		*r = entryRow{}
+	}
+	return r, s.checked(err)
+}
+
+// Entries yields the bucket's entries from a key on, in order and without inline bodies, until yield returns false.
+// Like every yield in this package, it must not block.
+func (s *Store) Entries(from record.Key, yield func(*record.Entry) bool) error {
+	_, err := scan(s, entries.key(from), entries.bucketEnd(from.Bucket), func(v *view, key []byte, r *entryRow) bool {
+		k, _ := parseKey(key)
+		e := r.entry(k)
+		return v.hides(k, r.Seq) || yield(&e)
+	})
+	return err
+}
+
+// entry returns a key's row, or a zero one. It erases a voided row first, so that nothing is built on one.
+func (t *txn) entry(k record.Key) *entryRow {
+	r := new(entryRow)
+	if t.get(entries.key(k), r) && t.view.hides(k, r.Seq) {
+		t.replace(k, r, &entryRow{}, t.s.state.Head)
+		*r = entryRow{}
+	}
+	return r
+}
+
+func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) {
+	next := *old
+	next.Promise = old.Promise.Max(e.Promise)
+	switch order := e.Record.Version.Compare(old.Record.Version); {
+	case order > 0:
+		next.Record, next.Body = e.Record, body
+	case order < 0:
+		t.noteNamed(e.Key, &e.Record)
+	case old.lostBody():
+		next.Body = body
+	}
+	if next.Promise != old.Promise || next.Record.Version != old.Record.Version {
+		next.Seq = seq
+		t.logChange(seq, record.Digest{Key: e.Key, Version: next.Record.Version, Promise: next.Promise})
+	} else if next.Body == old.Body {
+		return
+	}
+	t.replace(e.Key, old, &next, seq)
+}
+
+// replace is the only writer of entry rows. It keeps up everything that is derived from them.
+// now is the seq from which a blob is loose or a key lacks bytes.
+func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
+	if next.isZero() {
+		t.delete(entries.key(k))
+	} else {
+		t.put(entries.key(k), next)
+	}
+	t.repoint(k, old.Body, next.Body)
+	t.resize(k.Bucket, sizeOf(k, &old.Record), sizeOf(k, &next.Record))
+	if floor := next.litterFloor(); floor > 0 {
+		t.put(litter.key(k), &litterRow{floor, next.Seq})
+	} else if old.litterFloor() > 0 {
+		t.delete(litter.key(k))
+	}
+	if old.Record.Version == next.Record.Version && old.lostBody() == next.lostBody() {
+		return
+	}
+	whole := t.rename(k, &old.Record, &next.Record, now) && !next.lostBody()
+	if !whole || old.lostBody() || len(old.Record.Blobs) > 0 {
+		t.setWanted(k, !whole, now)
+	}
+}
+
+// setBody points a key's inline record at another copy of its body, or at none.
+func (t *txn) setBody(k record.Key, old *entryRow, body place) {
+	next := *old
+	next.Body = body
+	t.replace(k, old, &next, t.s.state.Head)
+}

@@ -1,0 +1,85 @@
+package records
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strings"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+)
+
+// table is the first byte of a key in the index. Numbers in keys are big-endian, so that they sort.
+type table byte
+
+const (
+	blobs    table = 'b' // file key, blob id: blobRow
+	changes  table = 'c' // seq: changeRow
+	entries  table = 'e' // file key: entryRow
+	formats  table = 'f' // the format, as one byte
+	segments table = 'g' // lane, number: segmentRow
+	epochs   table = 'h' // epochsRow
+	chunks   table = 'k' // file key, blob id, index: place
+	loose    table = 'l' // file key, blob id: a copy of the blobRow
+	marks    table = 'm' // tick: markRow
+	values   table = 'n' // name: data
+	scrubbed table = 'r' // the key from which the scrubber goes on, or nothing
+	state    table = 's' // stateRow
+	litter   table = 't' // file key: litterRow
+	voids    table = 'v' // a number that grows: voidRow
+	wants    table = 'w' // file key: wantRow
+	sizes    table = 'z' // bucket: sizeRow
+)
+
+func (t table) start() []byte { return []byte{byte(t)} }
+func (t table) end() []byte   { return []byte{byte(t) + 1} }
+
+func (t table) all(rows disk.Rows) disk.Range { return rows.Range(t.start(), t.end()) }
+
+func (t table) number(n uint64) []byte { return binary.BigEndian.AppendUint64(t.start(), n) }
+
+func numberOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// A name's zero bytes are escaped and its end is marked, so that keys sort by name whatever follows it.
+const (
+	escapedZero = "\x00\xff"
+	endOfName   = "\x00\x01"
+	idSize      = len(record.BlobID{})
+)
+
+func (t table) key(k record.Key) []byte {
+	b := append(make([]byte, 0, 1+8+len(k.Name)+len(endOfName)+idSize+4), byte(t))
+	b = binary.BigEndian.AppendUint64(b, uint64(k.Bucket))
+	return append(append(b, strings.ReplaceAll(k.Name, "\x00", escapedZero)...), endOfName...)
+}
+
+func (t table) blob(k record.Key, id record.BlobID) []byte { return append(t.key(k), id[:]...) }
+
+func chunkKey(k record.Key, id record.BlobID, index uint32) []byte {
+	return binary.BigEndian.AppendUint32(chunks.blob(k, id), index)
+}
+
+func valueKey(name string) []byte { return append(values.start(), name...) }
+
+// bucketEnd returns the least key above those of a bucket.
+func (t table) bucketEnd(b record.BucketID) []byte { return prefixEnd(t.number(uint64(b))) }
+
+// prefixEnd returns the least key above all that have the prefix, which starts with a table.
+func prefixEnd(prefix []byte) []byte {
+	n := len(prefix)
+	for prefix[n-1] == 0xff {
+		n--
+	}
+	return append(bytes.Clone(prefix[:n-1]), prefix[n-1]+1)
+}
+
+// parseKey undoes table.key, and returns what follows.
+func parseKey(key []byte) (k record.Key, rest []byte) {
+	name, rest, _ := bytes.Cut(key[9:], []byte(endOfName))
+	return record.Key{Bucket: record.BucketID(numberOf(key)), Name: strings.ReplaceAll(string(name), escapedZero, "\x00")}, rest
+}
+
+func parseChunkKey(key []byte) (record.Key, record.BlobID, uint32) {
+	k, rest := parseKey(key)
+	return k, record.BlobID(rest), binary.BigEndian.Uint32(rest[idSize:])
+}

@@ -1,0 +1,137 @@
+package records
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// reference is what the store should hold after some number of journal writes.
+type reference struct {
+	entries map[record.Key]record.Entry
+	values  map[string]string
+	changes []record.Digest
+}
+
+func (m reference) clone() reference {
+	return reference{maps.Clone(m.entries), maps.Clone(m.values), slices.Clip(m.changes)}
+}
+
+func (m *reference) submit(b Batch) (refused bool) {
+	for _, span := range b.Void {
+		maps.DeleteFunc(m.entries, func(k record.Key, _ record.Entry) bool { return span.Has(k) })
+	}
+	for _, v := range b.Values {
+		if m.values[v.Name] = string(v.Data); v.Data == nil {
+			delete(m.values, v.Name)
+		}
+	}
+	for _, e := range b.Merge {
+		m.merge(e)
+	}
+	if c := b.Commit; c != nil {
+		if refused = m.entries[c.Key].Promise.Above(c.Record.Version); !refused {
+			m.merge(*c)
+		}
+	}
+	return refused
+}
+
+func (m *reference) merge(e record.Entry) {
+	old := m.entries[e.Key]
+	if !e.Record.Version.Above(old.Record.Version) {
+		if e.Record = old.Record; !e.Promise.Above(old.Promise) {
+			return
+		}
+	}
+	e.Promise = e.Promise.Max(old.Promise)
+	m.entries[e.Key] = e
+	m.changes = append(m.changes, record.Digest{Key: e.Key, Version: e.Record.Version, Promise: e.Promise})
+}
+
+func (m *reference) forget(k record.Key, floor record.WindowNum) {
+	e := m.entries[k]
+	if !e.Record.Live && e.Record.Stamp < floor {
+		e.Record = record.Record{}
+	}
+	if e.Promise.Window < floor {
+		e.Promise = record.Version{}
+	}
+	if m.entries[k] = e; e.Record.Version.IsZero() && e.Promise.IsZero() {
+		delete(m.entries, k)
+	}
+}
+
+func sameEntry(a, b record.Entry) bool {
+	x, _ := a.MarshalMsg(nil)
+	y, _ := b.MarshalMsg(nil)
+	return bytes.Equal(x, y)
+}
+
+// compare reports how a store differs from the reference.
+func (m reference) compare(s *Store, keys []record.Key) error {
+	var want, got []record.Key
+	for _, k := range keys {
+		e, held := m.entries[k]
+		if e.Key = k; held {
+			want = append(want, k)
+		}
+		if shown, err := s.Get(k, true); err != nil || !sameEntry(shown, e) {
+			return errors.Join(err, fmt.Errorf("%v has version %v and promise %v, want %v and %v",
+				k, shown.Record.Version, shown.Promise, e.Record.Version, e.Promise))
+		}
+	}
+	var err error
+	for bucket := range record.BucketID(3) {
+		err = errors.Join(err, s.Entries(record.Key{Bucket: bucket}, func(e *record.Entry) bool {
+			got = append(got, e.Key)
+			return true
+		}))
+	}
+	if slices.SortFunc(want, record.Key.Compare); !slices.Equal(got, want) {
+		return fmt.Errorf("listed %v, want %v", got, want)
+	}
+	stored, valuesErr := s.Values("")
+	values := map[string]string{}
+	for _, v := range stored {
+		values[v.Name] = string(v.Data)
+	}
+	if !maps.Equal(values, m.values) {
+		return fmt.Errorf("the values are %v, want %v", values, m.values)
+	}
+	var logged []record.Digest
+	err = errors.Join(err, valuesErr, s.Changes(s.Trimmed(), s.Head().Seq, func(_ record.Seq, d record.Digest) bool {
+		logged = append(logged, d)
+		return true
+	}))
+	lacking := len(m.changes) - len(logged)
+	if lacking < 0 || lacking > 0 && s.Trimmed() == 0 || !slices.Equal(logged, m.changes[lacking:]) {
+		return fmt.Errorf("the log's %d changes are not the last of the %d made", len(logged), len(m.changes))
+	}
+	return err
+}
+
+type chunkName struct {
+	blobName
+	index uint32
+}
+
+func (c chunkName) data() []byte {
+	return content(50+int(c.id[0])*150, record.Hash(c.key.Name)+uint64(c.key.Bucket), uint64(c.id[0])<<8+uint64(c.index))
+}
+
+// owedChunks holds the chunks that the store has acknowledged and not dropped, each with its least tag.
+type owedChunks map[chunkName]record.WindowNum
+
+func (o owedChunks) compare(s *Store) error {
+	for c, least := range o {
+		if data, tag, err := s.ReadChunk(c.key, c.id, c.index); err != nil || !bytes.Equal(data, c.data()) || tag < least {
+			return errors.Join(err, fmt.Errorf("chunk %v has %d bytes and tag %d, want tag %d", c, len(data), tag, least))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/seglog"
+)
+
+// errMoved means that the index has stopped pointing at a place since the caller looked. Looking again is bounded by
+// compaction, which must rewrite a whole segment each time.
+var errMoved = errors.New("the bytes have moved")
+
+// piece is a run of file bytes in a segment: a chunk, or the inline body of a key's record.
+type piece struct {
+	key   record.Key
+	chunk bool
+	blob  record.BlobID
+	index uint32
+	place place
+}
+
+func (op *pieceOp) place(lane laneID, f *seglog.Frame) place {
+	return place{lane, f.DataPos(), uint32(f.DataLen), op.Sum}
+}
+
+func (s *Store) submitPiece(lane laneID, op *pieceOp, data []byte) *Ticket {
+	op.Sum = seglog.Sum(0, data)
+	meta, err := op.MarshalMsg(nil)
+	if err != nil {
+		return finished(err)
+	}
+	frame := seglog.Frame{Meta: meta, Data: [][]byte{data}, DataLen: len(data), DataSum: op.Sum}
+	return s.lanes[lane].submit(&write{frame: frame, piece: op, optional: len(data) > 0})
+}
+
+// applyPiece never brings back what has been dropped, except by staging. A move may overtake a newer copy, which is
+// harmless: a chunk of a blob, like the body of a version, has only ever one content.
+func (t *txn) applyPiece(op *pieceOp, at place) (refused bool) {
+	switch op.Kind {
+	case stageChunk:
+		t.stage(op, at)
+	case retagBlob:
+		return !t.retag(op)
+	case moveChunk:
+		var old place
+		if key := chunkKey(op.Key, op.Blob, op.Index); t.get(key, &old) {
+			t.setChunk(op.Key, key, old, at)
+		}
+	case moveBody:
+		if old := t.entry(op.Key); old.Record.Version == op.Version && old.Record.LacksInline() && old.Record.Size == int64(at.Len) {
+			t.setBody(op.Key, old, at)
+		}
+	default:
+		t.check(fmt.Errorf("%w: a frame of kind %d", ErrCorrupt, op.Kind))
+	}
+	return false
+}
+
+// readPiece reads and checks a piece. It discards a damaged one, so that it is wanted.
+func (s *Store) readPiece(p piece) ([]byte, error) { return s.readPart(p, 0, p.place.Len) }
+
+// readPart is readPiece for the bytes [from, to).
+func (s *Store) readPart(p piece, from, to uint32) ([]byte, error) {
+	data := make([]byte, to-from)
+	err := seglog.Damage(s.readChecked(p.place, from, data))
+	if err == nil {
+		return data, nil
+	} else if !errors.Is(err, ErrCorrupt) {
+		return nil, err
+	}
+	var damaged bool
+	if err := s.update(func(t *txn) { damaged = t.discard(p) }); err != nil {
+		return nil, err
+	} else if !damaged {
+		return nil, errMoved
+	}
+	err = fmt.Errorf("%s at offset %d: %w", p.place.segment().fileName(), p.place.Pos.Offset(), err)
+	s.log.Error("discarded damaged bytes, to be fetched from a peer", "bucket", p.key.Bucket, "key", p.key.Name, "error", err)
+	return nil, err
+}
+
+// discard drops a piece, and reports whether the index still pointed at it.
+func (t *txn) discard(p piece) bool {
+	if !p.chunk {
+		old := t.entry(p.key)
+		if old.Body == p.place {
+			t.setBody(p.key, old, place{})
+		}
+		return old.Body == p.place
+	}
+	var at place
+	if t.get(chunkKey(p.key, p.blob, p.index), &at) && at == p.place {
+		t.loseChunk(p)
+	}
+	return at == p.place
+}
+
+// piecePage returns some of the pieces that the index points to: inline bodies, and then chunks.
+// from is nil at the start, and then what the last call returned, which is nil at the end.
+func (s *Store) piecePage(from []byte) (page []piece, next []byte, err error) {
+	if len(from) > 0 && table(from[0]) == chunks {
+		next, err = scanPage(s.index, from, chunks.end(), func(key []byte, at *place) {
+			k, id, index := parseChunkKey(key)
+			page = append(page, piece{k, true, id, index, *at})
+		})
+		return page, next, s.checked(err)
+	}
+	if len(from) == 0 {
+		from = entries.start()
+	}
+	next, err = scanPage(s.index, from, entries.end(), func(key []byte, r *entryRow) {
+		if k, _ := parseKey(key); r.Body.Len > 0 {
+			page = append(page, piece{key: k, place: r.Body})
+		}
+	})
+	if next == nil {
+		next = chunks.start()
+	}
+	return page, next, s.checked(err)
+}

@@ -1,0 +1,60 @@
+package records
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+)
+
+// Three keys fight over two slots while a writer counts up in each, twice in every transaction. No reader may see a
+// number below one that has been committed or that it has seen, nor an odd one, which was overwritten before its commit.
+func TestRowCacheNeverShowsAnOldRow(t *testing.T) {
+	index, err := disk.OpenPebble(vfs.NewMem(), "index", 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	must(t, err)
+	cache := newRowCache(index, 2)
+	defer func() { must(t, cache.Close()) }()
+	keys := [][]byte{entries.key(record.Key{Name: "a"}), entries.key(record.Key{Name: "b"}), entries.key(record.Key{Name: "c"})}
+	number := func(rows disk.Rows, key []byte) (n uint64) {
+		if err := rows.Get(key, func(value []byte) { n = binary.BigEndian.Uint64(value) }); err != nil {
+			t.Error(err)
+		}
+		return n
+	}
+	const last = 6000
+	var shown atomic.Uint64
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer shown.Store(last)
+	for _, key := range append(keys, keys...) {
+		readers.Go(func() {
+			for seen := uint64(0); shown.Load() < last; {
+				least := max(seen, shown.Load())
+				if seen = number(cache, key); seen < least && least < last || seen%2 == 1 {
+					t.Errorf("read %d after %d", seen, least)
+					return
+				}
+			}
+		})
+	}
+	for n := uint64(2); n < last; n += 2 {
+		txn, err := cache.Begin()
+		must(t, err)
+		for _, value := range []uint64{n - 1, n} {
+			for _, key := range keys {
+				txn.Set(key, binary.BigEndian.AppendUint64(nil, value))
+				if got := number(txn, key); got != value {
+					t.Errorf("a transaction read %d after writing %d", got, value)
+				}
+			}
+		}
+		must(t, txn.Commit())
+		shown.Store(n)
+	}
+}

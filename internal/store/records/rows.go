@@ -1,0 +1,148 @@
+package records
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/seglog"
+)
+
+//go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow epochEnd entryRow place blobRow changeRow markRow litterRow
+//msgp:vartuple wantRow segmentRow voidRow sizeRow
+//msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
+
+// format is the version of everything in this file and in keys.go.
+const format = 1
+
+// laneID names a log. Open replays them in this order, so that a record finds the blobs that were staged for it,
+// and a moved body finds its record.
+type laneID uint8
+
+const (
+	blobLane    laneID = iota // staged chunks and tags
+	journalLane               // batches, with their inline bodies
+	movedLane                 // what compaction keeps, apart from new data because it tends to live longer
+)
+
+const laneCount = 3
+
+// journalOp is the meta of a frame in the journal. The frame's data is the inline bodies, one after another.
+type journalOp struct {
+	Clock  time.Duration
+	Epoch  record.Epoch // not zero if one begins here
+	Void   []record.Span
+	Values []valueOp
+	// Entries are without their inline bodies. If Commit is set, the last is the batch's Commit.
+	Entries []record.Entry
+	Commit  bool
+	// Bodies has an element for each entry, whose Pos counts from the start of the frame's data.
+	Bodies []place
+	Forget *forgetOp
+}
+
+type valueOp struct {
+	Name   string
+	Data   []byte
+	Delete bool
+}
+
+type forgetOp struct {
+	Key   record.Key
+	Floor record.WindowNum
+}
+
+type pieceKind uint8
+
+const (
+	stageChunk pieceKind = iota + 1
+	retagBlob
+	moveChunk // takes effect only if the store still has the chunk
+	moveBody  // takes effect only if the key's record still has Version
+)
+
+// pieceOp is the meta of a frame in the other two lanes. The frame's data is a chunk or an inline body.
+type pieceOp struct {
+	Kind    pieceKind
+	Key     record.Key
+	Blob    record.BlobID
+	Index   uint32
+	Tag     record.WindowNum
+	Version record.Version
+	Sum     uint32
+}
+
+// place says where a chunk or an inline body is. The zero value is nowhere.
+type place struct {
+	Lane laneID
+	Pos  seglog.Pos
+	Len  uint32
+	Sum  uint32
+}
+
+// stateRow is written by every transaction that applies frames.
+type stateRow struct {
+	Applied [laneCount]seglog.Pos
+	Head    record.Seq
+	Trimmed record.Seq
+	Clock   time.Duration // that of the last batch
+	Tick    uint64        // that of the last mark
+	Changes uint64        // how many there have ever been
+}
+
+// epochsRow lists the last epochs, oldest first. The End of the current one is not set.
+type epochsRow []epochEnd
+
+type epochEnd struct {
+	Epoch record.Epoch
+	End   record.Seq
+}
+
+type entryRow struct {
+	Record  record.Record // without its inline body
+	Promise record.Version
+	Seq     record.Seq // of the last change
+	Body    place      // zero if the record has no inline body, or that is lost
+}
+
+// blobRow exists while the store has a chunk of the blob.
+type blobRow struct {
+	Tag    record.WindowNum
+	Chunks uint32
+	// Loose is false exactly if the row of the blob's key names it.
+	Loose   bool
+	NamedBy record.Version
+	Since   record.Seq
+}
+
+type changeRow struct{ Digest record.Digest }
+
+// markRow is the state of the change log just before the first batch of a tick.
+type markRow struct {
+	Head    record.Seq
+	Changes uint64
+}
+
+type litterRow struct {
+	Floor record.WindowNum
+	Seq   record.Seq
+}
+
+type wantRow struct{ Since record.Seq }
+
+// voidRow hides the entries of a span that were last changed at or before Seq.
+type voidRow struct {
+	Span record.Span
+	Seq  record.Seq
+}
+
+// sizeRow sums a bucket's live records. Parts leaves out those that were stored before it existed.
+type sizeRow struct{ Files, Bytes, Parts int64 }
+
+type segmentRow struct {
+	Size int64
+	// Live is what it would take to move the chunks and bodies that the index points to in this segment.
+	Live int64
+	// Written is the store's clock at the last append.
+	Written time.Duration
+}

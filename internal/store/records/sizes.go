@@ -1,0 +1,82 @@
+package records
+
+import (
+	"slices"
+	"sync"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// bucketSizes is a copy of the sizes table. It has a lock of its own, so that readers never wait for a transaction.
+type bucketSizes struct {
+	files int64 // in all buckets; under the apply lock
+
+	mu   sync.Mutex
+	rows map[record.BucketID]sizeRow
+}
+
+func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.files += more.Files
+	r := b.rows[bucket]
+	b.rows[bucket] = sizeRow{r.Files + more.Files, r.Bytes + more.Bytes, max(r.Parts+more.Parts, 0)}
+	if b.rows[bucket] == (sizeRow{}) {
+		delete(b.rows, bucket)
+	}
+}
+
+func (b *bucketSizes) of(bucket record.BucketID) sizeRow {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.rows[bucket]
+}
+
+// Size returns how many files and unfinished uploads the store has in a bucket, and their bytes.
+// Voided records count until they have been erased.
+func (s *Store) Size(b record.BucketID) (files, bytes int64) {
+	r := s.sizes.of(b)
+	return r.Files, r.Bytes
+}
+
+// Parts returns how many parts of uploads and files the store has in a bucket.
+func (s *Store) Parts(b record.BucketID) int64 { return s.sizes.of(b).Parts }
+
+// Erasing reports whether Size still counts voided records of the bucket.
+func (s *Store) Erasing(b record.BucketID) bool {
+	voids, _ := s.view.Load().voids.Get(b)
+	return len(voids) > 0
+}
+
+// sizeOf counts a multipart file's bytes with its parts, so that they count from their upload on, and only once.
+func sizeOf(k record.Key, r *record.Record) sizeRow {
+	switch {
+	case !r.Live:
+		return sizeRow{}
+	case record.IsPart(k.Name):
+		return sizeRow{Bytes: r.Size, Parts: 1}
+	case r.Manifest != nil:
+		return sizeRow{Files: 1}
+	}
+	return sizeRow{Files: 1, Bytes: r.Size}
+}
+
+func (t *txn) resize(bucket record.BucketID, old, next sizeRow) {
+	if old != next {
+		t.s.sizes.add(bucket, sizeRow{next.Files - old.Files, next.Bytes - old.Bytes, next.Parts - old.Parts})
+		t.s.scratch.buckets = append(t.s.scratch.buckets, bucket)
+	}
+}
+
+func (t *txn) saveSizes() {
+	changed := t.s.scratch.buckets
+	slices.Sort(changed)
+	for _, bucket := range slices.Compact(changed) {
+		if r := t.s.sizes.of(bucket); r != (sizeRow{}) {
+			t.put(sizes.number(uint64(bucket)), &r)
+		} else {
+			t.delete(sizes.number(uint64(bucket)))
+		}
+	}
+	t.s.scratch.buckets = changed[:0]
+}

@@ -1,0 +1,133 @@
+package records
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// ballastName is a file that only holds space. It is given up when something else has filled the device.
+	ballastName = "ballast"
+	// roomRetry is how often a write looks for room on a device that has none at all.
+	roomRetry = time.Second
+)
+
+// space decides whether the disk has room for more file bytes.
+type space struct {
+	disk   disk.FS
+	log    *slog.Logger
+	tuning Tuning
+
+	free       atomic.Int64 // on the device, when last measured
+	queued     atomic.Int64 // in the lanes
+	logBytes   atomic.Int64 // in all segments
+	unmeasured atomic.Int64 // written since the last measurement
+	copied     atomic.Int64 // by compaction, since segments were last unlinked
+	ballast    atomic.Int64 // its size if it was there at the last measurement that found the reserve in use
+	closing    atomic.Bool
+
+	mu      sync.Mutex
+	wasFull bool
+}
+
+// Usage returns the bytes that the store takes on disk, and those still free there.
+func (s *Store) Usage() (used, free int64) {
+	return s.space.logBytes.Load() + s.index.Size(), s.space.free.Load()
+}
+
+// Full reports whether the disk has reached its reserve, and Stage refuses. Submit takes inline bodies for a little
+// longer, so that writes in flight and merges still fit.
+func (s *Store) Full() bool { return s.Room() <= 0 }
+
+// Room returns how many more bytes of new files the store takes. It is negative once some of the reserve is in use.
+func (s *Store) Room() int64 { return s.space.offered() - s.tuning.Reserve }
+
+func (p *space) refusesInline() bool { return p.offered() < p.tuning.Reserve-p.tuning.Reserve/4 }
+
+// refusesEssential keeps one segment for fences, promises and deletes. The ballast goes when it is needed, so it counts.
+func (p *space) refusesEssential() bool {
+	return p.room()+p.ballast.Load() < p.tuning.SegmentSize && p.refusesInline()
+}
+
+// room returns what will be free once the queued writes are on disk.
+func (p *space) room() int64 { return p.free.Load() - p.unmeasured.Load() - p.queued.Load() }
+
+// offered is room as new writes see it. Compaction's copies come out of the reserve, so that making room refuses no one.
+func (p *space) offered() int64 { return p.room() + min(p.copied.Load(), p.tuning.Reserve/4) }
+
+// low reports whether the disk is so nearly full that any garbage is worth compacting.
+func (p *space) low() bool { return p.free.Load() < p.tuning.Reserve+p.tuning.Reserve/2 }
+
+// wrote accounts for bytes that a lane has allocated, and reports whether it has just found the disk low.
+func (p *space) wrote(n int64) (low bool) {
+	if p.unmeasured.Add(n) < p.tuning.SegmentSize/8 {
+		return false
+	}
+	p.measure()
+	return p.low()
+}
+
+// measure asks the device how much is free.
+func (p *space) measure() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unmeasured.Store(0)
+	free, _, err := p.disk.Space()
+	if err != nil {
+		p.log.Error("cannot measure the free space", "error", err)
+		return
+	}
+	if free < p.tuning.Reserve {
+		p.ballast.Store(p.findBallast())
+	}
+	p.free.Store(free)
+	if free < p.tuning.Reserve && !p.wasFull {
+		p.log.Warn("the disk is full: refusing file bytes", "free", free, "reserve", p.tuning.Reserve)
+		p.wasFull = true
+	} else if p.wasFull && !p.low() {
+		p.log.Info("the disk has room again", "free", free)
+		p.wasFull = false
+	}
+}
+
+// findBallast returns the ballast's size, or 0 if it has been given up.
+func (p *space) findBallast() int64 {
+	f, err := p.disk.Open(ballastName)
+	if err != nil || f.Close() != nil {
+		return 0
+	}
+	return p.ballastSize()
+}
+
+func (p *space) ballastSize() int64 { return 2 * p.tuning.SegmentSize }
+
+// keepBallast makes the ballast if it is missing and there is room to spare.
+func (p *space) keepBallast() error {
+	size := p.ballastSize()
+	if p.room() < p.tuning.Reserve+size {
+		return nil
+	}
+	f, err := p.disk.Open(ballastName)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = p.disk.Create(ballastName)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Allocate(size), f.Close())
+}
+
+// awaitRoom answers a device that has refused to allocate. It gives up the ballast, or else waits a while.
+func awaitRoom(rt env.Runtime, d disk.FS, log *slog.Logger) {
+	if d.Remove(ballastName) != nil {
+		log.Error("the device has no room at all: waiting until something frees some")
+		env.Sleep(rt, roomRetry)
+	}
+}

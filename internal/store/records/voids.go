@@ -1,0 +1,86 @@
+package records
+
+import (
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+)
+
+// erasePause leaves the apply lock to the foreground between two pages of the eraser.
+const erasePause = time.Millisecond
+
+func (v *view) addVoid(added void) {
+	list, _ := v.voids.Get(added.Span.Bucket)
+	v.voids.Set(added.Span.Bucket, append(slices.Clip(list), added))
+}
+
+func (t *txn) addVoid(v void) {
+	t.editView().addVoid(v)
+	t.put(voids.number(v.number), &v.voidRow)
+}
+
+// runEraser deletes the rows that voids hide, and then the voids. It takes the buckets in turn.
+func (s *Store) runEraser() {
+	for next := record.BucketID(0); !s.background.Stopped() && s.failed() == nil; {
+		var list []void
+		s.view.Load().voids.Ascend(next, func(_ record.BucketID, l []void) bool {
+			list = l
+			return false
+		})
+		switch {
+		case list != nil:
+			s.erase(list)
+			next = list[0].Span.Bucket + 1
+		case next > 0:
+			next = 0
+		default:
+			s.wakeErase.Wait(env.Forever)
+		}
+	}
+}
+
+// erase carries out the oldest voids of one bucket in one pass. Rows that are written meanwhile are newer than these
+// voids, so one pass is enough.
+func (s *Store) erase(list []void) {
+	bucket := list[0].Span.Bucket
+	for from := entries.number(uint64(bucket)); from != nil; {
+		v, began := s.view.Load(), s.rt.Elapsed()
+		var hidden []record.Key
+		var err error
+		from, err = scanPage(s.index, from, entries.bucketEnd(bucket), func(key []byte, r *entryRow) {
+			if k, _ := parseKey(key); v.hides(k, r.Seq) {
+				hidden = append(hidden, k)
+			}
+		})
+		if s.checked(err) != nil {
+			return
+		}
+		err = s.update(func(t *txn) {
+			for _, k := range hidden {
+				t.entry(k) // erases it, if it is still hidden
+			}
+			if from == nil {
+				t.removeVoids(list)
+			}
+		})
+		if err != nil || !s.background.Sleep(erasePause+s.Pacer.Breath(pace.Chore, s.rt.Elapsed()-began)) {
+			return
+		}
+	}
+}
+
+// removeVoids removes the oldest voids of a bucket.
+func (t *txn) removeVoids(done []void) {
+	v, bucket := t.editView(), done[0].Span.Bucket
+	if list, _ := v.voids.Get(bucket); len(list) > len(done) {
+		v.voids.Set(bucket, list[len(done):])
+	} else {
+		v.voids.Delete(bucket)
+	}
+	for _, d := range done {
+		t.delete(voids.number(d.number))
+	}
+}

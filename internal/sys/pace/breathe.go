@@ -1,0 +1,90 @@
+package pace
+
+import (
+	"iter"
+	"time"
+
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// slice is how long background work may compute before it lets requests run. Go has no priorities, and looks at
+	// the network only when a thread has nothing else to do, so a task that merely yields still holds requests up.
+	slice    = 250 * time.Microsecond
+	cpuShare = 10
+	// stepsPerLook spaces out the looks at the clock.
+	stepsPerLook = 8
+	// loopRest bounds the pauses of one loop, so that a crowded machine cannot stretch a scan past its timeout.
+	loopRest = 200 * time.Millisecond
+)
+
+// Urgency says whether background work may go before other background work.
+type Urgency bool
+
+// Requests cost more until a pull has ended, so it does not wait for chores.
+const (
+	Chore Urgency = false
+	Pull  Urgency = true
+)
+
+// Breath returns how long a background task should pause after computing for a time. While the server has requests,
+// all such tasks together get one part in cpuShare of a core.
+func (p *Pacer) Breath(u Urgency, worked time.Duration) time.Duration {
+	now := p.rt.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.busy(now) {
+		return 0
+	}
+	spend := func(until *time.Duration) time.Duration {
+		*until = min(max(*until, now-worked)+cpuShare*worked, now+loopRest)
+		return max(*until-now, 0)
+	}
+	rest := spend(&p.choresUntil)
+	if u == Pull {
+		rest = spend(&p.pullsUntil)
+	}
+	return rest
+}
+
+// Stint is a run of background work that computes rather than waits.
+type Stint struct {
+	pacer         *Pacer
+	urgency       Urgency
+	resumed, left time.Duration
+	steps         int
+}
+
+// Begin starts a stint.
+func (p *Pacer) Begin(u Urgency) Stint {
+	return Stint{pacer: p, urgency: u, resumed: p.rt.Elapsed(), left: loopRest}
+}
+
+// Step follows each small piece of work, and takes a Breath after each slice. The caller must hold no lock.
+func (s *Stint) Step() {
+	if s.steps++; s.left <= 0 || s.steps%stepsPerLook != 0 {
+		return
+	}
+	rt := s.pacer.rt
+	if worked := rt.Elapsed() - s.resumed; worked >= slice {
+		// More than a slice or two means that the task was kept waiting, which cost nobody anything.
+		if rest := min(s.pacer.Breath(s.urgency, min(worked, 2*slice)), s.left); rest > 0 {
+			env.Sleep(rt, rest)
+			s.left -= rest
+		}
+		s.resumed = rt.Elapsed()
+	}
+}
+
+// Gently yields the items, as the steps of one stint.
+func Gently[T any](p *Pacer, u Urgency, items []T) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		stint := p.Begin(u)
+		for i, item := range items {
+			if !yield(i, item) {
+				return
+			}
+			stint.Step()
+		}
+	}
+}
