@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/local"
-	"baton.example/baton/internal/sigv4"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/s3/sigv4"
 )
 
 func TestOneServersDomainHoldsOnAll(t *testing.T) {

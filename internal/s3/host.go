@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // host is what a request's Host says. Both fields are empty for a domain or an IP address.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/config"
+	"baton.example/baton/internal/proto/config"
 )
 
 // via sends a request with a Host of its own.
