@@ -37,5 +37,6 @@ The first form of the drill `deleteWithoutControl` met this at its 36th seed. It
 not yet heard of the closing, so the listing was rightly empty. The drill now only reads and overwrites that file. In the other half of its
 runs nothing is saved first, writes race with a paused deleter, and the history is the check.
 
+    go test ./test -run StopsDuringADeleteBucket
     go test ./internal/check/sim -run 'ClosedBucket|DuringADeletion'
     go test -tags mutants ./internal/check/sim -run 'MutantsAreCaught/.*bucket'

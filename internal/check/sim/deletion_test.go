@@ -10,12 +10,12 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-// beginDeleting starts a DeleteBucket of "b", and returns before its request to close the bucket has arrived.
+// beginDeleting starts a DeleteBucket of the scratch bucket, and returns before its request to close the bucket has arrived.
 // The result is set when the call returns.
 func (s *sim) beginDeleting(n *node) (result *error) {
 	s.net.Meddle = delayClosing
 	result = new(errors.New("the deletion has not returned"))
-	s.on(n, func(c *coord.Coordinator) { *result = c.DeleteBucket("b") })
+	s.on(n, func(c *coord.Coordinator) { *result = c.DeleteBucket(scratchBucket) })
 	s.Run(closeDelay / 2)
 	return result
 }
@@ -28,23 +28,23 @@ func (s *sim) awaitClosed(t *testing.T) {
 }
 
 func TestAClosedBucketIsServedWithoutTheControlPlane(t *testing.T) {
-	s := scripted(t, 4, time.Hour, "b")
+	s := scripted(t, 4, time.Hour, scratchBucket)
 	deletion := s.beginDeleting(s.nodes[0])
-	s.do(t, s.nodes[1], putOf("b", "saved", 50<<10))
+	s.do(t, s.nodes[1], putOf(scratchBucket, "saved", 50<<10))
 	s.awaitClosed(t)
 	s.stopLedger()
 	began := s.Elapsed()
 	for _, n := range s.nodes {
-		s.do(t, n, getOf("b", "saved"))
-		s.do(t, n, putOf("b", n.name, 50<<10))
+		s.do(t, n, getOf(scratchBucket, "saved"))
+		s.do(t, n, putOf(scratchBucket, n.name, 50<<10))
 		s.do(t, n, func(c *coord.Coordinator) error {
-			page, err := c.List("b", coord.Selection{Prefix: n.name, Limit: 10})
+			page, err := c.List(scratchBucket, coord.Selection{Prefix: n.name, Limit: 10})
 			if err == nil && len(page.Files) != 1 {
 				t.Errorf("%s lists %v", n.name, page.Files)
 			}
 			return err
 		})
-		if err := s.try(n, func(c *coord.Coordinator) error { return c.CreateBucket("b") }); !errors.Is(err, coord.ErrBucketExists) {
+		if err := s.try(n, func(c *coord.Coordinator) error { return c.CreateBucket(scratchBucket) }); !errors.Is(err, coord.ErrBucketExists) {
 			t.Errorf("creating the bucket again: %v", err)
 		}
 	}
@@ -67,7 +67,7 @@ func TestAWriteDuringADeletionIsKeptOrRefused(t *testing.T) {
 		"after its verdict":  {func(r *wire.Request) bool { return r.Bucket != nil }, coord.ErrNoSuchBucket, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := scripted(t, 4, time.Hour, "b")
+			s := scripted(t, 4, time.Hour, scratchBucket)
 			deleter, writer := s.nodes[0], s.nodes[1]
 			deletion := s.beginDeleting(deleter)
 			s.awaitClosed(t)
@@ -77,12 +77,12 @@ func TestAWriteDuringADeletionIsKeptOrRefused(t *testing.T) {
 					p.Delay += max(release-s.Elapsed(), 0)
 				}
 			}
-			written := s.try(writer, putOf("b", "k", 10))
+			written := s.try(writer, putOf(scratchBucket, "k", 10))
 			s.Run(time.Minute)
 			if !errors.Is(written, test.wantWrite) || !errors.Is(*deletion, test.wantDone) {
 				t.Errorf("the write: %v; the deletion: %v", written, *deletion)
 			}
-			if err := s.try(deleter, getOf("b", "k")); !errors.Is(err, test.wantWrite) {
+			if err := s.try(deleter, getOf(scratchBucket, "k")); !errors.Is(err, test.wantWrite) {
 				t.Errorf("reading the file: %v", err)
 			}
 		})
