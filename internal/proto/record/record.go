@@ -111,9 +111,6 @@ const (
 	ChunkSize = 1 << 20
 )
 
-// BlobID is random, and unique to one upload.
-type BlobID [16]byte
-
 // Blob is a run of immutable bytes, stored as chunks.
 type Blob struct {
 	ID   BlobID

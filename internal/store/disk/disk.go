@@ -17,6 +17,9 @@ var (
 	ErrCorrupt = errors.New("stored data is corrupt")
 )
 
+// PageSize is the unit in which a file takes space and gives it back.
+const PageSize = 4 << 10
+
 // FS is one flat directory. A new or removed name may be undone by a power loss until SyncDir returns.
 // Only File.Sync and SyncDir block, in the sense of package env.
 type FS interface {
@@ -42,6 +45,8 @@ type File interface {
 	WriteAt(off int64, buffers ...[]byte) error
 	// Allocate extends the file with zeros to size, so that no write below that runs out of space.
 	Allocate(size int64) error
+	// Punch turns a range into zeros, and gives the whole pages in it back to the device. The size stays.
+	Punch(off, length int64) error
 	Truncate(size int64) error
 	Size() (int64, error)
 	Sync() error

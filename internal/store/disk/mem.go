@@ -150,7 +150,7 @@ func (m *Mem) locked(f func()) {
 func (m *Mem) free() int64 {
 	free := m.capacity
 	for _, n := range m.names {
-		free -= int64(len(n.cached))
+		free -= n.used()
 	}
 	return max(free, 0)
 }

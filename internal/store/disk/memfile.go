@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"bytes"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 )
@@ -14,12 +16,34 @@ type inode struct {
 	cached []byte // what a process reads
 	synced []byte // what the device holds
 	dirty  []extent
+	holes  map[int]bool // the pages that have been punched, and take no space
 }
 
 type extent struct{ from, to int }
 
 func (n *inode) clone() *inode {
-	return &inode{slices.Clone(n.cached), slices.Clone(n.synced), slices.Clone(n.dirty)}
+	return &inode{slices.Clone(n.cached), slices.Clone(n.synced), slices.Clone(n.dirty), maps.Clone(n.holes)}
+}
+
+// used returns the bytes that the file takes of its disk.
+func (n *inode) used() int64 { return int64(len(n.cached) - len(n.holes)*PageSize) }
+
+// holesIn returns the holes that a write to e would fill.
+func (n *inode) holesIn(e extent) (pages []int) {
+	for page := e.from / PageSize; len(n.holes) > 0 && page*PageSize < e.to; page++ {
+		if n.holes[page] {
+			pages = append(pages, page)
+		}
+	}
+	return pages
+}
+
+// forgetFalseHoles follows a truncation, or a power loss that may have undone a punch.
+func (n *inode) forgetFalseHoles() {
+	var zeros [PageSize]byte
+	maps.DeleteFunc(n.holes, func(page int, _ bool) bool {
+		return page*PageSize > len(n.cached) || !bytes.HasPrefix(n.cached[page*PageSize:], zeros[:])
+	})
 }
 
 func (n *inode) syncedLen() int { return min(len(n.cached), len(n.synced)) }
@@ -51,6 +75,7 @@ func (n *inode) losePower(r *rand.Rand) {
 		}
 	}
 	n.cached, n.dirty = slices.Clone(n.synced), nil
+	n.forgetFalseHoles()
 }
 
 type memFile struct {
@@ -74,8 +99,15 @@ func (f memFile) WriteAt(off int64, buffers ...[]byte) error {
 		for _, b := range buffers {
 			e.to += len(b)
 		}
+		holes := f.inode.holesIn(e)
+		if len(holes) > 0 && int64(len(holes)*PageSize) > m.free() {
+			return ErrNoSpace
+		}
 		if err := f.grow(m, e.to); err != nil {
 			return err
+		}
+		for _, page := range holes {
+			delete(f.inode.holes, page)
 		}
 		for _, b := range buffers {
 			off += int64(copy(f.inode.cached[off:], b))
@@ -99,10 +131,27 @@ func (f memFile) Allocate(size int64) error {
 	return f.mount.do(func(m *Mem) error { return f.grow(m, int(size)) })
 }
 
+func (f memFile) Punch(off, length int64) error {
+	return f.mount.do(func(*Mem) error {
+		n := f.inode
+		e := extent{min(int(off), len(n.cached)), min(int(off+length), len(n.cached))}
+		clear(n.cached[e.from:e.to])
+		n.dirty = append(n.dirty, e)
+		if n.holes == nil {
+			n.holes = map[int]bool{}
+		}
+		for page := (e.from + PageSize - 1) / PageSize; page < e.to/PageSize; page++ {
+			n.holes[page] = true
+		}
+		return nil
+	})
+}
+
 func (f memFile) Truncate(size int64) error {
 	return f.mount.do(func(*Mem) error {
 		f.inode.dirty = append(f.inode.dirty, extent{int(size), len(f.inode.cached)})
 		f.inode.cached = resized(f.inode.cached, int(size))
+		f.inode.forgetFalseHoles()
 		return nil
 	})
 }

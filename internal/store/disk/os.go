@@ -119,6 +119,12 @@ func (f osFile) Allocate(size int64) error {
 	return nil
 }
 
+func (f osFile) Punch(off, length int64) error {
+	return call("punch", f.File, func(fd int) error {
+		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
+	})
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -1,0 +1,117 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+//msgp:vartuple Blocks
+
+// GroupID names a group of servers that hold blobs. It has 24 bits.
+type GroupID uint32
+
+// Era is a cluster-wide counter that dates blobs. It has 40 bits.
+type Era uint64
+
+// The largest numbers that fit in a BlobID.
+const (
+	MaxGroupID GroupID = 1<<24 - 1
+	MaxEra     Era     = 1<<eraBits - 1
+
+	eraBits = 40
+)
+
+// BlobID is group (3 bytes), era (5) and a random part (8), big-endian. So ids sort by group, and then by era.
+type BlobID [16]byte
+
+// NewBlobID panics if the group or the era does not fit.
+func NewBlobID(group GroupID, era Era, random uint64) (id BlobID) {
+	if group > MaxGroupID || era > MaxEra {
+		panic(fmt.Sprintf("group %d or era %d does not fit in a blob's id", group, era))
+	}
+	binary.BigEndian.PutUint64(id[:], uint64(group)<<eraBits|uint64(era))
+	binary.BigEndian.PutUint64(id[8:], random)
+	return id
+}
+
+// Group returns the group that holds the blob.
+func (id BlobID) Group() GroupID { return GroupID(binary.BigEndian.Uint64(id[:]) >> eraBits) }
+
+// Era returns the era in which the blob was made.
+func (id BlobID) Era() Era { return Era(binary.BigEndian.Uint64(id[:])) & MaxEra }
+
+// Compare orders ids by their bytes.
+func (id BlobID) Compare(o BlobID) int { return bytes.Compare(id[:], o[:]) }
+
+const (
+	// MaxBlobSize is the size of the largest blob.
+	MaxBlobSize = 1 << 20
+	// BlockSize is the size of every block of a blob but the last. It is part of the stored format.
+	BlockSize = 32 << 10
+)
+
+// ErrChecksum means that bytes are not those of the blob that they were taken for.
+var ErrChecksum = errors.New("a blob's bytes fail their checksum")
+
+// Sums has the checksums of consecutive blocks. Each is the CRC-32C of the blob's id, its size and the block's number
+// (4 bytes each, big-endian), and then the block. They are made once, where the bytes enter, and travel with them.
+type Sums []uint32
+
+// BlockCount returns how many blocks size bytes make.
+func BlockCount(size int) int { return (size + BlockSize - 1) / BlockSize }
+
+// SumBlob makes the checksums of a new blob.
+func SumBlob(id BlobID, data []byte) Sums {
+	sums := make(Sums, BlockCount(len(data)))
+	for i := range sums {
+		sums[i] = sumBlock(id, len(data), i, data[i*BlockSize:])
+	}
+	return sums
+}
+
+// sumBlock sums the block with which data begins.
+func sumBlock(id BlobID, size, number int, data []byte) uint32 {
+	table := crc32.MakeTable(crc32.Castagnoli) // the library makes it only once
+	place := binary.BigEndian.AppendUint64(id[:], uint64(size)<<32|uint64(number))
+	return crc32.Update(crc32.Checksum(place, table), table, data[:min(len(data), BlockSize)])
+}
+
+// Check returns ErrChecksum unless data is the whole blob that these sums were made for.
+func (s Sums) Check(id BlobID, data []byte) error {
+	return Blocks{Size: len(data), Sums: s, Data: data}.Check(id)
+}
+
+// Blocks is a run of whole blocks of a blob, with their checksums.
+type Blocks struct {
+	Size  int // of the whole blob
+	First int // the number of the first block
+	Sums  Sums
+	Data  []byte `msg:",zerocopy"`
+}
+
+// Check returns ErrChecksum unless these are one or more blocks of the blob. It trusts no field.
+func (b Blocks) Check(id BlobID) error {
+	inBlob := b.Size <= MaxBlobSize && b.First >= 0 && len(b.Sums) > 0 && b.First <= BlockCount(b.Size)-len(b.Sums)
+	if !inBlob || len(b.Data) != min(len(b.Sums)*BlockSize, b.Size-b.First*BlockSize) {
+		return fmt.Errorf("%w: %d bytes and %d sums from block %d do not fit a blob of %d bytes",
+			ErrChecksum, len(b.Data), len(b.Sums), b.First, b.Size)
+	}
+	for i, sum := range b.Sums {
+		if sum != sumBlock(id, b.Size, b.First+i, b.Data[i*BlockSize:]) {
+			return fmt.Errorf("%w: block %d of %x", ErrChecksum, b.First+i, id[:])
+		}
+	}
+	return nil
+}
+
+// Slice returns length bytes from an offset in the blob, and false if checked blocks do not hold them all.
+func (b Blocks) Slice(offset, length int) ([]byte, bool) {
+	from := offset - b.First*BlockSize
+	if from < 0 || length < 0 || length > len(b.Data)-from {
+		return nil, false
+	}
+	return b.Data[from : from+length], true
+}
