@@ -1,0 +1,263 @@
+package pieces
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+)
+
+const (
+	// keptEpochs is how many starts a position outlives.
+	keptEpochs = 1 << 10
+	// reapRows is how many pieces of a dropped group one commit frees.
+	reapRows = 1 << 10
+)
+
+// txn is one transaction of the index, with the changes to what the volume keeps of it in memory.
+type txn struct {
+	v      *volume
+	rows   disk.Txn
+	state  stateRow
+	epochs record.Epochs
+	groups map[record.GroupID]*groupRow // those that it has touched; nil if dropped
+	freed  []extent
+	err    error
+}
+
+// apply serves both commits and replays.
+func (v *volume) apply(f frame) error {
+	return v.transact(func(t *txn) {
+		t.state.Applied = f.Number
+		for _, o := range f.Ops {
+			t.apply(o)
+		}
+	})
+}
+
+// transact has one caller at a time. Nobody else changes state, epochs or groups, so it reads them without mu.
+func (v *volume) transact(change func(*txn)) error {
+	rows, err := v.index.Begin()
+	if err != nil {
+		return err
+	}
+	t := &txn{v: v, rows: rows, state: v.state, epochs: v.epochs, groups: map[record.GroupID]*groupRow{}}
+	v.free.onChange = t.storeFree
+	change(t)
+	if t.err != nil {
+		rows.Abort()
+		return t.err
+	}
+	for g, row := range t.groups { // each has a key of its own, so their order changes nothing
+		if row != nil {
+			rows.Set(groupTable.number(uint64(g)), encode(row))
+		}
+	}
+	rows.Set(stateTable.start(), encode(&t.state))
+	if err := rows.Commit(); err != nil {
+		return err
+	}
+	t.publish()
+	return nil
+}
+
+func (t *txn) publish() {
+	v := t.v
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.state, v.epochs = t.state, t.epochs
+	for g, row := range t.groups {
+		if row == nil {
+			delete(v.groups, g)
+		} else {
+			v.groups[g] = *row
+		}
+	}
+	if len(t.freed) > 0 {
+		v.space.pinned = append(v.space.pinned, pinnedExtents{t.freed, v.rt.Elapsed(), v.calls.last})
+	}
+}
+
+func (t *txn) check(err error) { t.err = errors.Join(t.err, err) }
+
+func (t *txn) apply(o op) {
+	switch o.Kind {
+	case opPut:
+		t.put(o.ID, *o.Row)
+	case opDrop:
+		t.drop(o.ID)
+	case opLose:
+		t.lose(o.ID, o.Row.Arrival)
+	case opDropGroup:
+		t.dropGroup(o.ID.Group())
+	case opSetValue:
+		t.groupOrNew(o.ID.Group()).Value = o.Value
+	case opReap:
+		t.reap()
+	case opScrubbed:
+		t.state.Scrubbed = o.Value
+	case opStart:
+		t.addFiles(o.Files)
+		t.epochs = t.epochs.Begin(o.Epoch, t.state.Head, keptEpochs)
+		t.rows.Set(epochTable.start(), encode(t.epochs))
+	}
+}
+
+// group returns the row to change, or nil.
+func (t *txn) group(g record.GroupID) *groupRow {
+	if _, touched := t.groups[g]; !touched {
+		if row, held := t.v.groups[g]; held {
+			t.groups[g] = &row
+		}
+	}
+	return t.groups[g]
+}
+
+func (t *txn) groupOrNew(g record.GroupID) *groupRow {
+	if t.group(g) == nil {
+		t.state.Head++
+		t.groups[g] = &groupRow{Born: t.state.Head, Head: t.state.Head}
+	}
+	return t.groups[g]
+}
+
+func (t *txn) piece(g *groupRow, id record.BlobID) (row pieceRow, found bool) {
+	found, err := getRow(t.rows, pieceTable.piece(g.Born, id), &row)
+	t.check(err)
+	return row, found
+}
+
+func (t *txn) put(id record.BlobID, row pieceRow) {
+	t.take(row.Extents)
+	g := t.groupOrNew(id.Group())
+	if _, held := t.piece(g, id); held {
+		t.release(row.Extents) // two puts of it were in the queue together
+		return
+	}
+	t.clearLost(g, id)
+	t.state.Head++
+	row.Arrival, g.Head = t.state.Head, t.state.Head
+	g.Pieces++
+	g.Bytes += int64(row.Size)
+	t.rows.Set(pieceTable.piece(g.Born, id), encode(&row))
+	t.rows.Set(arrivalKey(g.Born, row.Arrival), id[:])
+}
+
+func (t *txn) drop(id record.BlobID) {
+	g := t.group(id.Group())
+	if g == nil {
+		return
+	}
+	if row, held := t.piece(g, id); held {
+		t.remove(g, id, row)
+	}
+	t.clearLost(g, id)
+}
+
+func (t *txn) lose(id record.BlobID, arrival record.Seq) {
+	g := t.group(id.Group())
+	if g == nil {
+		return
+	}
+	if row, held := t.piece(g, id); held && row.Arrival == arrival {
+		t.remove(g, id, row)
+		t.rows.Set(lostTable.piece(g.Born, id), nil)
+		g.Lost++
+	}
+}
+
+func (t *txn) remove(g *groupRow, id record.BlobID, row pieceRow) {
+	t.rows.Delete(pieceTable.piece(g.Born, id))
+	t.rows.Delete(arrivalKey(g.Born, row.Arrival))
+	g.Pieces--
+	g.Bytes -= int64(row.Size)
+	t.release(row.Extents)
+}
+
+func (t *txn) clearLost(g *groupRow, id record.BlobID) {
+	if g.Lost == 0 {
+		return
+	}
+	var lost bool
+	key := lostTable.piece(g.Born, id)
+	t.check(t.rows.Get(key, func([]byte) { lost = true }))
+	if lost {
+		t.rows.Delete(key)
+		g.Lost--
+	}
+}
+
+func (t *txn) dropGroup(id record.GroupID) {
+	g := t.group(id)
+	if g == nil {
+		return
+	}
+	t.groups[id] = nil
+	t.rows.Delete(groupTable.number(uint64(id)))
+	t.rows.Set(droppedTable.of(g.Born), nil)
+	t.state.Dropped++
+}
+
+// reap frees some pieces of the first dropped group, and forgets the group after the last.
+func (t *txn) reap() {
+	var born record.Seq
+	t.check(t.rows.Range(droppedTable.start(), droppedTable.end())(func(key, _ []byte) bool {
+		born = record.Seq(firstNumber(key))
+		return false
+	}))
+	if born == 0 {
+		return
+	}
+	var extents []extent
+	var last record.BlobID
+	left := reapRows
+	t.check(scanRows(t.rows, pieceTable.of(born), pieceTable.of(born+1), func(key []byte, row pieceRow) bool {
+		extents, last = append(extents, row.Extents...), idOf(key)
+		left--
+		return left > 0
+	}))
+	t.release(extents)
+	if left == 0 {
+		t.rows.DeleteRange(pieceTable.of(born), successor(pieceTable.piece(born, last)))
+		return
+	}
+	for _, table := range []table{pieceTable, arrivalTable, lostTable} {
+		t.rows.DeleteRange(table.of(born), table.of(born+1))
+	}
+	t.rows.Delete(droppedTable.of(born))
+	t.state.Dropped--
+}
+
+func (t *txn) addFiles(count int) {
+	for ; t.state.Files < count; t.state.Files++ {
+		t.v.free.add(t.v.data.usable(t.state.Files))
+	}
+}
+
+func (t *txn) take(extents []extent) {
+	for _, e := range extents {
+		if !t.v.free.remove(e) {
+			t.check(fmt.Errorf("%w: a new piece is in %+v, which is not free", ErrCorrupt, e))
+		}
+	}
+	t.state.Used += totalPages(extents)
+}
+
+func (t *txn) release(extents []extent) {
+	for _, e := range extents {
+		if !t.v.free.add(e) {
+			t.check(fmt.Errorf("%w: a piece was in %+v, which is free", ErrCorrupt, e))
+		}
+	}
+	t.state.Used -= totalPages(extents)
+	t.freed = append(t.freed, extents...)
+}
+
+func (t *txn) storeFree(e extent, present bool) {
+	if key := freeTable.number(uint64(e.Start)); present {
+		t.rows.Set(key, encode(&e))
+	} else {
+		t.rows.Delete(key)
+	}
+}

@@ -1,0 +1,124 @@
+package pieces
+
+import (
+	"time"
+
+	"baton.example/baton/internal/sys/env"
+)
+
+// checkpointEvery is how long after a change the index is flushed, if the log does not fill first.
+const checkpointEvery = 30 * time.Second
+
+// runCommitter commits the changes that the writer is done with, as many at a time as fit in a frame.
+func (v *volume) runCommitter() error {
+	var batch []*change
+	for v.await(v.wakeCommitter, func() bool {
+		batch = v.queue.changes[:v.queue.written]
+		return len(batch) > 0 && v.unflushed() < v.data.LogPages-1
+	}) {
+		ops, taken := fillFrame(batch)
+		if len(ops) > 0 {
+			if err := v.commit(ops); err != nil {
+				return err
+			}
+		}
+		v.finish(taken)
+	}
+	return nil
+}
+
+// unflushed counts the frames that a restart may have to replay. The caller holds mu.
+func (v *volume) unflushed() page { return page(v.state.Applied - v.flushed) }
+
+func fillFrame(batch []*change) (ops []op, taken int) {
+	room := frameRoom
+	for i, c := range batch {
+		if c.settled {
+			continue
+		}
+		room -= len(encode(&c.op))
+		if room < 0 {
+			return ops, i
+		}
+		ops = append(ops, c.op)
+	}
+	return ops, len(batch)
+}
+
+func (v *volume) commit(ops []op) error {
+	f := frame{Number: v.state.Applied + 1, Ops: ops}
+	err := v.watched(func() error {
+		if err := v.data.writeFrame(f); err != nil {
+			return err
+		}
+		return v.data.sync(v.rt)
+	})
+	if err != nil {
+		return err
+	}
+	return v.watched(func() error { return v.apply(f) })
+}
+
+// finish answers the first changes in the queue, which have been applied.
+func (v *volume) finish(count int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.err != nil {
+		return // stop has answered them
+	}
+	q := &v.queue
+	for _, c := range q.changes[:count] {
+		q.count(c, -1)
+		c.ticket.finish(c.err)
+		c.piece = Piece{} // the queue's array may outlive the caller's need of the bytes
+	}
+	q.changes, q.written = q.changes[count:], q.written-count
+	if v.unflushed() >= v.data.LogPages/2 {
+		v.wakeCheckpoint.Notify()
+	}
+	if v.state.Dropped > 0 {
+		v.wakeReaper.Notify()
+	}
+}
+
+// runCheckpoints flushes the index, which frees the log's pages.
+func (v *volume) runCheckpoints() error {
+	for !v.tasks.Stopped() {
+		woken := v.wakeCheckpoint.Wait(env.Jitter(v.rt, checkpointEvery))
+		v.mu.Lock()
+		due := v.err == nil && v.unflushed() > 0 && (!woken || v.unflushed() >= v.data.LogPages/2)
+		v.mu.Unlock()
+		if !due {
+			continue
+		}
+		if err := v.checkpoint(); err != nil {
+			return err
+		}
+		v.wakeCommitter.Notify()
+	}
+	return nil
+}
+
+// checkpoint is not watched, since a flush also waits while something else has filled the device.
+func (v *volume) checkpoint() error {
+	v.mu.Lock()
+	applied := v.state.Applied
+	v.mu.Unlock()
+	if err := v.index.Flush(); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.flushed = applied
+	return nil
+}
+
+// runReaper frees the pieces of dropped groups, a page at a time, so that other changes go on in between.
+func (v *volume) runReaper() error {
+	for v.await(v.wakeReaper, func() bool { return v.state.Dropped > 0 }) {
+		if err := v.submit(&change{op: op{Kind: opReap}}).Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package pieces
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/env"
+)
+
+// dataFiles is a disk's pages. File n has those from n × FilePages. The first begins with the label and the log.
+type dataFiles struct {
+	label
+	files []*dataFile
+}
+
+type dataFile struct {
+	disk.File
+	// dirty is set after a change, and cleared before a sync.
+	dirty atomic.Bool
+}
+
+func dataName(n int) string { return fmt.Sprintf("data-%d", n) }
+
+// open opens the files that exist, and adds as many as the device could fill.
+func (d *dataFiles) open(dir disk.FS, capacity int64) error {
+	for n := 0; ; n++ {
+		f, err := dir.Open(dataName(n))
+		if errors.Is(err, fs.ErrNotExist) {
+			if n > 0 && (page(n)*d.FilePages).bytes() >= capacity {
+				return dir.SyncDir()
+			}
+			f, err = dir.Create(dataName(n))
+		}
+		if err != nil {
+			return err
+		}
+		d.files = append(d.files, &dataFile{File: f})
+		d.files[n].dirty.Store(true) // the last run may have left writes in the page cache
+	}
+}
+
+func (d *dataFiles) close() (err error) {
+	for _, f := range d.files {
+		err = errors.Join(err, f.Close())
+	}
+	return err
+}
+
+// usable returns the pages of a file that pieces may take. The last is left out, so that no extent joins two files.
+func (d *dataFiles) usable(n int) extent {
+	start := max(page(n)*d.FilePages, logStart+d.LogPages)
+	return extent{start, page(n+1)*d.FilePages - 1 - start}
+}
+
+// written returns the usable pages that lie before the end of a file.
+func (d *dataFiles) written(n int) (extent, error) {
+	size, err := d.files[n].Size()
+	all := d.usable(n)
+	end := min(page(n)*d.FilePages+pagesFor(int(size)), all.end())
+	return extent{all.Start, max(end, all.Start) - all.Start}, err
+}
+
+func (d *dataFiles) locate(p page) (*dataFile, int64) {
+	return d.files[p/d.FilePages], (p % d.FilePages).bytes()
+}
+
+// read returns count pages of what the extents hold, after skipping some. What lies beyond a file's end reads as zeros.
+func (d *dataFiles) read(extents []extent, skip, count page) ([]byte, error) {
+	buffer := make([]byte, count.bytes())
+	rest := buffer
+	for _, e := range extents {
+		skipped := min(skip, e.Pages)
+		skip -= skipped
+		size := min((e.Pages - skipped).bytes(), int64(len(rest)))
+		if size == 0 {
+			continue
+		}
+		f, offset := d.locate(e.Start + skipped)
+		if _, err := f.ReadAt(rest[:size], offset); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		rest = rest[size:]
+	}
+	return buffer, nil
+}
+
+func (d *dataFiles) readExtent(e extent) ([]byte, error) { return d.read([]extent{e}, 0, e.Pages) }
+
+// write fills the extents with the buffers, which must be exactly as long.
+func (d *dataFiles) write(extents []extent, buffers ...[]byte) error {
+	for _, e := range extents {
+		var part [][]byte
+		part, buffers = cut(buffers, int(e.Pages.bytes()))
+		f, offset := d.locate(e.Start)
+		err := f.WriteAt(offset, part...)
+		f.dirty.Store(true)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cut splits buffers after size bytes.
+func cut(buffers [][]byte, size int) (before, after [][]byte) {
+	for i, b := range buffers {
+		if size < len(b) {
+			return append(buffers[:i:i], b[:size]), slices.Concat([][]byte{b[size:]}, buffers[i+1:])
+		}
+		size -= len(b)
+	}
+	return buffers, nil
+}
+
+func (d *dataFiles) punch(e extent) error {
+	f, offset := d.locate(e.Start)
+	defer f.dirty.Store(true)
+	return f.Punch(offset, e.Pages.bytes())
+}
+
+// sync has one caller at a time, since the kernel reports a failure to only one of several.
+func (d *dataFiles) sync(rt env.Runtime) error {
+	dirty := slices.DeleteFunc(slices.Clone(d.files), func(f *dataFile) bool { return !f.dirty.Swap(false) })
+	if len(dirty) == 1 {
+		return dirty[0].Sync()
+	}
+	results := env.NewMailbox[error](rt)
+	for _, f := range dirty {
+		rt.Go(func() { results.Put(f.Sync()) })
+	}
+	var failures error
+	for range dirty {
+		err, _ := results.Take(env.Forever)
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+func (d *dataFiles) anyDirty() bool {
+	return slices.ContainsFunc(d.files, func(f *dataFile) bool { return f.dirty.Load() })
+}

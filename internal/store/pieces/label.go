@@ -1,0 +1,74 @@
+package pieces
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"baton.example/baton/internal/store/disk"
+)
+
+// labelName holds a second copy of the first data file's first page. Without the label no piece can be recognized.
+const labelName = "label"
+
+// loadLabel reads either copy of the label, or makes one for an empty disk, and leaves the copy in labelName sound.
+func (v *volume) loadLabel() (label, error) {
+	l, own, err := readLabel(v.dir, labelName)
+	if err != nil || own == labelSound {
+		return l, err
+	}
+	l, inData, err := readLabel(v.dir, dataName(0))
+	switch {
+	case err != nil:
+		return l, err
+	case inData == labelDamaged:
+		return l, errors.New("both copies of the label are damaged: empty the directory to use the disk again")
+	case inData == labelMissing:
+		l = label{Salt: v.rt.Uint64(), LogPages: pagesFor(int(v.tuning.LogSize)), FilePages: pagesFor(int(v.tuning.FileSize))}
+	}
+	return l, createFile(v.dir, labelName, l.sealed())
+}
+
+func (l label) sealed() []byte { return padded(seal(labelMagic, 0, 0, &l)) }
+
+type labelState int
+
+const (
+	labelMissing labelState = iota
+	labelDamaged
+	labelSound
+)
+
+func readLabel(dir disk.FS, name string) (l label, _ labelState, _ error) {
+	f, err := dir.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, labelMissing, nil
+	} else if err != nil {
+		return l, labelMissing, err
+	}
+	defer f.Close()
+	b := make([]byte, pageSize)
+	if _, err := f.ReadAt(b, 0); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, disk.ErrIO) {
+		return l, labelDamaged, err
+	}
+	if sealedSize(labelMagic, 0, 0, b) > 0 && sealedFormat(b) != format {
+		return l, labelSound, fmt.Errorf("%w: the pieces have format %d, and this version reads %d", ErrFormat, sealedFormat(b), format)
+	}
+	if unseal(labelMagic, 0, 0, b, &l) == 0 {
+		return l, labelDamaged, nil
+	}
+	return l, labelSound, nil
+}
+
+// createFile returns once the file and its name are synced.
+func createFile(dir disk.FS, name string, content []byte) error {
+	f, err := dir.Create(name)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.WriteAt(0, content), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return dir.SyncDir()
+}

@@ -1,0 +1,200 @@
+package pieces
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+)
+
+// open recovers the disk, begins an epoch, and starts the volume's tasks.
+func (v *volume) open(tuning Tuning) error {
+	if err := v.watched(func() error { return v.openFiles(tuning) }); err != nil {
+		return err
+	}
+	frames, err := v.settleLog()
+	if err != nil {
+		return err
+	}
+	var displaced []Piece
+	torn, err := v.recover(frames)
+	if errors.Is(err, ErrCorrupt) {
+		displaced, err = v.rebuild(frames, err)
+	}
+	if err != nil {
+		return err
+	}
+	if err := v.begin(torn); err != nil {
+		return err
+	}
+	for _, task := range []func() error{v.runWriter, v.runCommitter, v.runCheckpoints, v.runReaper, v.runEraser, v.runScrubber} {
+		v.run(task)
+	}
+	for _, p := range displaced {
+		if err := v.submit(&change{op: op{Kind: opPut, ID: p.ID}, piece: p}).Wait(); err != nil {
+			v.log.Error("cannot keep a piece that shared its place with another", "error", err)
+		}
+	}
+	v.opened.Open()
+	return nil
+}
+
+func (v *volume) openFiles(tuning Tuning) (err error) {
+	if v.dir, err = v.disk.openFiles(); err != nil {
+		return err
+	}
+	if err := v.measure(); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	v.tuning = tuning.withDefaults(v.space.capacity)
+	v.space.reserve, v.space.slack = v.tuning.Reserve, v.tuning.Slack
+	v.mu.Unlock()
+	if v.data.label, err = v.loadLabel(); err != nil {
+		return err
+	}
+	if err := v.data.open(v.dir, v.space.capacity); err != nil {
+		return err
+	}
+	return v.data.write([]extent{{0, 1}}, v.data.sealed())
+}
+
+// settleLog returns the log's frames once they are on the device. The last run may have failed to sync the last frame
+// or its pieces, and the page cache would still show them, so they are written again.
+func (v *volume) settleLog() (frames []frame, _ error) {
+	err := v.watched(func() (err error) {
+		if frames, err = v.data.readLog(); err != nil {
+			return err
+		}
+		if len(frames) == 0 {
+			// Writing the whole ring now means that a full device never refuses a drop.
+			return errors.Join(v.data.rewrite(extent{logStart, v.data.LogPages}), v.data.sync(v.rt))
+		}
+		last := frames[len(frames)-1]
+		for _, o := range last.Ops {
+			if o.Kind != opPut {
+				continue
+			}
+			// Either error means that the piece is not there to be kept, as its check will find.
+			if err := v.data.rewrite(o.Row.Extents...); err != nil && !errors.Is(err, disk.ErrIO) && !errors.Is(err, disk.ErrNoSpace) {
+				return err
+			}
+		}
+		return errors.Join(v.data.writeFrame(last), v.data.sync(v.rt))
+	})
+	return frames, err
+}
+
+// recover brings the index up to the end of the log, and returns ops that discard the pieces that a crash tore.
+// It fails with ErrCorrupt if the index must be rebuilt.
+func (v *volume) recover(frames []frame) (torn []op, _ error) {
+	if err := v.watched(v.load); err != nil {
+		return nil, err
+	}
+	for _, f := range frames {
+		if f.Number != v.state.Applied+1 {
+			continue
+		}
+		if err := v.watched(func() error { return v.apply(f) }); err != nil {
+			return nil, err
+		}
+	}
+	if len(frames) == 0 || frames[len(frames)-1].Number != v.state.Applied {
+		return nil, fmt.Errorf("%w: the index has applied frame %d, and the log does not lead on from there", ErrCorrupt, v.state.Applied)
+	}
+	for _, o := range frames[len(frames)-1].Ops {
+		g, held := v.groups[o.ID.Group()]
+		if o.Kind != opPut || !held {
+			continue
+		}
+		var row pieceRow
+		err := v.watched(func() (err error) {
+			if held, err = getRow(v.index, pieceTable.piece(g.Born, o.ID), &row); err != nil || !held {
+				return err
+			}
+			if _, err = v.data.readPiece(o.ID, row, 0, row.Size); errors.Is(err, ErrCorrupt) {
+				torn, err = append(torn, loseOp(o.ID, row)), nil
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return torn, nil
+}
+
+// load opens the index, and reads what is kept in memory.
+func (v *volume) load() error {
+	names, err := v.dir.List()
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, rebuildName) {
+		return fmt.Errorf("%w: the last run found the index damaged", ErrCorrupt)
+	}
+	if v.index, err = v.disk.openIndex(false, v.log, v.onIndexFailure); err != nil {
+		return err
+	}
+	var state stateRow
+	var epochs record.Epochs
+	groups, free := map[record.GroupID]groupRow{}, newExtentSet()
+	found, stateErr := getRow(v.index, stateTable.start(), &state)
+	_, epochsErr := getRow(v.index, epochTable.start(), &epochs)
+	groupsErr := scanRows(v.index, groupTable.start(), groupTable.end(), func(key []byte, row groupRow) bool {
+		groups[record.GroupID(firstNumber(key))] = row
+		return true
+	})
+	freeErr := scanRows(v.index, freeTable.start(), freeTable.end(), func(_ []byte, e extent) bool {
+		free.insert(e)
+		return true
+	})
+	if err := errors.Join(stateErr, epochsErr, groupsErr, freeErr); err != nil {
+		return err
+	}
+	if !found || state.Salt != v.data.Salt || state.Files > len(v.data.files) {
+		return fmt.Errorf("%w: the index is empty, or does not match the data files", ErrCorrupt)
+	}
+	v.reset(state, epochs, groups, free)
+	return nil
+}
+
+func (v *volume) reset(state stateRow, epochs record.Epochs, groups map[record.GroupID]groupRow, free *extentSet) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.state, v.epochs, v.groups, v.free = state, epochs, groups, free
+}
+
+// onIndexFailure leaves damage to recovery until the volume has started, since the index can still be rebuilt.
+func (v *volume) onIndexFailure(err error) {
+	if v.opened.IsOpen() || !errors.Is(err, ErrCorrupt) {
+		v.fail(err)
+	}
+}
+
+// begin commits the first frame of this run. The torn pieces go in it, since a later start checks only the last frame.
+// They fit, because they came from one frame and their ops are shorter than puts.
+func (v *volume) begin(torn []op) error {
+	start := op{Kind: opStart, Epoch: record.Epoch(v.rt.Uint64() | 1), Files: len(v.data.files)}
+	for _, ops := range [][]op{torn, {start}} {
+		if len(ops) == 0 {
+			continue
+		}
+		if err := v.checkpoint(); err != nil {
+			return err
+		}
+		if err := v.commit(ops); err != nil {
+			return err
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.space.pinned, v.space.warm = nil, newExtentSet()
+	v.free.byStart.Scan(func(e extent) bool {
+		v.space.cold.insert(e)
+		return true
+	})
+	return nil
+}

@@ -1,0 +1,131 @@
+package pieces
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+)
+
+// Read returns the blocks that hold a range of a blob, checked. A range that runs past the blob's end is cut short.
+func (s *Store) Read(id record.BlobID, offset, length int) (record.Blocks, error) {
+	if offset < 0 || length <= 0 {
+		return record.Blocks{}, fmt.Errorf("%w: %d bytes from %d", ErrInvalid, length, offset)
+	}
+	c, err := s.home(id.Group()).read(id, offset, length)
+	return c.blocks, err
+}
+
+// Get returns a whole piece, checked, as Put took it.
+func (s *Store) Get(id record.BlobID) (Piece, error) { return s.home(id.Group()).get(id) }
+
+// Stat reads a piece's header.
+func (s *Store) Stat(id record.BlobID) (Info, error) {
+	c, err := s.home(id.Group()).read(id, 0, 0)
+	return Info{ID: c.ID, Key: c.Key, Size: c.Size}, err
+}
+
+// Has reports whether a piece is held. It reads only the index.
+func (s *Store) Has(id record.BlobID) (bool, error) {
+	v := s.home(id.Group())
+	if v == nil {
+		return false, nil
+	}
+	_, err := serve(v, func() (pieceRow, error) { return v.find(id) })
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// isGone reports whether a read has failed because of its piece, and not of the disk.
+func isGone(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrDiskFailed)
+}
+
+// content is what was read of a piece.
+type content struct {
+	header
+	blocks record.Blocks
+}
+
+func (c content) piece() Piece { return Piece{ID: c.ID, Key: c.Key, Sums: c.Sums, Data: c.blocks.Data} }
+
+func (v *volume) get(id record.BlobID) (Piece, error) {
+	c, err := v.read(id, 0, record.MaxBlobSize)
+	return c.piece(), err
+}
+
+// read discards a piece that it finds damaged. A nil volume holds nothing.
+func (v *volume) read(id record.BlobID, offset, length int) (content, error) {
+	if v == nil {
+		return content{}, ErrNotFound
+	}
+	return serve(v, func() (content, error) {
+		row, err := v.find(id)
+		if err != nil {
+			return content{}, err
+		}
+		c, err := v.data.readPiece(id, row, offset, length)
+		if errors.Is(err, ErrCorrupt) {
+			v.log.Error("discarding a damaged piece", "blob", fmt.Sprintf("%x", id[:]), "error", err)
+			if err := v.submit(&change{op: loseOp(id, row)}).Wait(); err != nil {
+				return content{}, err
+			}
+		}
+		return c, err
+	})
+}
+
+func loseOp(id record.BlobID, row pieceRow) op {
+	return op{Kind: opLose, ID: id, Row: &pieceRow{Arrival: row.Arrival}}
+}
+
+// find looks at the queue before the index, so it sees a drop in one or the other.
+func (v *volume) find(id record.BlobID) (row pieceRow, _ error) {
+	v.mu.Lock()
+	g, shown := v.shown(id.Group())
+	dropped := v.queue.drops(id.Group())[id] > 0
+	v.mu.Unlock()
+	if !shown || dropped {
+		return row, ErrNotFound
+	}
+	found, err := getRow(v.index, pieceTable.piece(g.Born, id), &row)
+	if err == nil && !found {
+		return row, ErrNotFound
+	}
+	return row, v.checked(err)
+}
+
+// readPiece reads and checks the header, and the blocks of a range unless length is 0.
+func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int) (c content, _ error) {
+	if offset >= row.Size {
+		return c, fmt.Errorf("%w: offset %d in a blob of %d bytes", ErrInvalid, offset, row.Size)
+	}
+	firstBlock, endBlock := offset/record.BlockSize, record.BlockCount(offset+min(length, row.Size-offset))
+	from := row.HeaderSize + firstBlock*record.BlockSize
+	to := row.HeaderSize + min(endBlock*record.BlockSize, row.Size)
+	skip := page(from / pageSize)
+	b, err := d.read(row.Extents, skip, pagesFor(to)-skip)
+	firstPage := b
+	if err == nil && skip > 0 {
+		firstPage, err = d.read(row.Extents, 0, 1)
+	}
+	if errors.Is(err, disk.ErrIO) {
+		return c, fmt.Errorf("%w: %w", ErrCorrupt, err) // a bad sector; on a dead disk, noting the loss fails too
+	} else if err != nil {
+		return c, err
+	}
+	if unseal(headerMagic, d.Salt, row.Extents[0].Start, firstPage, &c.header) != row.HeaderSize || c.ID != id {
+		return content{}, fmt.Errorf("%w: the piece's header is not there", ErrCorrupt)
+	}
+	if length == 0 {
+		return c, nil
+	}
+	c.blocks = record.Blocks{Size: c.Size, First: firstBlock, Sums: c.Sums[firstBlock:endBlock], Data: b[from%pageSize:][:to-from]}
+	if err := c.blocks.Check(id); err != nil {
+		return content{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return c, nil
+}

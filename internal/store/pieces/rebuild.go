@@ -1,0 +1,120 @@
+package pieces
+
+import (
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+)
+
+const (
+	// rebuildName is a file that exists from when the index is found damaged until it has been rebuilt.
+	rebuildName = "rebuild"
+	// scanPages is how much a rebuild reads at a time.
+	scanPages = 1 << 10
+)
+
+// rebuild makes the index anew from the pieces' headers, which is also how an empty disk gets one.
+//
+// Pieces that were dropped and not yet erased come back. One of them can share pages with a live piece, if both have
+// the same bytes there. Nothing tells which is which, so the second is returned, to be put again.
+func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ error) {
+	state := stateRow{Salt: v.data.Salt}
+	if len(frames) > 0 {
+		state.Applied = frames[len(frames)-1].Number
+		v.log.Error("rebuilding the index of pieces, which reads the whole disk", "error", cause)
+	}
+	if err := v.watched(func() error { return v.emptyIndex(state) }); err != nil {
+		return nil, err
+	}
+	for n := range v.data.files {
+		all, err := v.data.written(n)
+		if err != nil {
+			return nil, err
+		}
+		for at := all.Start; at < all.end(); at += scanPages {
+			err := v.watched(func() error {
+				more, err := v.adopt(extent{at, min(scanPages, all.end()-at)})
+				displaced = append(displaced, more...)
+				return err
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := v.checkpoint(); err != nil {
+		return nil, err
+	}
+	return displaced, v.watched(func() error { return errors.Join(v.dir.Remove(rebuildName), v.dir.SyncDir()) })
+}
+
+func (v *volume) emptyIndex(state stateRow) (err error) {
+	if err := createFile(v.dir, rebuildName, nil); err != nil {
+		return err
+	}
+	if v.index != nil {
+		_ = v.index.Close() // it is damaged, and about to be deleted
+	}
+	if v.index, err = v.disk.openIndex(true, v.log, v.onIndexFailure); err != nil {
+		return err
+	}
+	v.reset(state, nil, map[record.GroupID]groupRow{}, newExtentSet())
+	return v.transact(func(t *txn) {
+		t.rows.DeleteRange([]byte{0}, []byte{0xff})
+		t.addFiles(len(v.data.files))
+	})
+}
+
+// adopt adds the sound pieces that begin within some pages.
+func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
+	b, err := v.data.readExtent(within)
+	if errors.Is(err, disk.ErrIO) {
+		return v.adoptHalves(within)
+	} else if err != nil {
+		return nil, err
+	}
+	err = v.transact(func(t *txn) {
+		for i := range within.Pages {
+			var h header
+			size := unseal(headerMagic, v.data.Salt, within.Start+i, b[i.bytes():][:pageSize], &h)
+			if size == 0 || slices.ContainsFunc(h.Extents, v.data.lacks) {
+				continue
+			}
+			row := *h.row(size)
+			c, err := v.data.readPiece(h.ID, row, 0, h.Size)
+			switch {
+			case errors.Is(err, ErrCorrupt): // it was dropped and partly overwritten, or has rotted
+			case err != nil:
+				t.check(err)
+			case v.free.hasAll(row.Extents):
+				t.put(h.ID, row)
+			default:
+				displaced = append(displaced, c.piece())
+			}
+		}
+	})
+	return displaced, err
+}
+
+// adoptHalves narrows a failed read down to the bad pages, and passes over those.
+func (v *volume) adoptHalves(within extent) ([]Piece, error) {
+	half := within.Pages / 2
+	if half == 0 {
+		return nil, nil
+	}
+	lower, lowerErr := v.adopt(extent{within.Start, half})
+	upper, upperErr := v.adopt(extent{within.Start + half, within.Pages - half})
+	return append(lower, upper...), errors.Join(lowerErr, upperErr)
+}
+
+// lacks reports whether the extent's file is gone.
+func (d *dataFiles) lacks(e extent) bool { return int(e.Start/d.FilePages) >= len(d.files) }
+
+func (s *extentSet) hasAll(extents []extent) bool {
+	return !slices.ContainsFunc(extents, func(e extent) bool {
+		_, has := s.around(e)
+		return !has
+	})
+}

@@ -1,0 +1,90 @@
+package pieces
+
+import "baton.example/baton/internal/proto/record"
+
+//go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple label header frame extent pieceRow groupRow stateRow
+
+// page numbers the 4 KiB pages of a disk's data files, one file after another.
+type page uint64
+
+// extent is a run of pages within one file.
+type extent struct {
+	Start page
+	Pages page
+}
+
+// label says how a disk is laid out. It never changes.
+type label struct {
+	// Salt is random, and never leaves the disk. It goes into the checksum of every header and frame.
+	Salt      uint64
+	LogPages  page
+	FilePages page
+}
+
+// header begins a piece. The piece's bytes follow it at once, and then zeros to the end of a page.
+// It is the only place that has the key's name, so erasing the piece erases that too.
+type header struct {
+	ID      record.BlobID
+	Key     record.Key
+	Size    int
+	Sums    record.Sums
+	Extents []extent
+}
+
+// frame is one page of the log, and one commit.
+type frame struct {
+	Number uint64
+	Ops    []op
+}
+
+type opKind uint8
+
+const (
+	opPut       opKind = iota + 1 // ID has arrived, and is where Row says
+	opDrop                        // ID is neither held nor lost
+	opLose                        // ID is lost, if it is still the arrival Row.Arrival
+	opDropGroup                   // the group of ID ends
+	opSetValue                    // the group of ID has Value
+	opReap                        // some pieces of a dropped group are freed
+	opScrubbed                    // the scrubber goes on from the key in Value
+	opStart                       // Epoch begins, with Files data files
+	opSync                        // nothing changes: a task waits for the files to be synced
+)
+
+// op is one change to the index. Applying it depends on nothing but the index, so a replay gives the same result.
+type op struct {
+	Kind  opKind        `msg:"k"`
+	ID    record.BlobID `msg:"i"`
+	Row   *pieceRow     `msg:"r,omitempty"`
+	Value []byte        `msg:"v,omitempty"`
+	Epoch record.Epoch  `msg:"e,omitempty"`
+	Files int           `msg:"f,omitempty"`
+}
+
+type pieceRow struct {
+	Arrival    record.Seq
+	Bucket     record.BucketID
+	Size       int
+	HeaderSize int
+	Extents    []extent
+}
+
+// groupRow is one life of a group on a disk, from its first change until DropGroup.
+type groupRow struct {
+	// Born names this life. It begins the keys of the group's rows, so that forgetting it hides them all.
+	Born                record.Seq
+	Head                record.Seq // Born <= Head
+	Pieces, Bytes, Lost int64
+	Value               []byte
+}
+
+type stateRow struct {
+	Salt     uint64
+	Applied  uint64     // the number of the last frame
+	Head     record.Seq // counts arrivals and births, for all groups
+	Files    int
+	Used     page // by pieces, also those of dropped groups
+	Dropped  int  // groups that still have rows
+	Scrubbed []byte
+}

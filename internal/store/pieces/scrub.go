@@ -1,0 +1,68 @@
+package pieces
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// scrubRate, in bytes a second, reads a disk of 30 TB in about three weeks.
+	scrubRate = 16 << 20
+	// scrubReadCost is what a read counts for beyond its bytes, which limits small ones to 250 a second.
+	scrubReadCost = 64 << 10
+	scrubDelay    = time.Minute
+)
+
+// runScrubber reads every piece, slowly, so that rot is found while others still have good copies.
+// A server may restart many times in one pass, so it starts soon after Open, from where it had got to.
+func (v *volume) runScrubber() error {
+	pause := env.Jitter(v.rt, min(v.tuning.Scrub, scrubDelay))
+	for v.tasks.Sleep(pause) {
+		began := v.rt.Elapsed()
+		for more := true; more; {
+			var err error
+			if more, err = v.scrubPage(); err != nil {
+				return err
+			}
+		}
+		pause = max(v.tuning.Scrub-(v.rt.Elapsed()-began), tick)
+	}
+	return nil
+}
+
+// scrubPage reports whether the pass goes on.
+func (v *volume) scrubPage() (bool, error) {
+	v.mu.Lock()
+	from := v.state.Scrubbed
+	v.mu.Unlock()
+	var ids []record.BlobID
+	var next []byte
+	err := v.watched(func() error {
+		return v.index.Range(append(pieceTable.start(), from...), pieceTable.end())(func(key, _ []byte) bool {
+			if len(ids) == pageRows {
+				next = append(next, key[1:]...)
+				return false
+			}
+			ids = append(ids, idOf(key))
+			return true
+		})
+	})
+	if err != nil {
+		return false, err
+	}
+	for _, id := range ids {
+		p, err := v.get(id)
+		if err != nil && !isGone(err) && v.failure() == nil {
+			v.log.Warn("the scrubber cannot read", "error", err)
+		}
+		if !v.tasks.Sleep(time.Duration(len(p.Data)+scrubReadCost) * time.Second / scrubRate) {
+			return false, nil
+		}
+	}
+	if len(from) == 0 && next == nil {
+		return false, nil
+	}
+	return next != nil, v.submit(&change{op: op{Kind: opScrubbed, Value: next}}).Wait()
+}

@@ -1,0 +1,85 @@
+package pieces
+
+import (
+	"fmt"
+	"time"
+)
+
+// maxExtents is the most extents that one piece takes. Each may cost a reader a seek.
+const maxExtents = 4
+
+// space says which pages may be written. A page that no piece has is in exactly one of these places, or with the
+// writer or the eraser. It moves from pinned to warm, and from there to a new piece or, once punched, to cold.
+type space struct {
+	// pinned were freed by durable drops, oldest first, and may still have readers.
+	pinned []pinnedExtents
+	// warm pages still have their blocks and old bytes. Overwriting them is the cheapest write.
+	warm *extentSet
+	// cold pages are holes, or lie beyond the end of a file.
+	cold *extentSet
+	// punching counts the warm pages that the eraser has.
+	punching page
+
+	// unerased is true if pages have turned warm since the eraser's last pass began. The first were freed at warmSince.
+	unerased  bool
+	warmSince time.Duration
+
+	free, capacity int64 // of the device
+	reserve, slack int64
+}
+
+type pinnedExtents struct {
+	extents []extent
+	freedAt time.Duration
+	// lastCall is the last call that may have seen a row that led here.
+	lastCall uint64
+}
+
+// room returns how many more bytes pieces may take. Warm pages count, since a short disk punches them at once.
+func (s *space) room() int64 {
+	return max(s.free+(s.warm.pages+s.punching).bytes()-s.reserve, 0)
+}
+
+// allocate returns nil if the disk is full.
+func (s *space) allocate(pages page) []extent {
+	if pages.bytes() > s.room() {
+		return nil
+	}
+	if extents := s.warm.take(pages, maxExtents); extents != nil {
+		return extents
+	}
+	if s.free+s.punching.bytes()-pages.bytes() < s.reserve/2 {
+		return nil
+	}
+	extents := s.cold.take(pages, maxExtents)
+	s.free -= totalPages(extents).bytes()
+	return extents
+}
+
+func (s *space) release(extents []extent, freedAt time.Duration) {
+	for _, e := range extents {
+		if !s.warm.add(e) {
+			panic(fmt.Sprintf("%+v was freed twice", e))
+		}
+	}
+	if !s.unerased {
+		s.unerased, s.warmSince = true, freedAt
+	}
+}
+
+// unpin releases what no call from oldestCall on can have seen.
+func (s *space) unpin(oldestCall uint64) (released bool) {
+	for len(s.pinned) > 0 && s.pinned[0].lastCall < oldestCall {
+		s.release(s.pinned[0].extents, s.pinned[0].freedAt)
+		s.pinned, released = s.pinned[1:], true
+	}
+	return released
+}
+
+// hasExcess reports whether warm pages should go back to the file system now, whatever their age.
+func (s *space) hasExcess(used page) bool {
+	if s.free < s.reserve+s.reserve/4 {
+		return s.warm.pages > 0
+	}
+	return s.warm.pages.bytes() > used.bytes()/10+s.slack
+}

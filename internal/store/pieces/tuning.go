@@ -1,0 +1,39 @@
+package pieces
+
+import (
+	"cmp"
+	"time"
+)
+
+// Tuning holds sizes and times that tests shrink. A zero field takes its default.
+type Tuning struct {
+	// LogSize is the size of a new disk's log: 16 MiB, or 1/128 of a small device. It is written out when the disk is prepared.
+	LogSize int64
+	// FileSize is the most that one data file of a new disk holds: 8 TiB, which is half of what ext4 allows.
+	FileSize int64
+	// Reserve is the free space that pieces leave on a device: 1/20 of it, between 48 MiB and 3 GiB.
+	// That is half as much again as the record store leaves, so records go on when pieces have stopped.
+	Reserve int64
+	// Slack is the free space that a disk keeps for overwriting, beyond a tenth of its pieces: 32 MiB.
+	Slack int64
+	// QueueBytes bounds the pieces that wait for one disk: 64 MiB.
+	QueueBytes int64
+	// Scrub is the least time between the starts of two passes of the scrubber: a day.
+	Scrub time.Duration
+}
+
+// Small returns a tuning for a disk in memory, on which opening should cost next to nothing.
+func Small() Tuning {
+	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Slack: 256 << 10}
+}
+
+func (t Tuning) withDefaults(capacity int64) Tuning {
+	return Tuning{
+		LogSize:    cmp.Or(t.LogSize, min(max(capacity/128, 8*pageSize), 16<<20)),
+		FileSize:   cmp.Or(t.FileSize, 8<<40),
+		Reserve:    cmp.Or(t.Reserve, min(max(capacity/20, 48<<20), 3<<30)),
+		Slack:      cmp.Or(t.Slack, 32<<20),
+		QueueBytes: cmp.Or(t.QueueBytes, 64<<20),
+		Scrub:      cmp.Or(t.Scrub, 24*time.Hour),
+	}
+}

@@ -1,0 +1,190 @@
+package pieces
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/env"
+)
+
+// volume is the store's part on one disk. A change passes from the queue to the writer, which writes pieces' bytes,
+// and then to the committer, which logs it, syncs, and applies it to the index.
+type volume struct {
+	rt          env.Runtime
+	log         *slog.Logger
+	disk        Disk
+	eraseWithin func() time.Duration
+	onFailure   func(*volume)
+
+	// These are set before opened opens, if the disk works.
+	tuning Tuning
+	dir    disk.FS
+	data   dataFiles
+	index  disk.Index
+
+	tasks                                                             *env.Group
+	wakeWriter, wakeCommitter, wakeCheckpoint, wakeEraser, wakeReaper env.Signal
+	opened, stopped, closed                                           env.Latch
+	closeErr                                                          error // set before closed opens
+
+	// free is the index's free extents. It belongs to whoever applies ops: recovery, and then the committer.
+	free *extentSet
+
+	// mu is never held during a call to the disk or the index, which may hang.
+	mu  sync.Mutex
+	err error // why the volume has stopped
+	// state, epochs and groups are as in the index.
+	state   stateRow
+	epochs  record.Epochs
+	groups  map[record.GroupID]groupRow
+	flushed uint64 // the index keeps the frames up to this one through a crash
+	queue   queue
+	space   space
+	calls   calls
+}
+
+func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
+	v := &volume{
+		rt: o.Runtime, log: o.Log.With("disk", d.name()), disk: d, eraseWithin: o.EraseWithin, onFailure: onFailure,
+		tasks: env.NewGroup(o.Runtime), space: space{warm: newExtentSet(), cold: newExtentSet()},
+		queue: queue{groups: map[record.GroupID]*queuedGroup{}},
+	}
+	for _, wake := range []*env.Signal{&v.wakeWriter, &v.wakeCommitter, &v.wakeCheckpoint, &v.wakeEraser, &v.wakeReaper} {
+		*wake = v.tasks.NewSignal()
+	}
+	v.tasks.Go(v.runWatchdog)
+	v.run(func() error { return v.open(o.Tuning) })
+	v.rt.Go(v.closeOnceStopped)
+	return v
+}
+
+// run starts a task whose failure is the disk's.
+func (v *volume) run(task func() error) {
+	v.tasks.Go(func() {
+		if err := task(); err != nil {
+			v.fail(err)
+		}
+	})
+}
+
+// fail takes the disk out of use. Nothing is tried again: after a failed sync, a second one could succeed and store nothing.
+func (v *volume) fail(cause error) {
+	if !v.stop(fmt.Errorf("%w: %s: %w", ErrDiskFailed, v.disk.name(), cause)) {
+		return
+	}
+	v.onFailure(v)
+	v.log.Error("the disk is out of use until the next start", "error", cause)
+}
+
+// stop fails every change that is queued and every later call, and reports whether it was the first to do so.
+func (v *volume) stop(err error) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.err != nil {
+		return false
+	}
+	v.err = err
+	for _, c := range v.queue.changes {
+		c.ticket.finish(err)
+	}
+	v.queue = queue{}
+	v.stopped.Open()
+	v.opened.Open()
+	return true
+}
+
+func (v *volume) failure() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.err
+}
+
+func (v *volume) closeOnceStopped() {
+	defer v.closed.Open()
+	v.stopped.Wait(v.rt, env.Forever)
+	v.tasks.Stop()
+	if v.dir == nil {
+		return
+	}
+	if errors.Is(v.failure(), ErrCorrupt) {
+		v.closeErr = createFile(v.dir, rebuildName, nil)
+	}
+	if v.index != nil {
+		if errors.Is(v.failure(), ErrClosed) && len(v.epochs) > 0 {
+			v.closeErr = v.index.Flush()
+		}
+		v.closeErr = errors.Join(v.closeErr, v.index.Close())
+	}
+	v.closeErr = errors.Join(v.closeErr, v.data.close(), v.dir.Close())
+}
+
+// shown returns the group's row, unless it has none or is being dropped. The caller holds mu.
+func (v *volume) shown(g record.GroupID) (groupRow, bool) {
+	row, ok := v.groups[g]
+	if q := v.queue.groups[g]; !ok || q != nil && q.groupDrops > 0 {
+		return groupRow{}, false
+	}
+	return row, true
+}
+
+func (v *volume) describe(g record.GroupID) (GroupInfo, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	row, ok := v.shown(g)
+	if !ok || v.err != nil {
+		return GroupInfo{}, v.err
+	}
+	head := record.Position{Epoch: v.epochs.Current(), Seq: row.Head}
+	return GroupInfo{Head: head, Pieces: row.Pieces, Bytes: row.Bytes, Lost: row.Lost, Value: row.Value, Disk: v.disk.name()}, nil
+}
+
+func (v *volume) bytesOf(g record.GroupID) int64 {
+	info, _ := v.describe(g) // a failed disk has none
+	return info.Bytes
+}
+
+func (v *volume) groupIDs() []record.GroupID {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.err != nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(v.groups))
+}
+
+// hasForgotten reports whether the disk works, and neither holds the group nor is about to.
+func (v *volume) hasForgotten(g record.GroupID) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	_, held := v.groups[g]
+	return v.err == nil && !held && v.queue.groups[g] == nil
+}
+
+func (v *volume) status() DiskStatus {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	status := DiskStatus{Name: v.disk.name(), Capacity: v.space.capacity, Err: v.err}
+	if v.err == nil {
+		status.Free, status.Used, status.Room = v.space.free, v.state.Used.bytes(), v.space.room()
+		status.Stalled = v.calls.stalled()
+	}
+	return status
+}
+
+// measure asks the device how much is free.
+func (v *volume) measure() error {
+	return v.watched(func() error {
+		free, capacity, err := v.dir.Space()
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.space.free, v.space.capacity = free, capacity
+		return err
+	})
+}

@@ -1,0 +1,75 @@
+package pieces
+
+import (
+	"errors"
+	"math"
+
+	"baton.example/baton/internal/store/disk"
+)
+
+// runWriter writes the bytes of queued pieces, while the committer syncs those before them.
+func (v *volume) runWriter() error {
+	var batch []*change
+	for v.await(v.wakeWriter, func() bool {
+		batch = v.queue.changes[v.queue.written:]
+		return len(batch) > 0
+	}) {
+		if err := v.measure(); err != nil {
+			return err
+		}
+		for _, c := range batch {
+			if c.op.Kind == opPut {
+				if err := v.watched(func() error { return v.writePiece(c) }); err != nil {
+					return err
+				}
+			}
+			v.mu.Lock()
+			v.queue.written++
+			v.mu.Unlock()
+		}
+		v.wakeCommitter.Notify()
+	}
+	return nil
+}
+
+// writePiece gives a put its op, or settles it. It returns only the failures of the disk.
+func (v *volume) writePiece(c *change) error {
+	p := c.piece
+	if _, err := v.find(p.ID); !errors.Is(err, ErrNotFound) {
+		c.settled = true
+		return err
+	}
+	h := header{ID: p.ID, Key: p.Key, Size: len(p.Data), Sums: p.Sums}
+	pages := pagesFor(headerRoom(h) + len(p.Data))
+	v.mu.Lock()
+	h.Extents = v.space.allocate(pages)
+	v.mu.Unlock()
+	if h.Extents == nil {
+		c.settled, c.err = true, ErrFull
+		return nil
+	}
+	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
+	err := v.data.write(h.Extents, sealed, p.Data, make([]byte, int(pages.bytes())-len(sealed)-len(p.Data)))
+	if errors.Is(err, disk.ErrNoSpace) {
+		c.settled, c.err = true, ErrFull
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.space.release(h.Extents, v.rt.Elapsed())
+		return nil
+	}
+	c.op.Row = h.row(len(sealed))
+	return err
+}
+
+// headerRoom returns the most that a header can take once it has its extents.
+func headerRoom(h header) int {
+	h.Extents = make([]extent, maxExtents)
+	for i := range h.Extents {
+		h.Extents[i] = extent{math.MaxUint64, math.MaxUint16}
+	}
+	return sealSize + len(encode(&h))
+}
+
+func (h header) row(sealedSize int) *pieceRow {
+	return &pieceRow{Bucket: h.Key.Bucket, Size: h.Size, HeaderSize: sealedSize, Extents: h.Extents}
+}
