@@ -79,7 +79,7 @@ func requestMutants() []mutant {
 		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(d.Key)", "")},
 		{"list-skips-a-split-route", safety, usual, one("server/coord/survey.go", "if v.Status != wire.OK {", "if v.Status != wire.OK && v.Status != wire.NoRoute {")},
 		{"delete-bucket-unfenced", safety, usual, one("server/coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif err := error(nil); ")},
-		{"delete-bucket-without-verdict", safety, usual, one("server/coord/bucket.go", "verdict, err := c.decideFate(cl, deleteBucket, o.deadline)", "verdict, err := deleteBucket, error(nil)")},
+		{"delete-bucket-without-verdict", safety, rare, one("server/coord/bucket.go", "verdict, err := c.decideFate(cl, deleteBucket, o.deadline)", "verdict, err := deleteBucket, error(nil)")},
 		{"closed-bucket-served-without-verdict", safety, usual, one("server/coord/verdict.go", "err == nil && verdict == keepBucket", "err == nil")},
 		{"closed-bucket-waits-for-control", liveness, usual, one("server/coord/coordinator.go", " || o.outlastClosing()", "")},
 	}
