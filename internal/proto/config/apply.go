@@ -20,12 +20,15 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	e := editor{Config: &Config{
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
 		Format: c.Format, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
+		LastGroup: c.LastGroup, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Audits: c.Audits,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
 		e.raiseFormat(d.Format), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
+		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.MoveSlots, e.moveSlot),
+		each(d.RenewGroups, e.renewGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
@@ -109,7 +112,7 @@ func (e *editor) boot(b Boot) error {
 		s.Lost = e.Version
 	}
 	e.setServer(&s)
-	return cmp.Or(require(b.Name != "", "a server needs a name"), e.checkServer(&s))
+	return cmp.Or(require(b.Name != "", "a server needs a name"), e.checkServer(&s), e.renewGroupsOf(s.ID))
 }
 
 func (e *editor) createBucket(n NewBucket) error {
@@ -121,7 +124,7 @@ func (e *editor) createBucket(n NewBucket) error {
 	e.addBucket(&Bucket{ID: e.LastBucket, Name: n.Name, Created: n.Created, Routes: []RouteRef{{ID: e.LastRoute}}})
 	e.routes.Set(e.LastRoute, &Route{
 		ID: e.LastRoute, Born: e.Version, Span: record.Span{Bucket: e.LastBucket, To: 1<<64 - 1}, Settled: 1, AllPulled: 1,
-		Windows: []Window{{Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version}},
+		Windows: []Window{{Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version, OpenEra: e.OpenEra}},
 	})
 	e.changed = append(e.changed, e.LastRoute)
 	return e.checkOwners(n.Owners)
@@ -210,7 +213,7 @@ func (e *editor) fix(f Fix) error {
 	return e.editRoute(f.Route, func(r *Route) error {
 		r.Windows = append(slices.Clip(r.Windows), Window{
 			Num: r.Last().Num + 1, Start: max(f.Start, r.Last().Start), Owners: f.Owners,
-			FixedAt: e.Version, Loan: f.Loan, Closed: f.Closed, Periodic: f.Periodic, Back: f.Back, Plan: f.Plan,
+			FixedAt: e.Version, Loan: f.Loan, Closed: f.Closed, Periodic: f.Periodic, Back: f.Back, Plan: f.Plan, OpenEra: e.OpenEra,
 		})
 		return cmp.Or(e.checkOwners(f.Owners), require(r.Last().Num != 0, "the window numbers are used up"))
 	})

@@ -36,8 +36,10 @@ func (c *Config) check(s *Snapshot) error {
 	return cmp.Or(
 		require(max(uint64(c.Version), uint64(c.LastBucket), uint64(c.LastRoute), uint64(c.LastPlan)) < maxID, "a counter is too high"),
 		require(c.names.Len() == len(s.Buckets) && c.buckets.Len() == len(s.Buckets) &&
-			c.routes.Len() == len(s.Routes) && c.plans.Len() == len(s.Plans) && c.keys.Len() == len(s.Keys), "a name or id is used twice"),
+			c.routes.Len() == len(s.Routes) && c.plans.Len() == len(s.Plans) && c.keys.Len() == len(s.Keys) &&
+			c.groups.Len() == len(s.Groups), "a name or id is used twice"),
 		each(s.Servers, c.checkServer), each(s.Buckets, c.checkBucket), each(s.Routes, c.checkRoute), each(s.Plans, c.checkPlan),
+		each(s.Groups, c.checkGroup), require(c.OpenEra <= c.Era(), "an era is closed that has not begun"),
 		each(s.Keys, c.checkKey), c.checkRedeploy(c.Redeploy),
 		require(refs == len(s.Routes), "a route belongs to no bucket"))
 }

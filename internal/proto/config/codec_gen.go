@@ -909,8 +909,8 @@ func (z Cancellation) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -928,85 +928,105 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.WriteOff == nil {
+	if z.CompleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Split == nil {
+	if z.CreateGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.CreateBuckets == nil {
+	if z.MoveSlots == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.CreateKeys == nil {
+	if z.RenewGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.RevokeKeys == nil {
+	if z.CloseGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Quotas == nil {
-		zb0001Len--
-		zb0001Mask |= 0x400
-	}
-	if z.CORS == nil {
+	if z.WriteOff == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Settle == nil {
+	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.AllPulled == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Complete == nil {
+	if z.CreateKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.ForgetPlans == nil {
+	if z.RevokeKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.PutPlans == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Unplan == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Plan == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Fix == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Open == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Vouch == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.DeleteBuckets == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Redeploy == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Audits == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Fix == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.Open == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.Vouch == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
+	}
+	if z.DeleteBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
+	}
+	if z.Redeploy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.Audits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1066,244 +1086,325 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "WriteOff"
-			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
-			for za0004 := range z.WriteOff {
+			// string "CompleteGroups"
+			o = append(o, 0xae, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CompleteGroups)))
+			for za0004 := range z.CompleteGroups {
 				// map header, size 2
-				// string "Route"
-				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0004].Route))
-				// string "Window"
-				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
-				o, err = z.WriteOff[za0004].Window.MarshalMsg(o)
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.CompleteGroups[za0004].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0004, "Window")
+					err = msgp.WrapError(err, "CompleteGroups", za0004, "Group")
 					return
 				}
+				// string "Epoch"
+				o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+				o = msgp.AppendUint64(o, uint64(z.CompleteGroups[za0004].Epoch))
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Split"
-			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
-			for za0005 := range z.Split {
-				o = msgp.AppendUint64(o, uint64(z.Split[za0005]))
+			// string "CreateGroups"
+			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups)))
+			for za0005 := range z.CreateGroups {
+				// map header, size 1
+				// string "Holders"
+				o = append(o, 0x81, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups[za0005].Holders)))
+				for za0006 := range z.CreateGroups[za0005].Holders {
+					o = msgp.AppendUint32(o, uint32(z.CreateGroups[za0005].Holders[za0006]))
+				}
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "CreateBuckets"
-			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
-			for za0006 := range z.CreateBuckets {
-				o, err = z.CreateBuckets[za0006].MarshalMsg(o)
+			// string "MoveSlots"
+			o = append(o, 0xa9, 0x4d, 0x6f, 0x76, 0x65, 0x53, 0x6c, 0x6f, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MoveSlots)))
+			for za0007 := range z.MoveSlots {
+				o, err = z.MoveSlots[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0006)
+					err = msgp.WrapError(err, "MoveSlots", za0007)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "CreateKeys"
-			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
-			for za0007 := range z.CreateKeys {
-				o, err = z.CreateKeys[za0007].MarshalMsg(o)
+			// string "RenewGroups"
+			o = append(o, 0xab, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RenewGroups)))
+			for za0008 := range z.RenewGroups {
+				o, err = z.RenewGroups[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0007)
+					err = msgp.WrapError(err, "RenewGroups", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "RevokeKeys"
-			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
-			for za0008 := range z.RevokeKeys {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0008].Born))
-				o = msgp.AppendUint64(o, z.RevokeKeys[za0008].Token)
-			}
-		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
-			// string "Quotas"
-			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0009 := range z.Quotas {
-				o, err = z.Quotas[za0009].MarshalMsg(o)
+			// string "CloseGroups"
+			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
+			for za0009 := range z.CloseGroups {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.CloseGroups[za0009].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0009)
+					err = msgp.WrapError(err, "CloseGroups", za0009, "Group")
 					return
 				}
+				// string "Closed"
+				o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.CloseGroups[za0009].Closed)
 			}
+		}
+		// string "OpenEra"
+		o = append(o, 0xa7, 0x4f, 0x70, 0x65, 0x6e, 0x45, 0x72, 0x61)
+		o, err = z.OpenEra.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenEra")
+			return
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
-			// string "CORS"
-			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0010 := range z.CORS {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.CORS[za0010].Bucket.MarshalMsg(o)
+			// string "WriteOff"
+			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
+			for za0010 := range z.WriteOff {
+				// map header, size 2
+				// string "Route"
+				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0010].Route))
+				// string "Window"
+				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
+				o, err = z.WriteOff[za0010].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0010, "Bucket")
+					err = msgp.WrapError(err, "WriteOff", za0010, "Window")
 					return
-				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0010].Rules)))
-				for za0011 := range z.CORS[za0010].Rules {
-					o, err = z.CORS[za0010].Rules[za0011].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0010, "Rules", za0011)
-						return
-					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "Settle"
-			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0012 := range z.Settle {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0012].Route))
-				o, err = z.Settle[za0012].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0012, "Window")
-					return
-				}
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
+			for za0011 := range z.Split {
+				o = msgp.AppendUint64(o, uint64(z.Split[za0011]))
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0013 := range z.AllPulled {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0013].Route))
-				o, err = z.AllPulled[za0013].Window.MarshalMsg(o)
+			// string "CreateBuckets"
+			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
+			for za0012 := range z.CreateBuckets {
+				o, err = z.CreateBuckets[za0012].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0013, "Window")
+					err = msgp.WrapError(err, "CreateBuckets", za0012)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0014 := range z.Complete {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0014].Route))
-				o, err = z.Complete[za0014].Window.MarshalMsg(o)
+			// string "CreateKeys"
+			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
+			for za0013 := range z.CreateKeys {
+				o, err = z.CreateKeys[za0013].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0014, "Window")
+					err = msgp.WrapError(err, "CreateKeys", za0013)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0015 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0015]))
+			// string "RevokeKeys"
+			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
+			for za0014 := range z.RevokeKeys {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0014].Born))
+				o = msgp.AppendUint64(o, z.RevokeKeys[za0014].Token)
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0016 := range z.PutPlans {
-				o, err = z.PutPlans[za0016].MarshalMsg(o)
+			// string "Quotas"
+			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
+			for za0015 := range z.Quotas {
+				o, err = z.Quotas[za0015].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0016)
+					err = msgp.WrapError(err, "Quotas", za0015)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0017 := range z.Unplan {
-				o, err = z.Unplan[za0017].MarshalMsg(o)
+			// string "CORS"
+			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
+			for za0016 := range z.CORS {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.CORS[za0016].Bucket.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0017)
+					err = msgp.WrapError(err, "CORS", za0016, "Bucket")
 					return
+				}
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0016].Rules)))
+				for za0017 := range z.CORS[za0016].Rules {
+					o, err = z.CORS[za0016].Rules[za0017].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0016, "Rules", za0017)
+						return
+					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0018 := range z.Plan {
+			// string "Settle"
+			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
+			for za0018 := range z.Settle {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0018].Route))
-				o, err = z.Plan[za0018].Planned.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0018].Route))
+				o, err = z.Settle[za0018].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0018, "Planned")
+					err = msgp.WrapError(err, "Settle", za0018, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0019 := range z.Fix {
-				o, err = z.Fix[za0019].MarshalMsg(o)
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0019 := range z.AllPulled {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0019].Route))
+				o, err = z.AllPulled[za0019].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0019)
+					err = msgp.WrapError(err, "AllPulled", za0019, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0020 := range z.Open {
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0020 := range z.Complete {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0020].Route))
-				o, err = z.Open[za0020].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0020].Route))
+				o, err = z.Complete[za0020].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0020, "Window")
+					err = msgp.WrapError(err, "Complete", za0020, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0021 := range z.Vouch {
-				o, err = z.Vouch[za0021].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0021)
-					return
-				}
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0021 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0021]))
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0022 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0022].MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0022 := range z.PutPlans {
+				o, err = z.PutPlans[za0022].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0022)
+					err = msgp.WrapError(err, "PutPlans", za0022)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0023 := range z.Unplan {
+				o, err = z.Unplan[za0023].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0023)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0024 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0024].Route))
+				o, err = z.Plan[za0024].Planned.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0024, "Planned")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0025 := range z.Fix {
+				o, err = z.Fix[za0025].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0025)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0026 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0026].Route))
+				o, err = z.Open[za0026].Window.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0026, "Window")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0027 := range z.Vouch {
+				o, err = z.Vouch[za0027].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0027)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0028 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0028].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0028)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1316,14 +1417,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
-			for za0023 := range z.Audits {
-				o, err = z.Audits[za0023].MarshalMsg(o)
+			for za0029 := range z.Audits {
+				o, err = z.Audits[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0023)
+					err = msgp.WrapError(err, "Audits", za0029)
 					return
 				}
 			}
@@ -1450,27 +1551,27 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.GiveUp[za0003] = ServerID(zb0005)
 				}
 			}
-		case "WriteOff":
+		case "CompleteGroups":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "WriteOff")
+				err = msgp.WrapError(err, "CompleteGroups")
 				return
 			}
 			if zb0006 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteOff) >= int(zb0006) {
-				z.WriteOff = (z.WriteOff)[:zb0006]
+			if cap(z.CompleteGroups) >= int(zb0006) {
+				z.CompleteGroups = (z.CompleteGroups)[:zb0006]
 			} else {
-				z.WriteOff = make([]WriteOff, zb0006)
+				z.CompleteGroups = make([]GroupEpoch, zb0006)
 			}
-			for za0004 := range z.WriteOff {
+			for za0004 := range z.CompleteGroups {
 				var zb0007 uint32
 				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0004)
+					err = msgp.WrapError(err, "CompleteGroups", za0004)
 					return
 				}
 				if zb0007 > zf88ce922limitMaps {
@@ -1481,153 +1582,392 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "WriteOff", za0004)
+						err = msgp.WrapError(err, "CompleteGroups", za0004)
 						return
 					}
 					switch msgp.UnsafeString(field) {
-					case "Route":
+					case "Group":
+						bts, err = z.CompleteGroups[za0004].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CompleteGroups", za0004, "Group")
+							return
+						}
+					case "Epoch":
 						{
 							var zb0008 uint64
 							zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "WriteOff", za0004, "Route")
+								err = msgp.WrapError(err, "CompleteGroups", za0004, "Epoch")
 								return
 							}
-							z.WriteOff[za0004].Route = RouteID(zb0008)
-						}
-					case "Window":
-						bts, err = z.WriteOff[za0004].Window.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0004, "Window")
-							return
+							z.CompleteGroups[za0004].Epoch = Epoch(zb0008)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0004)
+							err = msgp.WrapError(err, "CompleteGroups", za0004)
 							return
 						}
 					}
 				}
 			}
-		case "Split":
+		case "CreateGroups":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Split")
+				err = msgp.WrapError(err, "CreateGroups")
 				return
 			}
 			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Split) >= int(zb0009) {
-				z.Split = (z.Split)[:zb0009]
+			if cap(z.CreateGroups) >= int(zb0009) {
+				z.CreateGroups = (z.CreateGroups)[:zb0009]
 			} else {
-				z.Split = make([]RouteID, zb0009)
+				z.CreateGroups = make([]NewGroup, zb0009)
 			}
-			for za0005 := range z.Split {
-				{
-					var zb0010 uint64
-					zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+			for za0005 := range z.CreateGroups {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateGroups", za0005)
+					return
+				}
+				if zb0010 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Split", za0005)
+						err = msgp.WrapError(err, "CreateGroups", za0005)
 						return
 					}
-					z.Split[za0005] = RouteID(zb0010)
+					switch msgp.UnsafeString(field) {
+					case "Holders":
+						var zb0011 uint32
+						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CreateGroups", za0005, "Holders")
+							return
+						}
+						if zb0011 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.CreateGroups[za0005].Holders) >= int(zb0011) {
+							z.CreateGroups[za0005].Holders = (z.CreateGroups[za0005].Holders)[:zb0011]
+						} else {
+							z.CreateGroups[za0005].Holders = make([]ServerID, zb0011)
+						}
+						for za0006 := range z.CreateGroups[za0005].Holders {
+							{
+								var zb0012 uint32
+								zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "CreateGroups", za0005, "Holders", za0006)
+									return
+								}
+								z.CreateGroups[za0005].Holders[za0006] = ServerID(zb0012)
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CreateGroups", za0005)
+							return
+						}
+					}
 				}
 			}
-		case "CreateBuckets":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
-				return
-			}
-			if zb0011 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateBuckets) >= int(zb0011) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0011]
-			} else {
-				z.CreateBuckets = make([]NewBucket, zb0011)
-			}
-			for za0006 := range z.CreateBuckets {
-				bts, err = z.CreateBuckets[za0006].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0006)
-					return
-				}
-			}
-		case "CreateKeys":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateKeys")
-				return
-			}
-			if zb0012 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateKeys) >= int(zb0012) {
-				z.CreateKeys = (z.CreateKeys)[:zb0012]
-			} else {
-				z.CreateKeys = make([]Key, zb0012)
-			}
-			for za0007 := range z.CreateKeys {
-				bts, err = z.CreateKeys[za0007].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0007)
-					return
-				}
-			}
-		case "RevokeKeys":
+		case "MoveSlots":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokeKeys")
+				err = msgp.WrapError(err, "MoveSlots")
 				return
 			}
 			if zb0013 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0013) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0013]
+			if cap(z.MoveSlots) >= int(zb0013) {
+				z.MoveSlots = (z.MoveSlots)[:zb0013]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0013)
+				z.MoveSlots = make([]SlotMove, zb0013)
 			}
-			for za0008 := range z.RevokeKeys {
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0007 := range z.MoveSlots {
+				bts, err = z.MoveSlots[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokeKeys", za0008)
+					err = msgp.WrapError(err, "MoveSlots", za0007)
 					return
 				}
-				for zb0014 > 0 {
-					{
-						var zb0015 uint64
-						zb0015, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "RevokeKeys", za0008, "Born")
-							return
-						}
-						z.RevokeKeys[za0008].Born = Version(zb0015)
-					}
-					if zb0014--; zb0014 == 0 {
-						break
-					}
-					z.RevokeKeys[za0008].Token, bts, err = msgp.ReadUint64Bytes(bts)
+			}
+		case "RenewGroups":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RenewGroups")
+				return
+			}
+			if zb0014 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RenewGroups) >= int(zb0014) {
+				z.RenewGroups = (z.RenewGroups)[:zb0014]
+			} else {
+				z.RenewGroups = make([]record.GroupID, zb0014)
+			}
+			for za0008 := range z.RenewGroups {
+				bts, err = z.RenewGroups[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RenewGroups", za0008)
+					return
+				}
+			}
+		case "CloseGroups":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CloseGroups")
+				return
+			}
+			if zb0015 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CloseGroups) >= int(zb0015) {
+				z.CloseGroups = (z.CloseGroups)[:zb0015]
+			} else {
+				z.CloseGroups = make([]GroupClosing, zb0015)
+			}
+			for za0009 := range z.CloseGroups {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CloseGroups", za0009)
+					return
+				}
+				if zb0016 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0016 > 0 {
+					zb0016--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RevokeKeys", za0008, "Token")
+						err = msgp.WrapError(err, "CloseGroups", za0009)
 						return
 					}
-					if zb0014--; zb0014 == 0 {
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.CloseGroups[za0009].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CloseGroups", za0009, "Group")
+							return
+						}
+					case "Closed":
+						z.CloseGroups[za0009].Closed, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CloseGroups", za0009, "Closed")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CloseGroups", za0009)
+							return
+						}
+					}
+				}
+			}
+		case "OpenEra":
+			bts, err = z.OpenEra.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OpenEra")
+				return
+			}
+		case "WriteOff":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteOff")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.WriteOff) >= int(zb0017) {
+				z.WriteOff = (z.WriteOff)[:zb0017]
+			} else {
+				z.WriteOff = make([]WriteOff, zb0017)
+			}
+			for za0010 := range z.WriteOff {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WriteOff", za0010)
+					return
+				}
+				if zb0018 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0018 > 0 {
+					zb0018--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "WriteOff", za0010)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Route":
+						{
+							var zb0019 uint64
+							zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "WriteOff", za0010, "Route")
+								return
+							}
+							z.WriteOff[za0010].Route = RouteID(zb0019)
+						}
+					case "Window":
+						bts, err = z.WriteOff[za0010].Window.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WriteOff", za0010, "Window")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WriteOff", za0010)
+							return
+						}
+					}
+				}
+			}
+		case "Split":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Split")
+				return
+			}
+			if zb0020 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Split) >= int(zb0020) {
+				z.Split = (z.Split)[:zb0020]
+			} else {
+				z.Split = make([]RouteID, zb0020)
+			}
+			for za0011 := range z.Split {
+				{
+					var zb0021 uint64
+					zb0021, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Split", za0011)
+						return
+					}
+					z.Split[za0011] = RouteID(zb0021)
+				}
+			}
+		case "CreateBuckets":
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateBuckets")
+				return
+			}
+			if zb0022 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateBuckets) >= int(zb0022) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0022]
+			} else {
+				z.CreateBuckets = make([]NewBucket, zb0022)
+			}
+			for za0012 := range z.CreateBuckets {
+				bts, err = z.CreateBuckets[za0012].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateBuckets", za0012)
+					return
+				}
+			}
+		case "CreateKeys":
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateKeys")
+				return
+			}
+			if zb0023 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateKeys) >= int(zb0023) {
+				z.CreateKeys = (z.CreateKeys)[:zb0023]
+			} else {
+				z.CreateKeys = make([]Key, zb0023)
+			}
+			for za0013 := range z.CreateKeys {
+				bts, err = z.CreateKeys[za0013].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateKeys", za0013)
+					return
+				}
+			}
+		case "RevokeKeys":
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokeKeys")
+				return
+			}
+			if zb0024 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RevokeKeys) >= int(zb0024) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0024]
+			} else {
+				z.RevokeKeys = make([]KeyID, zb0024)
+			}
+			for za0014 := range z.RevokeKeys {
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokeKeys", za0014)
+					return
+				}
+				for zb0025 > 0 {
+					{
+						var zb0026 uint64
+						zb0026, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RevokeKeys", za0014, "Born")
+							return
+						}
+						z.RevokeKeys[za0014].Born = Version(zb0026)
+					}
+					if zb0025--; zb0025 == 0 {
 						break
 					}
-					for ; zb0014 > 0; zb0014-- {
+					z.RevokeKeys[za0014].Token, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RevokeKeys", za0014, "Token")
+						return
+					}
+					if zb0025--; zb0025 == 0 {
+						break
+					}
+					for ; zb0025 > 0; zb0025-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1637,86 +1977,86 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0016 > zf88ce922limitArrays {
+			if zb0027 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0016) {
-				z.Quotas = (z.Quotas)[:zb0016]
+			if cap(z.Quotas) >= int(zb0027) {
+				z.Quotas = (z.Quotas)[:zb0027]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0016)
+				z.Quotas = make([]QuotaChange, zb0027)
 			}
-			for za0009 := range z.Quotas {
-				bts, err = z.Quotas[za0009].UnmarshalMsg(bts)
+			for za0015 := range z.Quotas {
+				bts, err = z.Quotas[za0015].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0009)
+					err = msgp.WrapError(err, "Quotas", za0015)
 					return
 				}
 			}
 		case "CORS":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0017 > zf88ce922limitArrays {
+			if zb0028 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0017) {
-				z.CORS = (z.CORS)[:zb0017]
+			if cap(z.CORS) >= int(zb0028) {
+				z.CORS = (z.CORS)[:zb0028]
 			} else {
-				z.CORS = make([]CORSChange, zb0017)
+				z.CORS = make([]CORSChange, zb0028)
 			}
-			for za0010 := range z.CORS {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0016 := range z.CORS {
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0010)
+					err = msgp.WrapError(err, "CORS", za0016)
 					return
 				}
-				for zb0018 > 0 {
-					bts, err = z.CORS[za0010].Bucket.UnmarshalMsg(bts)
+				for zb0029 > 0 {
+					bts, err = z.CORS[za0016].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0010, "Bucket")
+						err = msgp.WrapError(err, "CORS", za0016, "Bucket")
 						return
 					}
-					if zb0018--; zb0018 == 0 {
+					if zb0029--; zb0029 == 0 {
 						break
 					}
-					var zb0019 uint32
-					zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0030 uint32
+					zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0010, "Rules")
+						err = msgp.WrapError(err, "CORS", za0016, "Rules")
 						return
 					}
-					if zb0019 > zf88ce922limitArrays {
+					if zb0030 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0010].Rules) >= int(zb0019) {
-						z.CORS[za0010].Rules = (z.CORS[za0010].Rules)[:zb0019]
+					if cap(z.CORS[za0016].Rules) >= int(zb0030) {
+						z.CORS[za0016].Rules = (z.CORS[za0016].Rules)[:zb0030]
 					} else {
-						z.CORS[za0010].Rules = make([]CORSRule, zb0019)
+						z.CORS[za0016].Rules = make([]CORSRule, zb0030)
 					}
-					for za0011 := range z.CORS[za0010].Rules {
-						bts, err = z.CORS[za0010].Rules[za0011].UnmarshalMsg(bts)
+					for za0017 := range z.CORS[za0016].Rules {
+						bts, err = z.CORS[za0016].Rules[za0017].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0010, "Rules", za0011)
+							err = msgp.WrapError(err, "CORS", za0016, "Rules", za0017)
 							return
 						}
 					}
-					if zb0018--; zb0018 == 0 {
+					if zb0029--; zb0029 == 0 {
 						break
 					}
-					for ; zb0018 > 0; zb0018-- {
+					for ; zb0029 > 0; zb0029-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1726,50 +2066,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Settle":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settle")
 				return
 			}
-			if zb0020 > zf88ce922limitArrays {
+			if zb0031 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0020) {
-				z.Settle = (z.Settle)[:zb0020]
+			if cap(z.Settle) >= int(zb0031) {
+				z.Settle = (z.Settle)[:zb0031]
 			} else {
-				z.Settle = make([]Progress, zb0020)
+				z.Settle = make([]Progress, zb0031)
 			}
-			for za0012 := range z.Settle {
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0018 := range z.Settle {
+				var zb0032 uint32
+				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0012)
+					err = msgp.WrapError(err, "Settle", za0018)
 					return
 				}
-				for zb0021 > 0 {
+				for zb0032 > 0 {
 					{
-						var zb0022 uint64
-						zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0033 uint64
+						zb0033, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0012, "Route")
+							err = msgp.WrapError(err, "Settle", za0018, "Route")
 							return
 						}
-						z.Settle[za0012].Route = RouteID(zb0022)
+						z.Settle[za0018].Route = RouteID(zb0033)
 					}
-					if zb0021--; zb0021 == 0 {
+					if zb0032--; zb0032 == 0 {
 						break
 					}
-					bts, err = z.Settle[za0012].Window.UnmarshalMsg(bts)
+					bts, err = z.Settle[za0018].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0012, "Window")
+						err = msgp.WrapError(err, "Settle", za0018, "Window")
 						return
 					}
-					if zb0021--; zb0021 == 0 {
+					if zb0032--; zb0032 == 0 {
 						break
 					}
-					for ; zb0021 > 0; zb0021-- {
+					for ; zb0032 > 0; zb0032-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1779,50 +2119,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "AllPulled":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0023 > zf88ce922limitArrays {
+			if zb0034 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0023) {
-				z.AllPulled = (z.AllPulled)[:zb0023]
+			if cap(z.AllPulled) >= int(zb0034) {
+				z.AllPulled = (z.AllPulled)[:zb0034]
 			} else {
-				z.AllPulled = make([]Progress, zb0023)
+				z.AllPulled = make([]Progress, zb0034)
 			}
-			for za0013 := range z.AllPulled {
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0019 := range z.AllPulled {
+				var zb0035 uint32
+				zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0013)
+					err = msgp.WrapError(err, "AllPulled", za0019)
 					return
 				}
-				for zb0024 > 0 {
+				for zb0035 > 0 {
 					{
-						var zb0025 uint64
-						zb0025, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0036 uint64
+						zb0036, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0013, "Route")
+							err = msgp.WrapError(err, "AllPulled", za0019, "Route")
 							return
 						}
-						z.AllPulled[za0013].Route = RouteID(zb0025)
+						z.AllPulled[za0019].Route = RouteID(zb0036)
 					}
-					if zb0024--; zb0024 == 0 {
+					if zb0035--; zb0035 == 0 {
 						break
 					}
-					bts, err = z.AllPulled[za0013].Window.UnmarshalMsg(bts)
+					bts, err = z.AllPulled[za0019].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0013, "Window")
+						err = msgp.WrapError(err, "AllPulled", za0019, "Window")
 						return
 					}
-					if zb0024--; zb0024 == 0 {
+					if zb0035--; zb0035 == 0 {
 						break
 					}
-					for ; zb0024 > 0; zb0024-- {
+					for ; zb0035 > 0; zb0035-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1832,228 +2172,26 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Complete")
-				return
-			}
-			if zb0026 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Complete) >= int(zb0026) {
-				z.Complete = (z.Complete)[:zb0026]
-			} else {
-				z.Complete = make([]Progress, zb0026)
-			}
-			for za0014 := range z.Complete {
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0014)
-					return
-				}
-				for zb0027 > 0 {
-					{
-						var zb0028 uint64
-						zb0028, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0014, "Route")
-							return
-						}
-						z.Complete[za0014].Route = RouteID(zb0028)
-					}
-					if zb0027--; zb0027 == 0 {
-						break
-					}
-					bts, err = z.Complete[za0014].Window.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0014, "Window")
-						return
-					}
-					if zb0027--; zb0027 == 0 {
-						break
-					}
-					for ; zb0027 > 0; zb0027-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "ForgetPlans":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
-				return
-			}
-			if zb0029 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.ForgetPlans) >= int(zb0029) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0029]
-			} else {
-				z.ForgetPlans = make([]PlanID, zb0029)
-			}
-			for za0015 := range z.ForgetPlans {
-				{
-					var zb0030 uint64
-					zb0030, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0015)
-						return
-					}
-					z.ForgetPlans[za0015] = PlanID(zb0030)
-				}
-			}
-		case "PutPlans":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
-				return
-			}
-			if zb0031 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.PutPlans) >= int(zb0031) {
-				z.PutPlans = (z.PutPlans)[:zb0031]
-			} else {
-				z.PutPlans = make([]Plan, zb0031)
-			}
-			for za0016 := range z.PutPlans {
-				bts, err = z.PutPlans[za0016].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0016)
-					return
-				}
-			}
-		case "Unplan":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
-				return
-			}
-			if zb0032 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Unplan) >= int(zb0032) {
-				z.Unplan = (z.Unplan)[:zb0032]
-			} else {
-				z.Unplan = make([]Unplanning, zb0032)
-			}
-			for za0017 := range z.Unplan {
-				bts, err = z.Unplan[za0017].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0017)
-					return
-				}
-			}
-		case "Plan":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Plan")
-				return
-			}
-			if zb0033 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Plan) >= int(zb0033) {
-				z.Plan = (z.Plan)[:zb0033]
-			} else {
-				z.Plan = make([]Planning, zb0033)
-			}
-			for za0018 := range z.Plan {
-				var zb0034 uint32
-				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0018)
-					return
-				}
-				for zb0034 > 0 {
-					{
-						var zb0035 uint64
-						zb0035, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0018, "Route")
-							return
-						}
-						z.Plan[za0018].Route = RouteID(zb0035)
-					}
-					if zb0034--; zb0034 == 0 {
-						break
-					}
-					bts, err = z.Plan[za0018].Planned.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0018, "Planned")
-						return
-					}
-					if zb0034--; zb0034 == 0 {
-						break
-					}
-					for ; zb0034 > 0; zb0034-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "Fix":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fix")
-				return
-			}
-			if zb0036 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Fix) >= int(zb0036) {
-				z.Fix = (z.Fix)[:zb0036]
-			} else {
-				z.Fix = make([]Fix, zb0036)
-			}
-			for za0019 := range z.Fix {
-				bts, err = z.Fix[za0019].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0019)
-					return
-				}
-			}
-		case "Open":
 			var zb0037 uint32
 			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Open")
+				err = msgp.WrapError(err, "Complete")
 				return
 			}
 			if zb0037 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0037) {
-				z.Open = (z.Open)[:zb0037]
+			if cap(z.Complete) >= int(zb0037) {
+				z.Complete = (z.Complete)[:zb0037]
 			} else {
-				z.Open = make([]Progress, zb0037)
+				z.Complete = make([]Progress, zb0037)
 			}
-			for za0020 := range z.Open {
+			for za0020 := range z.Complete {
 				var zb0038 uint32
 				zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0020)
+					err = msgp.WrapError(err, "Complete", za0020)
 					return
 				}
 				for zb0038 > 0 {
@@ -2061,17 +2199,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0039 uint64
 						zb0039, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0020, "Route")
+							err = msgp.WrapError(err, "Complete", za0020, "Route")
 							return
 						}
-						z.Open[za0020].Route = RouteID(zb0039)
+						z.Complete[za0020].Route = RouteID(zb0039)
 					}
 					if zb0038--; zb0038 == 0 {
 						break
 					}
-					bts, err = z.Open[za0020].Window.UnmarshalMsg(bts)
+					bts, err = z.Complete[za0020].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0020, "Window")
+						err = msgp.WrapError(err, "Complete", za0020, "Window")
 						return
 					}
 					if zb0038--; zb0038 == 0 {
@@ -2086,49 +2224,251 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Vouch":
+		case "ForgetPlans":
 			var zb0040 uint32
 			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Vouch")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0040 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0040) {
-				z.Vouch = (z.Vouch)[:zb0040]
+			if cap(z.ForgetPlans) >= int(zb0040) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0040]
 			} else {
-				z.Vouch = make([]Vouching, zb0040)
+				z.ForgetPlans = make([]PlanID, zb0040)
 			}
-			for za0021 := range z.Vouch {
-				bts, err = z.Vouch[za0021].UnmarshalMsg(bts)
+			for za0021 := range z.ForgetPlans {
+				{
+					var zb0041 uint64
+					zb0041, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0021)
+						return
+					}
+					z.ForgetPlans[za0021] = PlanID(zb0041)
+				}
+			}
+		case "PutPlans":
+			var zb0042 uint32
+			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0042 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0042) {
+				z.PutPlans = (z.PutPlans)[:zb0042]
+			} else {
+				z.PutPlans = make([]Plan, zb0042)
+			}
+			for za0022 := range z.PutPlans {
+				bts, err = z.PutPlans[za0022].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0021)
+					err = msgp.WrapError(err, "PutPlans", za0022)
+					return
+				}
+			}
+		case "Unplan":
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplan")
+				return
+			}
+			if zb0043 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unplan) >= int(zb0043) {
+				z.Unplan = (z.Unplan)[:zb0043]
+			} else {
+				z.Unplan = make([]Unplanning, zb0043)
+			}
+			for za0023 := range z.Unplan {
+				bts, err = z.Unplan[za0023].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0023)
+					return
+				}
+			}
+		case "Plan":
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			if zb0044 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Plan) >= int(zb0044) {
+				z.Plan = (z.Plan)[:zb0044]
+			} else {
+				z.Plan = make([]Planning, zb0044)
+			}
+			for za0024 := range z.Plan {
+				var zb0045 uint32
+				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0024)
+					return
+				}
+				for zb0045 > 0 {
+					{
+						var zb0046 uint64
+						zb0046, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Plan", za0024, "Route")
+							return
+						}
+						z.Plan[za0024].Route = RouteID(zb0046)
+					}
+					if zb0045--; zb0045 == 0 {
+						break
+					}
+					bts, err = z.Plan[za0024].Planned.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Plan", za0024, "Planned")
+						return
+					}
+					if zb0045--; zb0045 == 0 {
+						break
+					}
+					for ; zb0045 > 0; zb0045-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Fix":
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fix")
+				return
+			}
+			if zb0047 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Fix) >= int(zb0047) {
+				z.Fix = (z.Fix)[:zb0047]
+			} else {
+				z.Fix = make([]Fix, zb0047)
+			}
+			for za0025 := range z.Fix {
+				bts, err = z.Fix[za0025].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0025)
+					return
+				}
+			}
+		case "Open":
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Open")
+				return
+			}
+			if zb0048 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Open) >= int(zb0048) {
+				z.Open = (z.Open)[:zb0048]
+			} else {
+				z.Open = make([]Progress, zb0048)
+			}
+			for za0026 := range z.Open {
+				var zb0049 uint32
+				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0026)
+					return
+				}
+				for zb0049 > 0 {
+					{
+						var zb0050 uint64
+						zb0050, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Open", za0026, "Route")
+							return
+						}
+						z.Open[za0026].Route = RouteID(zb0050)
+					}
+					if zb0049--; zb0049 == 0 {
+						break
+					}
+					bts, err = z.Open[za0026].Window.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Open", za0026, "Window")
+						return
+					}
+					if zb0049--; zb0049 == 0 {
+						break
+					}
+					for ; zb0049 > 0; zb0049-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Vouch":
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouch")
+				return
+			}
+			if zb0051 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Vouch) >= int(zb0051) {
+				z.Vouch = (z.Vouch)[:zb0051]
+			} else {
+				z.Vouch = make([]Vouching, zb0051)
+			}
+			for za0027 := range z.Vouch {
+				bts, err = z.Vouch[za0027].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0027)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0041 uint32
-			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0041 > zf88ce922limitArrays {
+			if zb0052 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0041) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0041]
+			if cap(z.DeleteBuckets) >= int(zb0052) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0052]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0041)
+				z.DeleteBuckets = make([]record.BucketID, zb0052)
 			}
-			for za0022 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0022].UnmarshalMsg(bts)
+			for za0028 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0028].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0022)
+					err = msgp.WrapError(err, "DeleteBuckets", za0028)
 					return
 				}
 			}
@@ -2150,25 +2490,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0042 uint32
-			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Audits")
 				return
 			}
-			if zb0042 > zf88ce922limitArrays {
+			if zb0053 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Audits) >= int(zb0042) {
-				z.Audits = (z.Audits)[:zb0042]
+			if cap(z.Audits) >= int(zb0053) {
+				z.Audits = (z.Audits)[:zb0053]
 			} else {
-				z.Audits = make([]Audit, zb0042)
+				z.Audits = make([]Audit, zb0053)
 			}
-			for za0023 := range z.Audits {
-				bts, err = z.Audits[za0023].UnmarshalMsg(bts)
+			for za0029 := range z.Audits {
+				bts, err = z.Audits[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0023)
+					err = msgp.WrapError(err, "Audits", za0029)
 					return
 				}
 			}
@@ -2200,68 +2540,88 @@ func (z *Delta) Msgsize() (s int) {
 	for za0002 := range z.Leave {
 		s += z.Leave[za0002].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.GiveUp) * (msgp.Uint32Size)) + 9 + msgp.ArrayHeaderSize
-	for za0004 := range z.WriteOff {
-		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0004].Window.Msgsize()
+	s += 7 + msgp.ArrayHeaderSize + (len(z.GiveUp) * (msgp.Uint32Size)) + 15 + msgp.ArrayHeaderSize
+	for za0004 := range z.CompleteGroups {
+		s += 1 + 6 + z.CompleteGroups[za0004].Group.Msgsize() + 6 + msgp.Uint64Size
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0005 := range z.CreateGroups {
+		s += 1 + 8 + msgp.ArrayHeaderSize + (len(z.CreateGroups[za0005].Holders) * (msgp.Uint32Size))
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0007 := range z.MoveSlots {
+		s += z.MoveSlots[za0007].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0008 := range z.RenewGroups {
+		s += z.RenewGroups[za0008].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0009 := range z.CloseGroups {
+		s += 1 + 6 + z.CloseGroups[za0009].Group.Msgsize() + 7 + msgp.BoolSize
+	}
+	s += 8 + z.OpenEra.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0010 := range z.WriteOff {
+		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0010].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Split) * (msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
-	for za0006 := range z.CreateBuckets {
-		s += z.CreateBuckets[za0006].Msgsize()
+	for za0012 := range z.CreateBuckets {
+		s += z.CreateBuckets[za0012].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0007 := range z.CreateKeys {
-		s += z.CreateKeys[za0007].Msgsize()
+	for za0013 := range z.CreateKeys {
+		s += z.CreateKeys[za0013].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0009 := range z.Quotas {
-		s += z.Quotas[za0009].Msgsize()
+	for za0015 := range z.Quotas {
+		s += z.Quotas[za0015].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0010 := range z.CORS {
-		s += 1 + z.CORS[za0010].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0011 := range z.CORS[za0010].Rules {
-			s += z.CORS[za0010].Rules[za0011].Msgsize()
+	for za0016 := range z.CORS {
+		s += 1 + z.CORS[za0016].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0017 := range z.CORS[za0016].Rules {
+			s += z.CORS[za0016].Rules[za0017].Msgsize()
 		}
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0012 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0012].Window.Msgsize()
+	for za0018 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0018].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0013 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0013].Window.Msgsize()
+	for za0019 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0019].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0014 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0014].Window.Msgsize()
+	for za0020 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0020].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0016 := range z.PutPlans {
-		s += z.PutPlans[za0016].Msgsize()
+	for za0022 := range z.PutPlans {
+		s += z.PutPlans[za0022].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0017 := range z.Unplan {
-		s += z.Unplan[za0017].Msgsize()
+	for za0023 := range z.Unplan {
+		s += z.Unplan[za0023].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0018 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0018].Planned.Msgsize()
+	for za0024 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0024].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0019 := range z.Fix {
-		s += z.Fix[za0019].Msgsize()
+	for za0025 := range z.Fix {
+		s += z.Fix[za0025].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0020 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0020].Window.Msgsize()
+	for za0026 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0026].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0021 := range z.Vouch {
-		s += z.Vouch[za0021].Msgsize()
+	for za0027 := range z.Vouch {
+		s += z.Vouch[za0027].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0022 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0022].Msgsize()
+	for za0028 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0028].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -2270,9 +2630,37 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0023 := range z.Audits {
-		s += z.Audits[za0023].Msgsize()
+	for za0029 := range z.Audits {
+		s += z.Audits[za0029].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Epoch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Epoch(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Epoch) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -2472,6 +2860,369 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Grant) Msgsize() (s int) {
 	s = 1 + z.Bucket.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Former == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.GivenUp == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Closed == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Epoch"
+		o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o = msgp.AppendUint64(o, uint64(z.Epoch))
+		// string "Holders"
+		o = append(o, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+		for za0001 := range z.Holders {
+			o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
+		}
+		// string "Complete"
+		o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+		o = msgp.AppendUint64(o, uint64(z.Complete))
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Former"
+			o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+			for za0002 := range z.Former {
+				o = msgp.AppendUint32(o, uint32(z.Former[za0002]))
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "GivenUp"
+			o = append(o, 0xa7, 0x47, 0x69, 0x76, 0x65, 0x6e, 0x55, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.GivenUp)))
+			for za0003 := range z.GivenUp {
+				o = msgp.AppendUint32(o, uint32(z.GivenUp[za0003]))
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Closed"
+			o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Closed)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Epoch":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Epoch")
+					return
+				}
+				z.Epoch = Epoch(zb0002)
+			}
+		case "Holders":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Holders) >= int(zb0003) {
+				z.Holders = (z.Holders)[:zb0003]
+			} else {
+				z.Holders = make([]ServerID, zb0003)
+			}
+			for za0001 := range z.Holders {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Holders", za0001)
+						return
+					}
+					z.Holders[za0001] = ServerID(zb0004)
+				}
+			}
+		case "Complete":
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Complete")
+					return
+				}
+				z.Complete = Epoch(zb0005)
+			}
+		case "Former":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Former")
+				return
+			}
+			if zb0006 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Former) >= int(zb0006) {
+				z.Former = (z.Former)[:zb0006]
+			} else {
+				z.Former = make([]ServerID, zb0006)
+			}
+			for za0002 := range z.Former {
+				{
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Former", za0002)
+						return
+					}
+					z.Former[za0002] = ServerID(zb0007)
+				}
+			}
+		case "GivenUp":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GivenUp")
+				return
+			}
+			if zb0008 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.GivenUp) >= int(zb0008) {
+				z.GivenUp = (z.GivenUp)[:zb0008]
+			} else {
+				z.GivenUp = make([]ServerID, zb0008)
+			}
+			for za0003 := range z.GivenUp {
+				{
+					var zb0009 uint32
+					zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "GivenUp", za0003)
+						return
+					}
+					z.GivenUp[za0003] = ServerID(zb0009)
+				}
+			}
+		case "Closed":
+			z.Closed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Closed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Group) Msgsize() (s int) {
+	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GroupClosing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Closed"
+	o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Closed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupClosing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Closed":
+			z.Closed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Closed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupClosing) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GroupEpoch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupEpoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Epoch":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Epoch")
+					return
+				}
+				z.Epoch = Epoch(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupEpoch) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 6 + msgp.Uint64Size
 	return
 }
 
@@ -3032,6 +3783,86 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewBucket) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NewGroup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Holders"
+	o = append(o, 0x81, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0001 := range z.Holders {
+		o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NewGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Holders":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Holders) >= int(zb0002) {
+				z.Holders = (z.Holders)[:zb0002]
+			} else {
+				z.Holders = make([]ServerID, zb0002)
+			}
+			for za0001 := range z.Holders {
+				{
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Holders", za0001)
+						return
+					}
+					z.Holders[za0001] = ServerID(zb0003)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NewGroup) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size))
 	return
 }
 
@@ -4564,11 +5395,102 @@ func (z *Settings) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SlotMove) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Group"
+	o = append(o, 0x84, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Slot"
+	o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x74)
+	o = msgp.AppendInt(o, z.Slot)
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendUint32(o, uint32(z.To))
+	// string "GiveUp"
+	o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
+	o = msgp.AppendBool(o, z.GiveUp)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SlotMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Slot":
+			z.Slot, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slot")
+				return
+			}
+		case "To":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To")
+					return
+				}
+				z.To = ServerID(zb0002)
+			}
+		case "GiveUp":
+			z.GiveUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GiveUp")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SlotMove) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 5 + msgp.IntSize + 3 + msgp.Uint32Size + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 18
 	// string "Version"
-	o = append(o, 0x8f, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x12, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "Hash"
 	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
@@ -4695,6 +5617,34 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Format.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Format")
+		return
+	}
+	// string "Groups"
+	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0009 := range z.Groups {
+		if z.Groups[za0009] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Groups[za0009].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0009)
+				return
+			}
+		}
+	}
+	// string "LastGroup"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.LastGroup.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastGroup")
+		return
+	}
+	// string "OpenEra"
+	o = append(o, 0xa7, 0x4f, 0x70, 0x65, 0x6e, 0x45, 0x72, 0x61)
+	o, err = z.OpenEra.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OpenEra")
 		return
 	}
 	return
@@ -5009,6 +5959,52 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Format")
 				return
 			}
+		case "Groups":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0012 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0012) {
+				z.Groups = (z.Groups)[:zb0012]
+			} else {
+				z.Groups = make([]*Group, zb0012)
+			}
+			for za0009 := range z.Groups {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Groups[za0009] = nil
+				} else {
+					if z.Groups[za0009] == nil {
+						z.Groups[za0009] = new(Group)
+					}
+					bts, err = z.Groups[za0009].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Groups", za0009)
+						return
+					}
+				}
+			}
+		case "LastGroup":
+			bts, err = z.LastGroup.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastGroup")
+				return
+			}
+		case "OpenEra":
+			bts, err = z.OpenEra.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OpenEra")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5023,7 +6019,7 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Snapshot) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Settings.Msgsize() + 11 + z.LastBucket.Msgsize() + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Settings.Msgsize() + 11 + z.LastBucket.Msgsize() + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Servers {
 		if z.Servers[za0002] == nil {
 			s += msgp.NilSize
@@ -5073,7 +6069,15 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Keys[za0007].Msgsize()
 		}
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size)) + 7 + z.Format.Msgsize()
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Earlier) * (msgp.Uint64Size)) + 7 + z.Format.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0009 := range z.Groups {
+		if z.Groups[za0009] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Groups[za0009].Msgsize()
+		}
+	}
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize()
 	return
 }
 
@@ -5519,8 +6523,8 @@ func (z Vouching) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Num.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Num")
@@ -5541,6 +6545,11 @@ func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Back)
 	o = msgp.AppendUint64(o, uint64(z.Plan))
+	o, err = z.OpenEra.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OpenEra")
+		return
+	}
 	return
 }
 
@@ -5673,6 +6682,14 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.OpenEra.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenEra")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5687,7 +6704,7 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Window) Msgsize() (s int) {
-	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize)) + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize)) + msgp.BoolSize + msgp.Uint64Size + z.OpenEra.Msgsize()
 	return
 }
 

@@ -87,16 +87,20 @@ type Config struct {
 	Format   format.Level
 	Redeploy *Redeploy // nil before the first
 	Audits   []Audit   // oldest first
-	// Every bucket, route and plan id up to these has been given out.
+	// Every plan, bucket, route and group id up to these has been given out.
 	LastPlan   PlanID
 	LastBucket record.BucketID
 	LastRoute  RouteID
+	LastGroup  record.GroupID
+	// OpenEra is the first era that has not been closed.
+	OpenEra record.Era
 
 	servers []*Server // in order of id
 	domains map[string]bool
 	names   btree.Map[string, *Bucket]
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]
+	groups  btree.Map[record.GroupID, *Group]
 	plans   btree.Map[PlanID, *Plan]
 	keys    btree.Map[uint64, *Key]    // by token
 	earlier btree.Map[Version, uint64] // the short hashes of the versions just before this one

@@ -9,31 +9,37 @@ import (
 
 // Delta is one config change, of any size. Apply takes its parts in the order of the fields.
 type Delta struct {
-	Format        format.Level      `msg:",omitempty"`
-	Settings      *Settings         `msg:",omitempty"`
-	Boots         []Boot            `msg:",omitempty"`
-	Leave         []Leaving         `msg:",omitempty"`
-	GiveUp        []ServerID        `msg:",omitempty"`
-	WriteOff      []WriteOff        `msg:",omitempty"`
-	Split         []RouteID         `msg:",omitempty"`
-	CreateBuckets []NewBucket       `msg:",omitempty"`
-	CreateKeys    []Key             `msg:",omitempty"`
-	RevokeKeys    []KeyID           `msg:",omitempty"`
-	Quotas        []QuotaChange     `msg:",omitempty"`
-	CORS          []CORSChange      `msg:",omitempty"`
-	Settle        []Progress        `msg:",omitempty"`
-	AllPulled     []Progress        `msg:",omitempty"`
-	Complete      []Progress        `msg:",omitempty"`
-	ForgetPlans   []PlanID          `msg:",omitempty"`
-	PutPlans      []Plan            `msg:",omitempty"`
-	Unplan        []Unplanning      `msg:",omitempty"`
-	Plan          []Planning        `msg:",omitempty"`
-	Fix           []Fix             `msg:",omitempty"`
-	Open          []Progress        `msg:",omitempty"`
-	Vouch         []Vouching        `msg:",omitempty"`
-	DeleteBuckets []record.BucketID `msg:",omitempty"`
-	Redeploy      *Redeploy         `msg:",omitempty"`
-	Audits        []Audit           `msg:",omitempty"`
+	Format         format.Level      `msg:",omitempty"`
+	Settings       *Settings         `msg:",omitempty"`
+	Boots          []Boot            `msg:",omitempty"`
+	Leave          []Leaving         `msg:",omitempty"`
+	GiveUp         []ServerID        `msg:",omitempty"`
+	CompleteGroups []GroupEpoch      `msg:",omitempty"`
+	CreateGroups   []NewGroup        `msg:",omitempty"`
+	MoveSlots      []SlotMove        `msg:",omitempty"`
+	RenewGroups    []record.GroupID  `msg:",omitempty"`
+	CloseGroups    []GroupClosing    `msg:",omitempty"`
+	OpenEra        record.Era        `msg:",omitempty"`
+	WriteOff       []WriteOff        `msg:",omitempty"`
+	Split          []RouteID         `msg:",omitempty"`
+	CreateBuckets  []NewBucket       `msg:",omitempty"`
+	CreateKeys     []Key             `msg:",omitempty"`
+	RevokeKeys     []KeyID           `msg:",omitempty"`
+	Quotas         []QuotaChange     `msg:",omitempty"`
+	CORS           []CORSChange      `msg:",omitempty"`
+	Settle         []Progress        `msg:",omitempty"`
+	AllPulled      []Progress        `msg:",omitempty"`
+	Complete       []Progress        `msg:",omitempty"`
+	ForgetPlans    []PlanID          `msg:",omitempty"`
+	PutPlans       []Plan            `msg:",omitempty"`
+	Unplan         []Unplanning      `msg:",omitempty"`
+	Plan           []Planning        `msg:",omitempty"`
+	Fix            []Fix             `msg:",omitempty"`
+	Open           []Progress        `msg:",omitempty"`
+	Vouch          []Vouching        `msg:",omitempty"`
+	DeleteBuckets  []record.BucketID `msg:",omitempty"`
+	Redeploy       *Redeploy         `msg:",omitempty"`
+	Audits         []Audit           `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

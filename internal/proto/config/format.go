@@ -42,6 +42,9 @@ type Snapshot struct {
 	Keys       []*Key
 	Earlier    []uint64 // short hashes, ending with that of the version before this one
 	Format     format.Level
+	Groups     []*Group
+	LastGroup  record.GroupID
+	OpenEra    record.Era
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -103,7 +106,7 @@ func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
-		c.Audits, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format,
+		c.Audits, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
 	})
 }
 
@@ -117,12 +120,12 @@ func Decode(b []byte) (*Config, error) {
 		return nil, err
 	}
 	if slices.Contains(s.Servers, nil) || slices.Contains(s.Buckets, nil) || slices.Contains(s.Routes, nil) ||
-		slices.Contains(s.Plans, nil) || slices.Contains(s.Keys, nil) {
+		slices.Contains(s.Plans, nil) || slices.Contains(s.Keys, nil) || slices.Contains(s.Groups, nil) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
 	c := &Config{
 		Version: s.Version, Hash: s.Hash, Format: s.Format, Settings: s.Settings, Redeploy: s.Redeploy, Audits: s.Audits,
-		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan,
+		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan, LastGroup: s.LastGroup, OpenEra: s.OpenEra,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {
 		return nil, errors.New("config snapshot: too many earlier versions")
@@ -137,6 +140,9 @@ func Decode(b []byte) (*Config, error) {
 	}
 	for _, v := range s.Routes {
 		c.routes.Set(v.ID, v)
+	}
+	for _, v := range s.Groups {
+		c.groups.Set(v.ID, v)
 	}
 	for _, v := range s.Plans {
 		c.plans.Set(v.ID, v)

@@ -37,6 +37,8 @@ type Window struct {
 	// Back and Plan are those of the Planned that it was, if any. They are only shown to operators.
 	Back bool
 	Plan PlanID
+	// OpenEra is the first era that was not closed when it was fixed. No record is first sent under it with an older blob (rule B2).
+	OpenEra record.Era
 }
 
 // Quorum returns how many of the window's owners a query or pull must hear from.

@@ -1140,6 +1140,196 @@ func (z *Cursor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DiskState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Problem == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Dir"
+		o = append(o, 0xa3, 0x44, 0x69, 0x72)
+		o = msgp.AppendString(o, z.Dir)
+		// string "Capacity"
+		o = append(o, 0xa8, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79)
+		o = msgp.AppendInt64(o, z.Capacity)
+		// string "Used"
+		o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Used)
+		// string "Room"
+		o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x6d)
+		o = msgp.AppendInt64(o, z.Room)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Problem"
+			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+			o = msgp.AppendString(o, z.Problem)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiskState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Dir":
+			z.Dir, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dir")
+				return
+			}
+		case "Capacity":
+			z.Capacity, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Capacity")
+				return
+			}
+		case "Used":
+			z.Used, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Used")
+				return
+			}
+		case "Room":
+			z.Room, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Room")
+				return
+			}
+		case "Problem":
+			z.Problem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problem")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DiskState) Msgsize() (s int) {
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.Dir) + 9 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Problem)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Drop) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Blobs"
+	o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Drop) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Blobs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Blobs) >= int(zb0002) {
+				z.Blobs = (z.Blobs)[:zb0002]
+			} else {
+				z.Blobs = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Blobs {
+				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Drop) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Fetch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1244,6 +1434,173 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fetch) Msgsize() (s int) {
 	s = 1 + 1 + z.Chunk.Key.Msgsize() + z.Chunk.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GetCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Blob.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Blob")
+		return
+	}
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.To)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GetCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Blob.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.To, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GetCopy) Msgsize() (s int) {
+	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o, err = z.Finished.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Finished")
+		return
+	}
+	o, err = z.Lost.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Pieces)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt64(o, z.Missing)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Finished.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Lost.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pieces, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pieces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Missing, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupProgress) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -2265,6 +2622,93 @@ func (z Ping) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PutCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Blob.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Blob")
+		return
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Sums.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sums")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PutCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Blob.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Sums.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sums")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PutCopy) Msgsize() (s int) {
+	s = 1 + z.Blob.Msgsize() + z.Epoch.Msgsize() + z.Key.Msgsize() + z.Sums.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -2571,8 +3015,8 @@ func (z *Release) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -2598,57 +3042,61 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.More == false {
+	if z.Room == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Missing == 0 {
+	if z.More == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.Missing == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
 	if z.Scan == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4000
-	}
-	if z.List == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8000
-	}
-	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Witness == nil {
+	if z.List == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Report == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Locate == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Held == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Usage == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Claimed == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Cover == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Time == nil {
+	if z.Claimed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Cover == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.Time == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2714,6 +3162,18 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.NoRoom)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendInt64(o, z.Room)
+		}
+		// string "k"
+		o = append(o, 0xa1, 0x6b)
+		o, err = z.Sums.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sums")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "More"
 			o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBool(o, z.More)
@@ -2725,7 +3185,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tag")
 			return
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Missing"
 			o = append(o, 0xa7, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67)
 			o = msgp.AppendUint32(o, z.Missing)
@@ -2744,7 +3204,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Changed")
 			return
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -2757,7 +3217,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "List"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
 			if z.List == nil {
@@ -2770,7 +3230,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2788,7 +3248,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Watch.Snapshot)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2801,7 +3261,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2813,7 +3273,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Report.Term)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -2832,7 +3292,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Locate.HasBlobs)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -2844,7 +3304,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -2856,7 +3316,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Claimed"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			if z.Claimed == nil {
@@ -2869,7 +3329,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -2884,7 +3344,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -3002,6 +3462,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "NoRoom")
+				return
+			}
+		case "r":
+			z.Room, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Room")
+				return
+			}
+		case "k":
+			bts, err = z.Sums.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sums")
 				return
 			}
 		case "More":
@@ -3474,7 +3946,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 7 + msgp.BoolSize + 5 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8 + msgp.Uint32Size + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
+	s += 2 + msgp.Uint64Size + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8 + msgp.Uint32Size + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
 	if z.Scan == nil {
 		s += msgp.NilSize
 	} else {
@@ -3546,82 +4018,130 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Term"
-	o = append(o, 0x87, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Term)
-	// string "Progress"
-	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Progress)))
-	for za0001 := range z.Progress {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Progress[za0001].Route.MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Groups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Disks == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Term)
+		// string "Progress"
+		o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Progress)))
+		for za0001 := range z.Progress {
+			// array header, size 3
+			o = append(o, 0x93)
+			o, err = z.Progress[za0001].Route.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", za0001, "Route")
+				return
+			}
+			o, err = z.Progress[za0001].Pulled.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", za0001, "Pulled")
+				return
+			}
+			o, err = z.Progress[za0001].Finished.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", za0001, "Finished")
+				return
+			}
+		}
+		// string "Clock"
+		o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+		o, err = z.Clock.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Progress", za0001, "Route")
+			err = msgp.WrapError(err, "Clock")
 			return
 		}
-		o, err = z.Progress[za0001].Pulled.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Progress", za0001, "Pulled")
-			return
-		}
-		o, err = z.Progress[za0001].Finished.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Progress", za0001, "Finished")
-			return
-		}
-	}
-	// string "Clock"
-	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
-	o, err = z.Clock.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Clock")
-		return
-	}
-	// string "Time"
-	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-	// map header, size 2
-	// string "Now"
-	o = append(o, 0x82, 0xa3, 0x4e, 0x6f, 0x77)
-	o, err = z.Time.Now.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Time", "Now")
-		return
-	}
-	// string "Era"
-	o = append(o, 0xa3, 0x45, 0x72, 0x61)
-	o = msgp.AppendUint64(o, z.Time.Era)
-	// string "Usage"
-	o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
-	o, err = z.Usage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Usage")
-		return
-	}
-	// string "Traffic"
-	o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
-	if z.Traffic == nil {
-		o = msgp.AppendNil(o)
-	} else {
+		// string "Time"
+		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 		// map header, size 2
-		// string "Waits"
-		o = append(o, 0x82, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(waitClasses))
-		for za0002 := range z.Traffic.Waits {
-			o = msgp.AppendFloat32(o, z.Traffic.Waits[za0002])
-		}
-		// string "Failed"
-		o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
-		o = msgp.AppendFloat32(o, z.Traffic.Failed)
-	}
-	// string "Loads"
-	o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
-	for za0003 := range z.Loads {
-		o, err = z.Loads[za0003].MarshalMsg(o)
+		// string "Now"
+		o = append(o, 0x82, 0xa3, 0x4e, 0x6f, 0x77)
+		o, err = z.Time.Now.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Loads", za0003)
+			err = msgp.WrapError(err, "Time", "Now")
+			return
+		}
+		// string "Era"
+		o = append(o, 0xa3, 0x45, 0x72, 0x61)
+		o = msgp.AppendUint64(o, z.Time.Era)
+		// string "Usage"
+		o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
+		o, err = z.Usage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Usage")
+			return
+		}
+		// string "Traffic"
+		o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
+		if z.Traffic == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			// map header, size 2
+			// string "Waits"
+			o = append(o, 0x82, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(waitClasses))
+			for za0002 := range z.Traffic.Waits {
+				o = msgp.AppendFloat32(o, z.Traffic.Waits[za0002])
+			}
+			// string "Failed"
+			o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
+			o = msgp.AppendFloat32(o, z.Traffic.Failed)
+		}
+		// string "Loads"
+		o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+		for za0003 := range z.Loads {
+			o, err = z.Loads[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads", za0003)
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Groups"
+			o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+			for za0004 := range z.Groups {
+				o, err = z.Groups[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Disks"
+			o = append(o, 0xa5, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
+			for za0005 := range z.Disks {
+				o, err = z.Disks[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks", za0005)
+					return
+				}
+			}
+		}
+		// string "OldestEra"
+		o = append(o, 0xa9, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x45, 0x72, 0x61)
+		o, err = z.OldestEra.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestEra")
 			return
 		}
 	}
@@ -3849,6 +4369,58 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Groups":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0008 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0008) {
+				z.Groups = (z.Groups)[:zb0008]
+			} else {
+				z.Groups = make([]GroupProgress, zb0008)
+			}
+			for za0004 := range z.Groups {
+				bts, err = z.Groups[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0004)
+					return
+				}
+			}
+		case "Disks":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disks")
+				return
+			}
+			if zb0009 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Disks) >= int(zb0009) {
+				z.Disks = (z.Disks)[:zb0009]
+			} else {
+				z.Disks = make([]DiskState, zb0009)
+			}
+			for za0005 := range z.Disks {
+				bts, err = z.Disks[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks", za0005)
+					return
+				}
+			}
+		case "OldestEra":
+			bts, err = z.OldestEra.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestEra")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3877,6 +4449,15 @@ func (z *Report) Msgsize() (s int) {
 	for za0003 := range z.Loads {
 		s += z.Loads[za0003].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0004 := range z.Groups {
+		s += z.Groups[za0004].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0005 := range z.Disks {
+		s += z.Disks[za0005].Msgsize()
+	}
+	s += 10 + z.OldestEra.Msgsize()
 	return
 }
 
@@ -3940,8 +4521,8 @@ func (z ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -3975,69 +4556,81 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Scan == nil {
+	if z.PutCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Collect == nil {
+	if z.GetCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Ping == nil {
+	if z.Drop == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Locate == nil {
+	if z.Scan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Measure == nil {
+	if z.Collect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Tally == nil {
+	if z.Ping == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Claim == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Cover == nil {
+	if z.Measure == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.AskTime == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Watch == nil {
+	if z.Claim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Witness == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Register == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Report == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Bucket == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Latest == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Admin == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
+	}
+	if z.Bucket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4183,6 +4776,55 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			if z.PutCopy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PutCopy.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PutCopy")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			if z.GetCopy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 3
+				o = append(o, 0x93)
+				o, err = z.GetCopy.Blob.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "GetCopy", "Blob")
+					return
+				}
+				o = msgp.AppendInt64(o, z.GetCopy.From)
+				o = msgp.AppendInt64(o, z.GetCopy.To)
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Drop"
+			o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
+			if z.Drop == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Blobs"
+				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Drop.Blobs)))
+				for za0001 := range z.Drop.Blobs {
+					o, err = z.Drop.Blobs[za0001].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Drop", "Blobs", za0001)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -4195,7 +4837,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Collect"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74)
 			if z.Collect == nil {
@@ -4208,30 +4850,30 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Ping"
 			o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x67)
 			if z.Ping == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0004Len := uint32(1)
-				var zb0004Mask uint8 /* 1 bits */
-				_ = zb0004Mask
+				zb0005Len := uint32(1)
+				var zb0005Mask uint8 /* 1 bits */
+				_ = zb0005Mask
 				if z.Ping.Busy == false {
-					zb0004Len--
-					zb0004Mask |= 0x1
+					zb0005Len--
+					zb0005Mask |= 0x1
 				}
-				// variable map header, size zb0004Len
-				o = append(o, 0x80|uint8(zb0004Len))
-				if (zb0004Mask & 0x1) == 0 { // if not omitted
+				// variable map header, size zb0005Len
+				o = append(o, 0x80|uint8(zb0005Len))
+				if (zb0005Mask & 0x1) == 0 { // if not omitted
 					// string "Busy"
 					o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
 					o = msgp.AppendBool(o, z.Ping.Busy)
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -4244,7 +4886,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Measure"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65)
 			if z.Measure == nil {
@@ -4254,16 +4896,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Buckets"
 				o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Measure.Buckets)))
-				for za0001 := range z.Measure.Buckets {
-					o, err = z.Measure.Buckets[za0001].MarshalMsg(o)
+				for za0002 := range z.Measure.Buckets {
+					o, err = z.Measure.Buckets[za0002].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Measure", "Buckets", za0001)
+						err = msgp.WrapError(err, "Measure", "Buckets", za0002)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Tally"
 			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
 			if z.Tally == nil {
@@ -4278,7 +4920,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Tally.Limit)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -4291,7 +4933,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -4304,7 +4946,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -4315,7 +4957,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -4341,7 +4983,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -4357,7 +4999,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -4380,7 +5022,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -4393,7 +5035,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -4406,7 +5048,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -4417,7 +5059,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -4672,6 +5314,135 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "p":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PutCopy = nil
+			} else {
+				if z.PutCopy == nil {
+					z.PutCopy = new(PutCopy)
+				}
+				bts, err = z.PutCopy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutCopy")
+					return
+				}
+			}
+		case "r":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.GetCopy = nil
+			} else {
+				if z.GetCopy == nil {
+					z.GetCopy = new(GetCopy)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GetCopy")
+					return
+				}
+				for zb0004 > 0 {
+					bts, err = z.GetCopy.Blob.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "GetCopy", "Blob")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.GetCopy.From, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "GetCopy", "From")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.GetCopy.To, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "GetCopy", "To")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Drop":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Drop = nil
+			} else {
+				if z.Drop == nil {
+					z.Drop = new(Drop)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Drop")
+					return
+				}
+				if zb0005 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Drop")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Blobs":
+						var zb0006 uint32
+						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Drop", "Blobs")
+							return
+						}
+						if zb0006 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Drop.Blobs) >= int(zb0006) {
+							z.Drop.Blobs = (z.Drop.Blobs)[:zb0006]
+						} else {
+							z.Drop.Blobs = make([]record.BlobID, zb0006)
+						}
+						for za0001 := range z.Drop.Blobs {
+							bts, err = z.Drop.Blobs[za0001].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Drop", "Blobs", za0001)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Drop")
+							return
+						}
+					}
+				}
+			}
 		case "Scan":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4717,18 +5488,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Ping == nil {
 					z.Ping = new(Ping)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Ping")
 					return
 				}
-				if zb0004 > zf88ce922limitMaps {
+				if zb0007 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Ping")
@@ -4778,18 +5549,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Measure == nil {
 					z.Measure = new(Measure)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Measure")
 					return
 				}
-				if zb0005 > zf88ce922limitMaps {
+				if zb0008 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Measure")
@@ -4797,25 +5568,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Buckets":
-						var zb0006 uint32
-						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Measure", "Buckets")
 							return
 						}
-						if zb0006 > zf88ce922limitArrays {
+						if zb0009 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Measure.Buckets) >= int(zb0006) {
-							z.Measure.Buckets = (z.Measure.Buckets)[:zb0006]
+						if cap(z.Measure.Buckets) >= int(zb0009) {
+							z.Measure.Buckets = (z.Measure.Buckets)[:zb0009]
 						} else {
-							z.Measure.Buckets = make([]record.BucketID, zb0006)
+							z.Measure.Buckets = make([]record.BucketID, zb0009)
 						}
-						for za0001 := range z.Measure.Buckets {
-							bts, err = z.Measure.Buckets[za0001].UnmarshalMsg(bts)
+						for za0002 := range z.Measure.Buckets {
+							bts, err = z.Measure.Buckets[za0002].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Measure", "Buckets", za0001)
+								err = msgp.WrapError(err, "Measure", "Buckets", za0002)
 								return
 							}
 						}
@@ -4839,18 +5610,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Tally == nil {
 					z.Tally = new(Tally)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tally")
 					return
 				}
-				if zb0007 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Tally")
@@ -4923,18 +5694,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AskTime == nil {
 					z.AskTime = new(AskTime)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AskTime")
 					return
 				}
-				if zb0008 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AskTime")
@@ -4961,18 +5732,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0009 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -5017,18 +5788,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -5061,18 +5832,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0014 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -5145,18 +5916,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0015 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -5183,18 +5954,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0016 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -5284,6 +6055,27 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Fetch.Msgsize()
 	}
+	s += 2
+	if z.PutCopy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutCopy.Msgsize()
+	}
+	s += 2
+	if z.GetCopy == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.GetCopy.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	}
+	s += 5
+	if z.Drop == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.ArrayHeaderSize
+		for za0001 := range z.Drop.Blobs {
+			s += z.Drop.Blobs[za0001].Msgsize()
+		}
+	}
 	s += 5
 	if z.Scan == nil {
 		s += msgp.NilSize
@@ -5313,8 +6105,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 8 + msgp.ArrayHeaderSize
-		for za0001 := range z.Measure.Buckets {
-			s += z.Measure.Buckets[za0001].Msgsize()
+		for za0002 := range z.Measure.Buckets {
+			s += z.Measure.Buckets[za0002].Msgsize()
 		}
 	}
 	s += 6

@@ -43,6 +43,11 @@ type Report struct {
 	Traffic  *Traffic // nil while it serves no requests
 	// Loads has the routes whose size or traffic has changed noticeably, or in a new Term all of them.
 	Loads []RouteLoad
+	// Groups has those whose progress or size has changed noticeably, or in a new Term all of them.
+	Groups []GroupProgress `msg:",omitempty"`
+	Disks  []DiskState     `msg:",omitempty"`
+	// OldestEra is that of the oldest blob which the server has yet to send a record for, or zero.
+	OldestEra record.Era `msg:",omitempty"`
 }
 
 // RouteLoad is what one server holds and serves of a route.

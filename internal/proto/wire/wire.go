@@ -65,6 +65,9 @@ type Request struct {
 	Withdraw *Withdraw `msg:",omitempty"`
 	Release  *Release  `msg:",omitempty"`
 	Fetch    *Fetch    `msg:"g,omitempty"`
+	PutCopy  *PutCopy  `msg:"p,omitempty"`
+	GetCopy  *GetCopy  `msg:"r,omitempty"`
+	Drop     *Drop     `msg:",omitempty"`
 	Scan     *Scan     `msg:",omitempty"`
 	Collect  *Collect  `msg:",omitempty"`
 	Ping     *Ping     `msg:",omitempty"`
@@ -92,7 +95,7 @@ type Request struct {
 
 // Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
 func (r *Request) Bulk() bool {
-	return r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
+	return r.PutCopy != nil || r.GetCopy != nil || r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
 }
 
 // Status is how a request, or one route of a scan, was taken.
@@ -127,6 +130,8 @@ type Reply struct {
 	Entries  []record.Entry   `msg:"e,omitempty"`
 	Proposed uint64           `msg:"p,omitempty"` // see Intent
 	NoRoom   bool             `msg:",omitempty"`  // the sender's disk takes no new files
+	Room     int64            `msg:"r,omitempty"` // how many more bytes of pieces the sender takes
+	Sums     record.Sums      `msg:"k,omitempty"`
 	More     bool             `msg:",omitempty"`
 	Tag      record.WindowNum `msg:"t,omitempty"`
 	Missing  uint32           `msg:",omitempty"`

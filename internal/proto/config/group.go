@@ -1,0 +1,180 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// Copies is how many whole copies a blob has. They are in the first slots of its group.
+const Copies = 3
+
+// Epoch names a period in which no slot of a group changed hands and no holder booted. It is the version that began the period.
+type Epoch Version
+
+// Group is a list of slots, each given to a different server, in which blobs live. It has nothing to do with routes.
+//
+//	Complete <= Epoch
+//	GivenUp is part of Former, and both are empty if Complete == Epoch
+type Group struct {
+	ID record.GroupID
+	// Epoch is the latest, and Holders has the server of each slot in it.
+	Epoch   Epoch
+	Holders []ServerID
+	// Complete is the last epoch in which every holder had compared with every member, and had all its pieces.
+	Complete Epoch
+	// Former are the other servers that have held a slot since the start of the Complete epoch. They may have the only pieces.
+	Former []ServerID `msg:",omitempty"`
+	// GivenUp are the members that comparisons do without.
+	GivenUp []ServerID `msg:",omitempty"`
+	// Closed says that writers should choose another group. No holder checks it.
+	Closed bool `msg:",omitempty"`
+}
+
+// Members returns the holders, and then the former holders.
+func (g *Group) Members() []ServerID { return slices.Concat(g.Holders, g.Former) }
+
+// HasHolder reports whether a server has a slot in the latest epoch.
+func (g *Group) HasHolder(id ServerID) bool { return slices.Contains(g.Holders, id) }
+
+// HasMember reports whether a server must keep its pieces of the group.
+func (g *Group) HasMember(id ServerID) bool { return g.HasHolder(id) || slices.Contains(g.Former, id) }
+
+// IsComplete reports whether the latest epoch is.
+func (g *Group) IsComplete() bool { return g.Complete == g.Epoch }
+
+// Group returns nil for an unknown id.
+func (c *Config) Group(id record.GroupID) *Group { g, _ := c.groups.Get(id); return g }
+
+// Groups yields the groups in order of id.
+func (c *Config) Groups() iter.Seq[*Group] {
+	return func(yield func(*Group) bool) {
+		c.groups.Scan(func(_ record.GroupID, g *Group) bool { return yield(g) })
+	}
+}
+
+// Era returns the era of a blob that is made under this config.
+func (c *Config) Era() record.Era { return record.Era(c.Version) }
+
+// NewGroup creates an empty group, whose first epoch is complete from the start.
+type NewGroup struct{ Holders []ServerID }
+
+// SlotMove gives a slot to another server, which begins an epoch.
+type SlotMove struct {
+	Group record.GroupID
+	Slot  int
+	To    ServerID
+	// GiveUp lets comparisons do without the server that had the slot.
+	GiveUp bool
+}
+
+// GroupEpoch names an epoch of a group.
+type GroupEpoch struct {
+	Group record.GroupID
+	Epoch Epoch
+}
+
+// GroupClosing closes a group to new blobs, or opens it again.
+type GroupClosing struct {
+	Group  record.GroupID
+	Closed bool
+}
+
+func (e *editor) createGroup(n NewGroup) error {
+	e.LastGroup++
+	g := &Group{ID: e.LastGroup, Epoch: Epoch(e.Version), Complete: Epoch(e.Version), Holders: n.Holders}
+	e.groups.Set(g.ID, g)
+	return e.checkGroup(g)
+}
+
+func (e *editor) editGroup(id record.GroupID, edit func(*Group) error) error {
+	old := e.Group(id)
+	if old == nil {
+		return errors.New("no such group")
+	}
+	g := *old
+	e.groups.Set(id, &g)
+	if err := edit(&g); err != nil {
+		return err
+	}
+	return e.checkGroup(&g)
+}
+
+func without(ids []ServerID, id ServerID) []ServerID {
+	return slices.DeleteFunc(slices.Clone(ids), func(other ServerID) bool { return other == id })
+}
+
+func (e *editor) moveSlot(m SlotMove) error {
+	return e.editGroup(m.Group, func(g *Group) error {
+		if m.Slot < 0 || m.Slot >= len(g.Holders) || g.HasHolder(m.To) {
+			return errors.New("no such slot, or the server has one already")
+		}
+		from := g.Holders[m.Slot]
+		g.Epoch, g.Holders = Epoch(e.Version), slices.Clone(g.Holders)
+		g.Holders[m.Slot] = m.To
+		g.Former, g.GivenUp = append(without(g.Former, m.To), from), without(g.GivenUp, m.To)
+		if m.GiveUp {
+			g.GivenUp = append(g.GivenUp, from)
+		}
+		return nil
+	})
+}
+
+// renewGroup begins an epoch with the same holders, since one of them may have lost pieces.
+func (e *editor) renewGroup(id record.GroupID) error {
+	return e.editGroup(id, func(g *Group) error {
+		g.Epoch = Epoch(e.Version)
+		return nil
+	})
+}
+
+// renewGroupsOf follows a server's boot.
+func (e *editor) renewGroupsOf(server ServerID) error {
+	var held []record.GroupID
+	for g := range e.Groups() {
+		if g.HasHolder(server) {
+			held = append(held, g.ID)
+		}
+	}
+	return each(held, e.renewGroup)
+}
+
+func (e *editor) completeGroup(c GroupEpoch) error {
+	return e.editGroup(c.Group, func(g *Group) error {
+		g.Complete, g.Former, g.GivenUp = c.Epoch, nil, nil
+		return require(c.Epoch == g.Epoch, "only the latest epoch can complete")
+	})
+}
+
+func (e *editor) closeGroup(c GroupClosing) error {
+	return e.editGroup(c.Group, func(g *Group) error {
+		g.Closed = c.Closed
+		return nil
+	})
+}
+
+// closeEras closes every era below open. Zero changes nothing.
+func (e *editor) closeEras(open record.Era) error {
+	e.OpenEra = max(e.OpenEra, open)
+	return require(open <= e.Era(), "an era that has not begun cannot be closed")
+}
+
+func (c *Config) checkGroup(g *Group) error {
+	members := g.Members()
+	for i, id := range members {
+		if c.Server(id) == nil || slices.Contains(members[:i], id) {
+			return errors.New("its members must be distinct servers")
+		}
+	}
+	return cmp.Or(
+		require(g.ID != 0 && g.ID <= min(c.LastGroup, record.MaxGroupID), "its id was not given out"),
+		require(len(g.Holders) == Copies, "it needs a slot for each copy"),
+		require(g.Complete <= g.Epoch && Version(g.Epoch) <= c.Version, "its epochs are out of order"),
+		require(!g.IsComplete() || len(g.Former) == 0, "a complete group has no former holders"),
+		each(g.GivenUp, func(id ServerID) error {
+			return require(slices.Contains(g.Former, id), "only a former holder is given up")
+		}))
+}
