@@ -3,6 +3,7 @@ module baton.example/baton
 go 1.26.0
 
 require (
+	baton.example/baton/client v0.0.0
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/aws/aws-sdk-go-v2 v1.51.2
@@ -128,3 +129,5 @@ require (
 )
 
 tool github.com/tinylib/msgp
+
+replace baton.example/baton/client => ./client

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 // Options configure a Client.
@@ -38,6 +38,8 @@ type Options struct {
 	Transport http.RoundTripper
 	// Now is the clock that picks windows and dates signatures. The default is time.Now.
 	Now func() time.Time
+	// NoHedges leaves no budget for hedges: a call goes to a second server only if the first has failed.
+	NoHedges bool
 }
 
 // Stats count what a Client has done since it was made.
@@ -96,7 +98,7 @@ func New(o Options) (*Client, error) {
 	return &Client{
 		options: o, keyring: sigv4.NewKeyring(sigv4.Credentials{AccessKey: o.AccessKey, SecretKey: o.SecretKey}),
 		servers: servers, background: background, stop: stop,
-		routes: routeCache{tables: map[string]*table{}, fetching: map[string]bool{}},
+		routes: routeCache{tables: map[string]*table{}, fetching: map[string]bool{}}, hedging: hedging{off: o.NoHedges},
 	}, nil
 }
 

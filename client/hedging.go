@@ -25,6 +25,7 @@ type hedging struct {
 	reads, listings, smallWrites, largeWrites latency
 	// debt rises by hedgeCost with each hedge, and falls by one with each request.
 	debt atomic.Int64
+	off  bool
 }
 
 func (h *hedging) earn() {
@@ -34,6 +35,9 @@ func (h *hedging) earn() {
 }
 
 func (h *hedging) afford() bool {
+	if h.off {
+		return false
+	}
 	if h.debt.Add(hedgeCost) > hedgeCost*hedgeBurst {
 		h.debt.Add(-hedgeCost)
 		return false

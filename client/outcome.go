@@ -11,7 +11,7 @@ import (
 
 	"github.com/aws/smithy-go"
 
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 )
 
 // maxOutcome bounds the body of a late answer. It allows for weeks of spaces.

@@ -13,8 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 )
 
 const (
@@ -46,7 +45,7 @@ func (t *table) owners(key string, now time.Time) []*server {
 	if t == nil {
 		return nil
 	}
-	hash := record.Hash(key)
+	hash := extension.KeyHash(key)
 	windows := t.routes[sort.Search(len(t.routes), func(i int) bool { return t.routes[i].from > hash })-1].windows
 	i := len(windows) - 1
 	for i > 0 && windows[i].start.After(now) {

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 )
 
 const (

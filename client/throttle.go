@@ -10,8 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 )
 
 const (
@@ -34,7 +33,7 @@ type throttle struct {
 }
 
 func (c *Client) throttleOf(bucket string) *throttle {
-	return &c.throttles[record.Hash(bucket)%uint64(len(c.throttles))]
+	return &c.throttles[extension.KeyHash(bucket)%uint64(len(c.throttles))]
 }
 
 // refuses takes a random number in [0, 1).

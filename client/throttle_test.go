@@ -1,14 +1,9 @@
 package client
 
 import (
-	"errors"
 	"math/rand/v2"
-	"net/http"
-	"strings"
 	"testing"
 	"time"
-
-	"baton.example/baton/internal/s3/extension"
 )
 
 func TestAThrottleSendsLittleMoreThanIsAcceptedAndThenEnds(t *testing.T) {
@@ -35,24 +30,4 @@ func TestAThrottleSendsLittleMoreThanIsAcceptedAndThenEnds(t *testing.T) {
 	if sent, _ := second(10_000); sent != 10_000 {
 		t.Fatalf("afterwards, only %d were sent", sent)
 	}
-}
-
-func TestSlowDownIsNotAnsweredWithMoreLoad(t *testing.T) {
-	c := start(t)
-	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
-		w.Header().Set(extension.OverloadHeader, "1")
-		answer(http.StatusServiceUnavailable)(id, w, r, front)
-	})
-	c.neverHedge()
-	c.eventually("the client holds calls back", func() bool {
-		if status, err := c.plainPut(1, strings.NewReader("x"), nil); status != http.StatusServiceUnavailable {
-			t.Fatal(status, err)
-		}
-		return c.client.Stats().Throttled > 0
-	})
-	if err := c.put("k", strings.NewReader("new")); err == nil || errors.Is(err, ErrIndeterminate) || c.client.Stats().Failovers > 0 {
-		t.Fatalf("%v, after %+v", err, c.client.Stats())
-	}
-	c.inject(nil)
-	c.eventually("calls go through again", func() bool { got, _ := c.get("k"); return got == "old" })
 }

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"baton.example/baton/internal/s3/extension"
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 // ErrIndeterminate marks the failure of a write that may have taken effect, or may yet. Test for it with errors.Is.

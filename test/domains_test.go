@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 func TestOneServersDomainHoldsOnAll(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 // folder is a bucket of empty files under one prefix, on six servers of its own.

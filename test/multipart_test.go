@@ -21,8 +21,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/minio/crc64nvme"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 const minPart = 5 << 20

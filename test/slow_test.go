@@ -16,9 +16,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/prometheus/procfs"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/bench/crowd"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 // startWithin starts three servers, of which s1 has a GOMEMLIMIT.

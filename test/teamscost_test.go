@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 // These benchmarks run against the store that $BATON_CLUSTER describes, and leave their keys and a bucket in it.

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/bench/crowd"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 func main() {

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/bench"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 // quickEvery is how often each kind of quick call is due.

@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/net/netutil"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/s3"
-	"baton.example/baton/internal/s3/sigv4"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/store/disk"

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 func (f *fixture) createKey(token uint64, right config.Right, buckets ...string) config.KeyID {

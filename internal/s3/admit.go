@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/s3/admission"
-	"baton.example/baton/internal/s3/extension"
 )
 
 // maxDrained is the longest body that is read and dropped for the sake of a refusal. Closing the connection instead

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/s3/admission"
-	"baton.example/baton/internal/s3/extension"
 )
 
 // switchedGate refuses every request while it is shut.

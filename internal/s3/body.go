@@ -17,8 +17,8 @@ import (
 	"strings"
 	"sync"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 // body is a request's decoded body. Nothing read from it may be trusted until finish has succeeded.

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 const (

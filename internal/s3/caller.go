@@ -3,8 +3,8 @@ package s3
 import (
 	"sync/atomic"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 // caller is whoever signed a request.

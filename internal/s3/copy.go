@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/extension"
 	"baton.example/baton/internal/server/coord"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/server/coord"
 )
 

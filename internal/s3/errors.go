@@ -5,8 +5,8 @@ import (
 	"errors"
 	"net/http"
 
-	"baton.example/baton/internal/s3/extension"
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/server/coord"
 )
 

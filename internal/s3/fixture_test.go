@@ -19,10 +19,10 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/sigv4"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server/coord"
 )

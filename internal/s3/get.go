@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/extension"
 	"baton.example/baton/internal/server/coord"
 )
 

@@ -9,10 +9,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"baton.example/baton/client/shared/concat"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/sigv4"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/sys/concat"
 )
 
 // pageTokenFormat starts every continuation token. The rest is the name from which the listing goes on.

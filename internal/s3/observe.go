@@ -10,7 +10,7 @@ import (
 	"time"
 	"unsafe"
 
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 )
 
 // livePath answers for as long as the port is open.

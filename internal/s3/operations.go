@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"baton.example/baton/internal/s3/extension"
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 // target is what a path names.

@@ -3,7 +3,7 @@ package s3
 import (
 	"slices"
 
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 // verify checks the request's signature, in whichever form it comes.

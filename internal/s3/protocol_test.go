@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/extension"
 	"baton.example/baton/internal/server/coord"
 )
 

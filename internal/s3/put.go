@@ -3,8 +3,8 @@ package s3
 import (
 	"net/http"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/extension"
 	"baton.example/baton/internal/server/coord"
 )
 

@@ -10,9 +10,9 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/admission"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 // request is one request being served.

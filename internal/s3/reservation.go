@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"net/http"
 
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/server/coord"
 )
 

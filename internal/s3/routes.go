@@ -3,8 +3,8 @@ package s3
 import (
 	"strconv"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/extension"
 )
 
 // setStamp lets a routing client see, at no cost in requests, that its copy of the key's route is out of date.

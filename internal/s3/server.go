@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/s3/admission"
-	"baton.example/baton/internal/s3/sigv4"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/memory"

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/s3"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 func TestASurveyTimesEveryStepAndNoticesWrongAnswers(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/client"
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/sys/certs"
 )
 

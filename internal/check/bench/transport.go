@@ -18,7 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/sys/concat"
+	"baton.example/baton/client/shared/concat"
 )
 
 const (

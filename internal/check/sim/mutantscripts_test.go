@@ -72,7 +72,7 @@ func scriptedMutants() []scriptedMutant {
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
 			one("server/coord/complete.go", "case held.alone:", "default:")},
-		{"client-resumes-any-version", "../client", "TestADownloadGoesOnFromAnotherServer", `got "3456.*[A-Z]`,
+		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.*[A-Z]`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
 	}
 }

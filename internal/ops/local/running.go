@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"baton.example/baton/internal/s3/extension"
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/sys/certs"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/memory"

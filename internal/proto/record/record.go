@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
+	"baton.example/baton/client/shared/extension"
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:16384 maps:64"
@@ -23,14 +23,14 @@ type Key struct {
 	Name   string
 }
 
-// Hash places a key name in its bucket's hash space. Stored data and clients depend on it, so it never changes.
-// An upload and its parts hash as their file does, so no split parts them.
+// Hash places a key name in its bucket's hash space.
+// An upload and its parts hash as their file does, so no split separates them.
 func Hash(name string) uint64 {
 	if Internal(name) {
 		u, _ := ParseInternal(name)
 		name = u.File
 	}
-	return xxhash.Sum64String(name)
+	return extension.KeyHash(name)
 }
 
 // Compare orders keys by bucket, then by the bytes of the name.

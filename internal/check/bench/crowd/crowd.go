@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"baton.example/baton/internal/s3/sigv4"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 const (

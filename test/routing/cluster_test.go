@@ -1,4 +1,5 @@
-package client
+// Package routing tests the Go client against real S3 front ends, which its own module cannot import.
+package routing
 
 import (
 	"bytes"
@@ -15,13 +16,20 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
 	frontend "baton.example/baton/internal/s3"
-	"baton.example/baton/internal/s3/extension"
-	"baton.example/baton/internal/s3/sigv4"
 )
 
 const bucket = "files"
+
+// These two are as docs/client.md states them.
+const (
+	quietSpan  = 250 * time.Millisecond // the silence after which a server is probed
+	hugeUpload = 1 << 20                // the size above which an upload is never hedged
+)
 
 // fault stands between the network and the front end of server id, counted from 1.
 type fault func(id int, w http.ResponseWriter, r *http.Request, front http.Handler)
@@ -37,7 +45,7 @@ type cluster struct {
 	*testing.T
 	backend *s3test.Backend
 	servers []*httptest.Server
-	client  *Client
+	client  *client.Client
 	sdk     *s3.Client
 
 	mu       sync.Mutex
@@ -47,7 +55,12 @@ type cluster struct {
 	skipped  time.Duration // by all clocks but the SDK's
 }
 
-func start(t *testing.T) *cluster {
+func start(t *testing.T) *cluster { return startWith(t, client.Options{}) }
+
+// startWithoutHedges is for tests that count attempts, to which a slow machine would add.
+func startWithoutHedges(t *testing.T) *cluster { return startWith(t, client.Options{NoHedges: true}) }
+
+func startWith(t *testing.T, options client.Options) *cluster {
 	t.Parallel()
 	c := &cluster{T: t}
 	var endpoints []string
@@ -66,12 +79,14 @@ func start(t *testing.T) *cluster {
 		s.Start()
 		t.Cleanup(s.Close)
 	}
-	var err error
-	c.client, err = New(Options{Endpoints: endpoints[5:], AccessKey: "access", SecretKey: "secret", Now: func() time.Time {
+	options.Endpoints, options.AccessKey, options.SecretKey = endpoints[5:], "access", "secret"
+	options.Now = func() time.Time {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return time.Now().Add(c.skipped + c.skew)
-	}})
+	}
+	var err error
+	c.client, err = client.New(options)
 	c.must(err)
 	t.Cleanup(c.client.Close)
 	noBackoff := retry.BackoffDelayerFunc(func(int, error) (time.Duration, error) { return 0, nil })
@@ -133,9 +148,6 @@ func (c *cluster) injectFirst(n int, method string, f fault) {
 		}
 	})
 }
-
-// neverHedge spends the budget, so that a slow test machine causes no attempts that a test would count.
-func (c *cluster) neverHedge() { c.client.hedging.debt.Store(1 << 40) }
 
 func (c *cluster) arrived(method string) []arrival {
 	c.mu.Lock()

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"baton.example/baton/internal/sys/concat"
+	"baton.example/baton/client/shared/concat"
 )
 
 // maxParams bounds a query, and with it the cost of looking up a parameter.

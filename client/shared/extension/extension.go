@@ -4,6 +4,8 @@ package extension
 import (
 	"net/http"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -37,6 +39,9 @@ const ConflictCode = "ConditionalRequestConflict"
 type LateStatus struct {
 	Status int `xml:"BatonStatus,omitempty"`
 }
+
+// KeyHash places a key in its bucket's hash space. Stored data and clients depend on it, so it never changes.
+func KeyHash(key string) uint64 { return xxhash.Sum64String(key) }
 
 // RoutesFormat changes only when an older reader would misread Routes. Readers skip fields that they do not know.
 const RoutesFormat = 1

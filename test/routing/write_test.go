@@ -1,4 +1,4 @@
-package client
+package routing
 
 import (
 	"errors"
@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/client"
 )
 
 func tokensOf(arrivals []arrival) (tokens []string) {
@@ -37,8 +39,7 @@ func TestAttemptsTakeEffectOnce(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t)
-			c.neverHedge()
+			c := startWithoutHedges(t)
 			c.injectFirst(1, strings.Fields(name)[0], func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 				defer func() { _ = c.put("k", strings.NewReader("second")) }()
 				loseTheAnswer(id, w, r, front)
@@ -62,7 +63,7 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t)
 			c.injectFirst(1, http.MethodPut, test.fault)
-			if err := test.write(c); !errors.Is(err, ErrIndeterminate) || !slices.Equal(tokensOf(c.arrived(http.MethodPut)), []string{""}) {
+			if err := test.write(c); !errors.Is(err, client.ErrIndeterminate) || !slices.Equal(tokensOf(c.arrived(http.MethodPut)), []string{""}) {
 				t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
 			}
 		})
@@ -77,7 +78,7 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 		for _, s := range c.servers[:3] {
 			s.Close()
 		}
-		c.client.options.Transport.(*http.Transport).CloseIdleConnections()
+		c.client.Close() // drops its idle connections, so that the next attempt has to dial
 		c.must(stream(c))
 		c.holds("k", "new")
 	})
@@ -92,8 +93,7 @@ func TestAnExpiredReservation(t *testing.T) {
 	}
 	for name, body := range map[string]io.Reader{"is replaced, then dropped": strings.NewReader("new"), "also by the SDK's retries": seekOnly{strings.NewReader("new")}} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t)
-			c.neverHedge()
+			c := startWithoutHedges(t)
 			c.injectFirst(100, http.MethodPut, expire(c))
 			c.must(c.put("k", body))
 			c.holds("k", "new")
@@ -103,13 +103,12 @@ func TestAnExpiredReservation(t *testing.T) {
 		})
 	}
 	t.Run("ends a write that may have landed", func(t *testing.T) {
-		c := start(t)
-		c.neverHedge()
+		c := startWithoutHedges(t)
 		c.injectFirst(1, http.MethodPut, func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 			defer c.backend.RaiseFloor()
 			loseTheAnswer(id, w, r, front)
 		})
-		if err := c.put("k", strings.NewReader("new")); !errors.Is(err, ErrIndeterminate) || len(c.arrived(http.MethodPut)) != 2 {
+		if err := c.put("k", strings.NewReader("new")); !errors.Is(err, client.ErrIndeterminate) || len(c.arrived(http.MethodPut)) != 2 {
 			t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
 		}
 	})
@@ -171,19 +170,18 @@ func TestAnExpiredReservation(t *testing.T) {
 }
 
 func TestDefiniteFailuresSaySo(t *testing.T) {
-	c := start(t)
-	c.neverHedge()
+	c := startWithoutHedges(t)
 	_, err := c.sdk.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("absent"), Key: new("k")})
-	if err == nil || !strings.Contains(err.Error(), "NoSuchBucket") || errors.Is(err, ErrIndeterminate) {
+	if err == nil || !strings.Contains(err.Error(), "NoSuchBucket") || errors.Is(err, client.ErrIndeterminate) {
 		t.Errorf("no bucket: %v", err)
 	}
 	broken := errors.New("the caller's reader failed")
 	open := func() io.Reader { return iotest.ErrReader(broken) }
-	if _, err := c.plainPut(3, open(), open); !errors.Is(err, broken) || errors.Is(err, ErrIndeterminate) || c.client.Stats().Failovers > 0 {
+	if _, err := c.plainPut(3, open(), open); !errors.Is(err, broken) || errors.Is(err, client.ErrIndeterminate) || c.client.Stats().Failovers > 0 {
 		t.Errorf("a broken body: %v, %+v", err, c.client.Stats())
 	}
 	c.injectFirst(100, http.MethodPut, answer(http.StatusServiceUnavailable))
-	if err := c.put("k", strings.NewReader("new")); err == nil || errors.Is(err, ErrIndeterminate) {
+	if err := c.put("k", strings.NewReader("new")); err == nil || errors.Is(err, client.ErrIndeterminate) {
 		t.Errorf("unavailable: %v", err)
 	}
 	c.holds("k", "old")
@@ -210,7 +208,7 @@ func TestAWriteWhoseAnswerBreaksOffIsIndeterminate(t *testing.T) {
 		}}, r)
 	})
 	_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
-	if !errors.Is(err, ErrIndeterminate) {
+	if !errors.Is(err, client.ErrIndeterminate) {
 		t.Errorf("got %v", err)
 	}
 	c.holds("copy", "later")
@@ -225,8 +223,7 @@ func TestALongUploadIsSentAgainWithAFreshSignature(t *testing.T) {
 	} {
 		for event, status := range map[string]int{"fails": http.StatusServiceUnavailable, "finds its reservation expired": 0} {
 			t.Run(name+"/the server "+event, func(t *testing.T) {
-				c := start(t)
-				c.neverHedge()
+				c := startWithoutHedges(t)
 				c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 					refusal := &httptest.ResponseRecorder{Code: status}
 					if status == 0 {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"baton.example/baton/internal/sys/concat"
+	"baton.example/baton/client/shared/concat"
 )
 
 // Unless it is told otherwise, boto3 presigns with Signature Version 2. That version leaves most parameters unsigned,

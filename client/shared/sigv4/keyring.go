@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/sys/concat"
+	"baton.example/baton/client/shared/concat"
 )
 
 // Region is the only region that signatures may name.

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"baton.example/baton/internal/sys/concat"
+	"baton.example/baton/client/shared/concat"
 )
 
 const (

@@ -1,4 +1,4 @@
-package client
+package routing
 
 import (
 	"encoding/xml"
@@ -10,6 +10,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+
+	"baton.example/baton/client"
 )
 
 // answerLate sends an early 200, as for a long copy, and then ends its body with a text. It copies nothing.
@@ -43,7 +45,7 @@ func TestOnlyTheFinalBodyAcknowledgesACopy(t *testing.T) {
 			c := start(t)
 			c.injectFirst(1, http.MethodPut, answerLate(test.ending))
 			_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
-			if sent := len(c.arrived(http.MethodPut)); (err != nil) != test.failed || errors.Is(err, ErrIndeterminate) != test.doubt || sent != test.sent {
+			if sent := len(c.arrived(http.MethodPut)); (err != nil) != test.failed || errors.Is(err, client.ErrIndeterminate) != test.doubt || sent != test.sent {
 				t.Errorf("the SDK sent it %d times, and got %v", sent, err)
 			}
 
@@ -57,7 +59,7 @@ func TestOnlyTheFinalBodyAcknowledgesACopy(t *testing.T) {
 				status = response.StatusCode
 				c.must(response.Body.Close())
 			}
-			if status != test.status || err != nil && !errors.Is(err, ErrIndeterminate) {
+			if status != test.status || err != nil && !errors.Is(err, client.ErrIndeterminate) {
 				t.Errorf("RoundTrip got %d, %v", status, err)
 			}
 		})
@@ -79,7 +81,7 @@ func TestAConditionalWriteIsSentAgainAfterAConflict(t *testing.T) {
 	c.must(write("new"))
 	c.injectFirst(100, http.MethodPut, conflict)
 	err := write("newer")
-	if e, ok := errors.AsType[smithy.APIError](err); !ok || e.ErrorCode() != "ConditionalRequestConflict" || errors.Is(err, ErrIndeterminate) {
+	if e, ok := errors.AsType[smithy.APIError](err); !ok || e.ErrorCode() != "ConditionalRequestConflict" || errors.Is(err, client.ErrIndeterminate) {
 		t.Errorf("after conflicts only: %v", err)
 	}
 	c.holds("k", "new")

@@ -1,4 +1,4 @@
-package client
+package routing
 
 import (
 	"io"
@@ -40,19 +40,6 @@ func TestAPausedServerIsAvoidedUntilItWakes(t *testing.T) {
 	}
 	c.inject(nil)
 	c.eventually("it is used again", func() bool { c.holds("k", "old"); return onFirst() > 0 })
-}
-
-func TestHedgesAreABoundedShare(t *testing.T) {
-	var h hedging
-	hedges := 0
-	for range 10000 {
-		if h.earn(); h.afford() {
-			hedges++
-		}
-	}
-	if most := 10000/hedgeCost + hedgeBurst; hedges > most || hedges < most-1 {
-		t.Errorf("%d hedges, want %d", hedges, most)
-	}
 }
 
 func TestSlowUploadsAreNotHedged(t *testing.T) {
@@ -104,8 +91,7 @@ func TestADownloadGoesOnFromAnotherServer(t *testing.T) {
 	const content = "0123456789abcdefghijklmnopqrstuvwxyz"
 	for _, event := range []string{"dies", "pauses", "dies as the file is replaced"} {
 		t.Run(event, func(t *testing.T) {
-			c := start(t)
-			c.neverHedge()
+			c := startWithoutHedges(t)
 			c.must(c.put("k", strings.NewReader(content)))
 			var victim atomic.Int64
 			c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
