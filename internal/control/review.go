@@ -85,17 +85,17 @@ func (d *draft) heldForFloor(r *config.Route) bool {
 
 // renewalDue returns when a window that starts at start is to be followed by a periodic renewal.
 func renewalDue(c *config.Config, start config.Time) config.Time {
-	return start + config.Time(c.Settings.RenewEvery)
+	return start + config.Time(c.Settings.RenewalPeriod())
 }
 
 // planIsNear reports whether a plan takes the place of a renewal that would start at the given time.
 func planIsNear(c *config.Config, r *config.Route, start config.Time) bool {
-	return len(r.Planned) > 0 && r.Planned[0].Start < start+config.Time(fixAhead+min(c.Settings.RenewEvery, planNear))
+	return len(r.Planned) > 0 && r.Planned[0].Start < start+config.Time(fixAhead+min(c.Settings.RenewalPeriod(), planNear))
 }
 
 // renewPeriodically renews a route whose last window is complete. With an owner down the renewal could not complete.
 func (d *draft) renewPeriodically(r *config.Route) {
-	every, last := d.config.Settings.RenewEvery, r.Last()
+	every, last := d.config.Settings.RenewalPeriod(), r.Last()
 	due, ahead := renewalDue(d.config, last.Start), config.Time(min(fixAhead, every/2))
 	start := max(due, d.now+ahead)
 	if !d.reached(r, due-ahead) {

@@ -5278,9 +5278,9 @@ func (z ServerID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "LookBack"
-	o = append(o, 0x88, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
+	o = append(o, 0x89, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
 	o = msgp.AppendDuration(o, z.LookBack)
 	// string "RenewEvery"
 	o = append(o, 0xaa, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x45, 0x76, 0x65, 0x72, 0x79)
@@ -5303,6 +5303,9 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UploadExpiry"
 	o = append(o, 0xac, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79)
 	o = msgp.AppendDuration(o, z.UploadExpiry)
+	// string "EraseWithin"
+	o = append(o, 0xab, 0x45, 0x72, 0x61, 0x73, 0x65, 0x57, 0x69, 0x74, 0x68, 0x69, 0x6e)
+	o = msgp.AppendDuration(o, z.EraseWithin)
 	return
 }
 
@@ -5376,6 +5379,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UploadExpiry")
 				return
 			}
+		case "EraseWithin":
+			z.EraseWithin, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EraseWithin")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5390,7 +5399,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize
 	return
 }
 

@@ -25,6 +25,10 @@ type Settings struct {
 	SplitBytes    int64         // the size at which a route splits
 	SplitOps      int64         // the requests a second, at one owner, at which a route splits
 	UploadExpiry  time.Duration // how long a multipart upload may be sent nothing before it is aborted
+
+	// EraseWithin is how soon what was deleted or replaced is in no file. Zero, as format 1 left it, means the default.
+	// It caps RenewEvery and Grace, so read those through RenewalPeriod and GracePeriod.
+	EraseWithin time.Duration
 }
 
 // DefaultSettings returns the settings of a new cluster.
@@ -32,6 +36,7 @@ func DefaultSettings() Settings {
 	return Settings{
 		LookBack: 2 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute,
 		ReplaceRoutes: 256, SplitBytes: 64 << 30, SplitOps: 5000, UploadExpiry: 7 * 24 * time.Hour,
+		EraseWithin: defaultEraseWithin,
 	}
 }
 
@@ -85,10 +90,17 @@ func (s *Settings) fields() []setting {
 		{"split-bytes", &s.SplitBytes, 0, sizes()},
 		{"split-ops", &s.SplitOps, 0, counts()},
 		{"upload-expiry", (*int64)(&s.UploadExpiry), 0, durations()},
+		{"erase-within", (*int64)(&s.EraseWithin), int64(time.Second), durations()},
 	}
 }
 
+// check accepts the settings that a config may hold.
 func (s Settings) check() error {
+	s.EraseWithin = s.EraseDeadline()
+	return s.checkRanges()
+}
+
+func (s Settings) checkRanges() error {
 	for _, f := range s.fields() {
 		if *f.value < f.least || *f.value > f.most {
 			return fmt.Errorf("%s must be between %s and %s, not %s", f.name, f.format(f.least), f.format(f.most), f.format(*f.value))
@@ -99,6 +111,7 @@ func (s Settings) check() error {
 
 // Named returns the settings as an operator would write them.
 func (s Settings) Named() map[string]string {
+	s.EraseWithin = s.EraseDeadline()
 	named := map[string]string{}
 	for _, f := range s.fields() {
 		named[f.name] = f.format(*f.value)
@@ -132,7 +145,7 @@ func ParseOverrides(assignments []string) (Overrides, error) {
 		}
 		o[name] = value
 	}
-	if err := o.On(DefaultSettings()).check(); err != nil {
+	if err := o.On(DefaultSettings()).checkRanges(); err != nil {
 		return nil, fmt.Errorf("--set: %w", err)
 	}
 	return o, nil

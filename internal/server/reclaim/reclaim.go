@@ -92,7 +92,7 @@ func (p *pass) read(k record.Key, r *config.Route) (confirmed record.Record, err
 // sleepGrace waits for the grace period, or for least if that is longer. It reports whether the server is still running.
 func (o Options) sleepGrace(least time.Duration) bool {
 	for began := o.Runtime.Elapsed(); o.Tasks.Sleep(tick); {
-		if o.Runtime.Elapsed()-began >= max(least, o.Feed.Current().Settings.Grace) {
+		if o.Runtime.Elapsed()-began >= max(least, o.Feed.Current().Settings.GracePeriod()) {
 			return true
 		}
 	}
