@@ -110,7 +110,8 @@ func (k *call) hearOut() {
 	for k.pending > 0 {
 		select {
 		case a := <-k.results:
-			if k.collect(a); a.succeeded() {
+			k.collect(a)
+			if a.succeeded() {
 				k.winner = a
 				return
 			}
@@ -244,7 +245,8 @@ func (k *call) dismissLosers() {
 	}
 	for _, a := range k.attempts {
 		if a != k.winner {
-			if a.end(); a.collected {
+			a.end()
+			if a.collected {
 				discard(a)
 			}
 		}

@@ -6,7 +6,8 @@ func TestHedgesAreABoundedShare(t *testing.T) {
 	var h hedging
 	hedges := 0
 	for range 10000 {
-		if h.earn(); h.afford() {
+		h.earn()
+		if h.afford() {
 			hedges++
 		}
 	}

@@ -47,7 +47,8 @@ func (d *download) Read(p []byte) (int, error) {
 		d.watch(true)
 		n, err := d.source.Load().Read(p)
 		d.watch(false)
-		if d.next += int64(n); err == nil || d.next == d.end {
+		d.next += int64(n)
+		if err == nil || d.next == d.end {
 			return n, err
 		}
 		if resumeErr := d.resume(); resumeErr != nil {
@@ -63,7 +64,8 @@ func (d *download) Read(p []byte) (int, error) {
 func (d *download) watch(reading bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch d.reading = reading; {
+	d.reading = reading
+	switch {
 	case !reading:
 		d.watchdog.Stop()
 	case d.watchdog == nil:
@@ -92,7 +94,8 @@ func (d *download) resume() error {
 	d.mu.Lock()
 	closed := d.closed
 	d.mu.Unlock()
-	if d.resumes++; closed || d.resumes > maxResumes {
+	d.resumes++
+	if closed || d.resumes > maxResumes {
 		return errors.New("it is closed, or has broken off too often")
 	}
 	c, r := d.origin.client, d.origin.request

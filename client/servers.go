@@ -99,7 +99,8 @@ func leastBusy(group []*server, eligible func(*server) bool) (best *server) {
 	start, compared := int(rand.Int32()>>1), 0
 	for i := 0; i < len(group) && compared < 3; i++ {
 		if s := group[(start+i)%len(group)]; eligible(s) {
-			if compared++; best == nil || s.inFlight.Load() < best.inFlight.Load() {
+			compared++
+			if best == nil || s.inFlight.Load() < best.inFlight.Load() {
 				best = s
 			}
 		}
@@ -163,7 +164,8 @@ func (s *server) probe() {
 		if s.pool.background.Err() != nil {
 			return // closing the client says nothing about the server
 		}
-		if s.silent.Store(!ready); !ready {
+		s.silent.Store(!ready)
+		if !ready {
 			s.penalize()
 			return
 		}

@@ -12,8 +12,10 @@ func TestAThrottleSendsLittleMoreThanIsAcceptedAndThenEnds(t *testing.T) {
 	// second offers 10,000 calls to a server that accepts so many.
 	second := func(capacity float64) (sent, accepted int) {
 		for credit, end := 0.0, now+int64(time.Second); now < end; now += int64(100 * time.Microsecond) {
-			if credit = min(credit+capacity/10_000, 20); !th.refuses(now, rng.Float64()) {
-				if th.observe(now, credit < 1); credit >= 1 {
+			credit = min(credit+capacity/10_000, 20)
+			if !th.refuses(now, rng.Float64()) {
+				th.observe(now, credit < 1)
+				if credit >= 1 {
 					credit--
 					accepted++
 				}

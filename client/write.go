@@ -85,7 +85,8 @@ func (k *call) write() (*http.Response, error) {
 		if k, err = k.client.newCall(again); err != nil {
 			return nil, err
 		}
-		if k.signed = signed; hasBody(again) {
+		k.signed = signed
+		if hasBody(again) {
 			if k.request.Body, err = again.GetBody(); err != nil {
 				return nil, err
 			}
@@ -128,7 +129,8 @@ func (k *call) reserve(state *writeState) (*http.Response, error) {
 		return response, err
 	}
 	_ = response.Body.Close()
-	if state.token = response.Header.Get(extension.ReservationHeader); state.token == "" {
+	state.token = response.Header.Get(extension.ReservationHeader)
+	if state.token == "" {
 		return nil, errors.New("baton: the server gave no reservation; is it a Baton server?")
 	}
 	k.first = reserving.winner.server // it has just shown that it is alive

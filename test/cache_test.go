@@ -34,7 +34,8 @@ func TestCachedFilesAreNeverStale(t *testing.T) {
 				must(t, err)
 				got, err := io.ReadAll(out.Body)
 				must(t, err)
-				if must(t, out.Body.Close()); !bytes.Equal(got, want[r[0]:r[1]+1]) {
+				must(t, out.Body.Close())
+				if !bytes.Equal(got, want[r[0]:r[1]+1]) {
 					t.Fatalf("round %d: bytes %v of %d are wrong", round, r, size)
 				}
 			}

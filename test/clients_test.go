@@ -197,7 +197,8 @@ func testClients(t *testing.T, secure bool) {
 			if err == nil {
 				err = sameTree(w.restored, files)
 			}
-			if c.logf("%s has finished", bucket); err != nil {
+			c.logf("%s has finished", bucket)
+			if err != nil {
 				t.Errorf("%s: %v", bucket, err)
 			}
 		})

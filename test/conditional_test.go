@@ -36,7 +36,8 @@ func TestConditionalWritesHaveOneWinnerAtABoundary(t *testing.T) {
 					}
 				}
 				count, _, err := users[0].readCounter(bucket, "counter")
-				if must(t, err); count < added || count > added+unsure || count <= n {
+				must(t, err)
+				if count < added || count > added+unsure || count <= n {
 					t.Errorf("round %d: the counter is %d after %d increments, and %d of unknown outcome", n, count, added, unsure)
 				}
 			})

@@ -55,7 +55,8 @@ func (tr *trail) verify() {
 			c.eventually(func() error { return u.expect(bucket, "file", []byte(bucket)) })
 		}
 		log, err := os.ReadFile(c.Process(server).Log)
-		if must(c.t, err); strings.Contains(string(log), "does not extend") {
+		must(c.t, err)
+		if strings.Contains(string(log), "does not extend") {
 			c.t.Errorf("%s was offered a forked config", server)
 		}
 	}
@@ -80,7 +81,8 @@ func TestControlMajorityWithoutTheCommits(t *testing.T) {
 			c.kill("c3")
 			tr.extend(10)
 			c.kill("c1", "c2")
-			if c.wipe("c2"); disk == oldDisk {
+			c.wipe("c2")
+			if disk == oldDisk {
 				c.rollBack("c2", backup)
 			}
 			c.restart("c2", "c3")

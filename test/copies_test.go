@@ -30,7 +30,8 @@ func TestOneCopyIsNeverEnough(t *testing.T) {
 	for key, body := range files {
 		must(t, u.put(bucket, key, body))
 		at, err := c.operator.Locate(bucket, key)
-		if must(t, err); len(at.Record) != 2 || len(at.Bytes) != 2 {
+		must(t, err)
+		if len(at.Record) != 2 || len(at.Bytes) != 2 {
 			t.Fatalf("want two copies: %+v", at)
 		}
 	}
@@ -87,7 +88,8 @@ func TestALostDiskDoesNotOutvoteTheLastCopy(t *testing.T) {
 			for key, body := range files {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				err := user{sdk: c.user("s3").sdk, ctx: ctx}.expect(bucket, key, body)
-				if cancel(); !errors.Is(err, context.DeadlineExceeded) && errorCode(err) != "ServiceUnavailable" {
+				cancel()
+				if !errors.Is(err, context.DeadlineExceeded) && errorCode(err) != "ServiceUnavailable" {
 					t.Errorf("%s: want no answer, got %v", key, err)
 				}
 			}
@@ -115,7 +117,8 @@ func TestTransfersOutlastHandoversAndFloors(t *testing.T) {
 		go func() {
 			response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 			if err == nil {
-				if err = errors.Join(read(response.Body), response.Body.Close()); response.StatusCode != http.StatusOK {
+				err = errors.Join(read(response.Body), response.Body.Close())
+				if response.StatusCode != http.StatusOK {
 					err = errors.New(response.Status)
 				}
 			}

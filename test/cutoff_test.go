@@ -36,7 +36,8 @@ func TestAQuietServerStaysReadyWhileOthersAreDown(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		response, err := http.Get(c.Process("s3").Endpoint + "/-/ready")
 		must(t, err)
-		if must(t, response.Body.Close()); response.StatusCode != http.StatusOK {
+		must(t, response.Body.Close())
+		if response.StatusCode != http.StatusOK {
 			unready++
 		}
 	}

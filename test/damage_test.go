@@ -96,7 +96,8 @@ func TestSurplusConnectionsEndNothingAndLockNobodyOut(t *testing.T) {
 	began := time.Now()
 	must(t, c.user("s1").put(bucket, "first", nil))
 	waited := time.Since(began)
-	if c.logf("a new client waited %v", waited); waited >= 20*time.Second {
+	c.logf("a new client waited %v", waited)
+	if waited >= 20*time.Second {
 		t.Error("a new client had to wait for the others to time out")
 	}
 	for i := range 20 { // enough to begin new segments

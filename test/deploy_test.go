@@ -114,7 +114,8 @@ func TestAddServerToARunningCluster(t *testing.T) {
 	must(t, err)
 	must(t, c.user(name).put("bucket", "file", nil))
 	file, err := local.Load(c.File)
-	if must(t, err); file.Process(name).PID != c.PID(name) {
+	must(t, err)
+	if file.Process(name).PID != c.PID(name) {
 		t.Errorf("cluster.json has %+v", file.Process(name))
 	}
 }

@@ -111,7 +111,8 @@ func (c *cluster) keepUploading(bucket string, servers []string) (verify func())
 	return func() {
 		cancel()
 		uploading.Wait()
-		if must(c.t, failure); len(files) == 0 {
+		must(c.t, failure)
+		if len(files) == 0 {
 			c.t.Error("no upload was completed")
 		}
 		for key, want := range files {

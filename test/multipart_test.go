@@ -143,7 +143,8 @@ func testPartChecksums(t *testing.T, u user, bucket string) {
 		out, err := u.sdk.GetObject(u.ctx, &c.in)
 		must(t, err)
 		got, err := io.ReadAll(out.Body)
-		if must(t, errors.Join(err, out.Body.Close())); !bytes.Equal(got, c.want) {
+		must(t, errors.Join(err, out.Body.Close()))
+		if !bytes.Equal(got, c.want) {
 			t.Errorf("%s brought the wrong bytes", *out.ContentRange)
 		}
 	}
@@ -229,7 +230,8 @@ func testUploadListings(t *testing.T, u user, bucket string) {
 		t.Errorf("the parts have the sizes %v", sizes)
 	}
 	files, err := u.sdk.ListObjectVersions(u.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket})
-	if must(t, err); len(files.Versions) > 0 {
+	must(t, err)
+	if len(files.Versions) > 0 {
 		t.Errorf("%q is listed as a file", *files.Versions[0].Key)
 	}
 	must(t, errors.Join(u.deleteBucket(bucket), u.createBucket(bucket)))
@@ -278,7 +280,8 @@ func testAnyKey(t *testing.T, u user, bucket string) {
 		}
 		more, in.VersionIdMarker = *page.IsTruncated, page.NextVersionIdMarker
 	}
-	if slices.Sort(want); !slices.Equal(got, want) {
+	slices.Sort(want)
+	if !slices.Equal(got, want) {
 		t.Errorf("listed %.20q, want %.20q", got, want)
 	}
 }

@@ -27,7 +27,8 @@ func (c *cluster) typed(line string) (string, error) {
 func (c *cluster) prints(line, want string) {
 	c.t.Helper()
 	out, err := c.typed(line)
-	if must(c.t, err); !strings.Contains(out, want) {
+	must(c.t, err)
+	if !strings.Contains(out, want) {
 		c.t.Fatalf("baton %s: want %q in:\n%s", line, want, out)
 	}
 }
@@ -53,7 +54,8 @@ func TestOperatorCommandsUnderLoad(t *testing.T) {
 	for _, line := range []string{"move --routes 2", "split " + l.hot, "drain s1 --wait=false"} {
 		c.prints("cancel "+scripted[admin.Moved](c, line+" --in 1h").Plan, "is cancelled")
 	}
-	if c.prints("split "+l.hot, "is complete"); routes() != 2 {
+	c.prints("split "+l.hot, "is complete")
+	if routes() != 2 {
 		t.Fatalf("a split left %d routes", routes())
 	}
 

@@ -139,7 +139,8 @@ func TestAFixedWindowOpensWithTheWholeControlPlaneDown(t *testing.T) {
 
 	time.Sleep(time.Until(boundary.Add(storm.Skew + time.Second)))
 	version, err := c.user("s1").versionOfPut(l.hot, "probe")
-	if must(t, err); !strings.HasPrefix(version, fmt.Sprintf("%08x.", next.Number)) {
+	must(t, err)
+	if !strings.HasPrefix(version, fmt.Sprintf("%08x.", next.Number)) {
 		t.Errorf("a write after the boundary has version %s, which is not in window %d", version, next.Number)
 	}
 	time.Sleep(outage)

@@ -128,7 +128,8 @@ func (c *cluster) useFromBrowser(endpoint string) {
 	roundTrip := func(key string, size int) {
 		t.Helper()
 		stored, read := page.follow(put(key), size), page.follow(get(key), 0)
-		if want("a download of "+key, read, http.StatusOK, string(pattern(size))); stored.ETag != fmt.Sprintf(`"%x"`, md5.Sum(pattern(size))) {
+		want("a download of "+key, read, http.StatusOK, string(pattern(size)))
+		if stored.ETag != fmt.Sprintf(`"%x"`, md5.Sum(pattern(size))) {
 			t.Errorf("an upload of %s: %+v", key, stored)
 		}
 		must(t, root.expect("ink", key, pattern(size)))

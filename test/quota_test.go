@@ -99,7 +99,8 @@ func TestQuota(t *testing.T) {
 	for _, finish := range together {
 		group.Go(func() { finish() })
 	}
-	if group.Wait(); !strings.Contains(last(), over) {
+	group.Wait()
+	if !strings.Contains(last(), over) {
 		t.Error("a slow upload was stored although the room had gone")
 	}
 	c.awaitUsage("ink", 4, 10+4<<20)

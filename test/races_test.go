@@ -51,7 +51,8 @@ func TestAnAbandonedRequestDoesNotLandOnTop(t *testing.T) {
 		must(t, c.Resume(sleeper))
 		response, err := http.ReadResponse(bufio.NewReader(awaited), nil)
 		must(t, err)
-		if must(t, errors.Join(response.Body.Close(), awaited.Close())); response.StatusCode != http.StatusOK {
+		must(t, errors.Join(response.Body.Close(), awaited.Close()))
+		if response.StatusCode != http.StatusOK {
 			t.Fatal(response.Status)
 		}
 		time.Sleep(2 * time.Second)

@@ -55,7 +55,8 @@ func (r *rollout) awaitSaying(run *redeployRun, words string) {
 
 func (r *rollout) expectFailure(run *redeployRun, words string) {
 	r.t.Helper()
-	if r.awaitSaying(run, words); run.Wait() == nil {
+	r.awaitSaying(run, words)
+	if run.Wait() == nil {
 		r.t.Fatalf("redeploy said %q and succeeded", words)
 	}
 }

@@ -134,13 +134,15 @@ func (c *cluster) expectThreeCopies(buckets []string) {
 			for _, file := range page.Contents {
 				files++
 				at, err := c.operator.Locate(bucket, *file.Key)
-				if must(c.t, err); len(at.Record) < 3 || len(at.Bytes) < 3 {
+				must(c.t, err)
+				if len(at.Record) < 3 || len(at.Bytes) < 3 {
 					c.t.Fatalf("fewer than three copies: %+v", at)
 				}
 			}
 		}
 	}
-	if c.logf("%d files have three copies", files); files < len(buckets) {
+	c.logf("%d files have three copies", files)
+	if files < len(buckets) {
 		c.t.Error("too few files were listed")
 	}
 }

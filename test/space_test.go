@@ -89,7 +89,8 @@ func (c *cluster) diskUse(name string) (bytes int64) {
 		if err == nil {
 			err = syscall.Stat(path, &stat)
 		}
-		if bytes += stat.Blocks * 512; errors.Is(err, fs.ErrNotExist) {
+		bytes += stat.Blocks * 512
+		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		return err

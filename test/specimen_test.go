@@ -85,7 +85,8 @@ func (u user) describe(t *testing.T, bucket, key string, want []byte) storedFile
 	must(t, err)
 	defer out.Body.Close()
 	body, err := io.ReadAll(out.Body)
-	if must(t, err); want != nil && !slices.Equal(body, want) {
+	must(t, err)
+	if want != nil && !slices.Equal(body, want) {
 		t.Fatalf("%s/%s does not hold what was put", bucket, key)
 	}
 	headers := http.Header{}
@@ -242,7 +243,8 @@ func (c *cluster) expectFiles(h half) {
 		c.awaitUsage(bucket, usage.Files, usage.Bytes)
 	}
 	uploads, err := u.sdk.ListMultipartUploads(u.ctx, &s3.ListMultipartUploadsInput{Bucket: &h.Bucket})
-	if must(t, err); len(uploads.Uploads) != 1 || *uploads.Uploads[0].UploadId != h.Open.ID {
+	must(t, err)
+	if len(uploads.Uploads) != 1 || *uploads.Uploads[0].UploadId != h.Open.ID {
 		t.Errorf("the open uploads are %+v, not just %s", uploads.Uploads, h.Open.ID)
 	}
 }

@@ -88,7 +88,8 @@ func TestNoRequestFailsWhileAServerStops(t *testing.T) {
 	go func() {
 		response, err := http.DefaultClient.Do(upload)
 		if err == nil {
-			if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
+			_ = response.Body.Close()
+			if response.StatusCode != http.StatusOK {
 				err = fmt.Errorf("the slow upload: %s", response.Status)
 			}
 		}

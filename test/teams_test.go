@@ -147,7 +147,8 @@ func TestKeyCommands(t *testing.T) {
 		t.Errorf("a URL that a revoked key signed: %d %s", status, body)
 	}
 	for key, answer := range map[string]string{"small": finishSmall(), "large": finishLarge()} {
-		if must(t, root.expect("ink", key, nil)); !strings.Contains(answer, "InvalidAccessKeyId") {
+		must(t, root.expect("ink", key, nil))
+		if !strings.Contains(answer, "InvalidAccessKeyId") {
 			t.Errorf("an upload that began before the revocation: %s", answer)
 		}
 	}

@@ -45,7 +45,8 @@ func TestUpOutlivesAChildAndReopensItsCluster(t *testing.T) {
 	dir := t.TempDir()
 	c, stop := up(t, dir, "--servers", "3", "--port", strconv.Itoa(port), "--set", "grace=7s")
 	info, err := os.Stat(c.File)
-	if must(t, err); info.Mode().Perm() != 0o600 {
+	must(t, err)
+	if info.Mode().Perm() != 0o600 {
 		t.Errorf("cluster.json has mode %v", info.Mode())
 	}
 	if out, err := exec.Command(binary, "up", "--dir", dir).CombinedOutput(); err == nil || !strings.Contains(string(out), "in use by a running process") {

@@ -49,7 +49,8 @@ func overloadCommand(r *runner) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			steps := []func(*trial, *cluster) error{(*trial).findPeak}
 			for _, name := range o.scenarios {
-				if steps = append(steps, scenarios[name]); scenarios[name] == nil {
+				steps = append(steps, scenarios[name])
+				if scenarios[name] == nil {
 					return fmt.Errorf("--scenarios takes twice, crowd, clients, flood and hot, not %q", name)
 				}
 			}

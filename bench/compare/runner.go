@@ -94,7 +94,8 @@ func runBench[T any](ctx context.Context, r *runner, c *cluster, label string, a
 			began()
 		}
 	}
-	if err = cmd.Wait(); json.Unmarshal(stdout.Bytes(), &figures) != nil {
+	err = cmd.Wait()
+	if json.Unmarshal(stdout.Bytes(), &figures) != nil {
 		return figures, fmt.Errorf("%s, %s: %w: %s", c.name, label, err, last)
 	}
 	if err := os.MkdirAll(r.out, 0o755); err != nil {

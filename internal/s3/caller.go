@@ -48,7 +48,8 @@ func (q *request) authenticate() (err error) {
 	if err != nil {
 		return err
 	}
-	if q.access = cfg.Key(id); q.access == nil {
+	q.access = cfg.Key(id)
+	if q.access == nil {
 		return sigv4.UnknownKey()
 	}
 	if c.access == nil {

@@ -19,7 +19,8 @@ func modified(r *record.Record) time.Time {
 // etagListed reports whether a list of entity tags, or "*", covers etag. As in S3, the quotes are optional.
 func etagListed(list, etag string, allowWeak bool) bool {
 	for tag := range strings.SplitSeq(list, ",") {
-		if tag = strings.TrimSpace(tag); allowWeak {
+		tag = strings.TrimSpace(tag)
+		if allowWeak {
 			tag = strings.TrimPrefix(tag, "W/")
 		}
 		if tag == "*" || strings.Trim(tag, `"`) == etag {

@@ -45,7 +45,8 @@ func (q *request) Write(p []byte) (int, error) {
 		q.allowWrite()
 		n, err := q.w.Write(step)
 		q.trace.Sent += int64(n)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

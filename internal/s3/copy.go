@@ -37,7 +37,8 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 	b.intake = q.newIntake(b)
 	var refusal error
 	file, err := q.Backend.Read(coord.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
-		if b.close(); conditions.failed(r) || conditions.unchanged(r) {
+		b.close()
+		if conditions.failed(r) || conditions.unchanged(r) {
 			refusal = coord.ErrPrecondition
 		} else if offset, b.size, refusal = copiedRange(span, r.Size); refusal == nil {
 			b.reading, refusal = q.downloads.quick.admit(q.r.Context(), q.source.bucket, b.size)
@@ -59,7 +60,8 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 	} else {
 		b.md5 = md5.New()
 	}
-	if b.left = b.size; file.Body != nil {
+	b.left = b.size
+	if file.Body != nil {
 		out, in := io.Pipe()
 		b.source, b.pipe = out, out
 		context.AfterFunc(q.r.Context(), func() { in.CloseWithError(errClientGone()) })
@@ -74,7 +76,8 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 }
 
 func copiedRange(span *byteRange, size int64) (offset, length int64, err error) {
-	if length = size; span != nil {
+	length = size
+	if span != nil {
 		if span.last >= size {
 			return 0, 0, badRequest("InvalidRange", fmt.Sprintf("The range ends past the source, which has %d bytes.", size))
 		}

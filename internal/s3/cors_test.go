@@ -35,7 +35,8 @@ func TestCORS(t *testing.T) {
 	_, err := f.sdk.PutBucketCors(ctx, &sdk.PutBucketCorsInput{Bucket: name, CORSConfiguration: &types.CORSConfiguration{CORSRules: rules}})
 	f.must(err)
 	got, err := f.sdk.GetBucketCors(ctx, &sdk.GetBucketCorsInput{Bucket: name})
-	if f.must(err); !reflect.DeepEqual(got.CORSRules, rules) {
+	f.must(err)
+	if !reflect.DeepEqual(got.CORSRules, rules) {
 		t.Errorf("the rules came back as %+v", got.CORSRules)
 	}
 	preflight := func(bucket, origin, method, headers string) reply {

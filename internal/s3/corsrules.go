@@ -74,7 +74,8 @@ func (r *corsRule) tidy() (problem string) {
 	}
 	for _, values := range [][]string{r.AllowedOrigin, r.AllowedMethod, r.AllowedHeader, r.ExposeHeader} {
 		for i, v := range values {
-			if values[i] = strings.TrimSpace(v); strings.Count(v, "*") > 1 {
+			values[i] = strings.TrimSpace(v)
+			if strings.Count(v, "*") > 1 {
 				return fmt.Sprintf("%q has more than one *", v)
 			}
 		}

@@ -112,7 +112,8 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 func (d *download) pick(r *record.Record) (offset, length int64) {
 	_, offset, length = d.plan(r)
 	d.memory.release()
-	if d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.ChunkSize)); d.refusal != nil {
+	d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.ChunkSize))
+	if d.refusal != nil {
 		return 0, 0
 	}
 	d.unpaid = max(length-record.ChunkSize, 0)

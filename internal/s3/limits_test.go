@@ -37,7 +37,8 @@ func TestABodyIsRefusedByItsHeaders(t *testing.T) {
 		s := f.open(f.signed(http.MethodGet, "/", ""), 0)
 		s.reply()
 		_, err := io.WriteString(s, c.method+" "+c.target+" HTTP/1.1\r\nHost: "+r.Host+"\r\nContent-Length: "+strconv.FormatInt(c.size, 10)+"\r\n"+head.String()+"\r\n")
-		if f.must(err); s.reply().code != c.code {
+		f.must(err)
+		if s.reply().code != c.code {
 			t.Errorf("%s %s was not refused with %s", c.method, c.target, c.code)
 		}
 	}
@@ -46,7 +47,8 @@ func TestABodyIsRefusedByItsHeaders(t *testing.T) {
 func TestLargeHeadersAndXMLEntitiesAreRefused(t *testing.T) {
 	f := start(t)
 	response, err := f.server.Client().Do(f.signed(http.MethodGet, "/files/k", "", "Cookie: "+strings.Repeat("x", maxHeaderBytes+8<<10)))
-	if f.must(err); response.Body.Close() != nil || response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+	f.must(err)
+	if response.Body.Close() != nil || response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("large headers: %s", response.Status)
 	}
 	f.put("k", "kept")

@@ -24,7 +24,8 @@ func (q *request) failAndLinger(err error) {
 	control := http.NewResponseController(q.w)
 	_ = control.EnableFullDuplex() // HTTP/1 always can
 	q.set("Connection", "close")
-	if q.fail(err); control.Flush() == nil {
+	q.fail(err)
+	if control.Flush() == nil {
 		_ = q.conn.SetReadDeadline(time.Now().Add(min(lingerFor, q.limits.idle)))
 		_, _ = io.Copy(io.Discard, q.r.Body)
 	}

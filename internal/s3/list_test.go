@@ -93,7 +93,8 @@ func TestListingsMatchAModel(t *testing.T) {
 	var keys []string
 	for range 400 {
 		key := word(4) + "a"
-		if keys = slices.DeleteFunc(keys, func(k string) bool { return k == key }); random.IntN(3) == 0 {
+		keys = slices.DeleteFunc(keys, func(k string) bool { return k == key })
+		if random.IntN(3) == 0 {
 			f.do(http.MethodDelete, "/files/"+sigv4.EscapePath(key), "")
 		} else {
 			f.put(key, "")

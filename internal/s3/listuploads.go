@@ -27,7 +27,8 @@ type partsPage struct {
 
 // add reports whether the page had room.
 func (p *partsPage) add(part listedPart) bool {
-	if p.IsTruncated = len(p.Parts) == p.MaxParts; !p.IsTruncated {
+	p.IsTruncated = len(p.Parts) == p.MaxParts
+	if !p.IsTruncated {
 		p.Parts, p.NextPartNumberMarker = append(p.Parts, part), part.PartNumber
 	}
 	return !p.IsTruncated
@@ -97,7 +98,8 @@ type uploadList struct {
 // uploadAfter returns the least upload above one. The last byte of an id is random, so it may have to carry.
 func uploadAfter(u record.Upload) record.Upload {
 	for i := len(u.ID) - 1; i >= 0; i-- {
-		if u.ID[i]++; u.ID[i] != 0 {
+		u.ID[i]++
+		if u.ID[i] != 0 {
 			return u
 		}
 	}
@@ -132,7 +134,8 @@ func (q *request) listUploads() error {
 			if u.File < from.File {
 				continue // under a common prefix that is listed already
 			}
-			if l.IsTruncated = len(l.Uploads)+len(l.CommonPrefixes) == w.limit; l.IsTruncated {
+			l.IsTruncated = len(l.Uploads)+len(l.CommonPrefixes) == w.limit
+			if l.IsTruncated {
 				break
 			}
 			if p := w.commonPrefix(u.File); p != "" {

@@ -92,7 +92,8 @@ func (q *request) responding(status int) {
 
 func (q *request) end() {
 	t := &q.trace
-	if t.Kind = q.kind(); t.Status == 0 {
+	t.Kind = q.kind()
+	if t.Status == 0 {
 		t.Status, t.Wait = http.StatusInternalServerError, time.Since(t.began) // it has panicked
 	}
 	if q.Observe != nil {

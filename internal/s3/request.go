@@ -77,7 +77,8 @@ func (q *request) serve() (err error) {
 	if err := q.parsePath(); err != nil {
 		return err
 	}
-	if q.goBy(q.root.backend.Config()); q.r.Method == http.MethodOptions {
+	q.goBy(q.root.backend.Config())
+	if q.r.Method == http.MethodOptions {
 		return q.preflight()
 	}
 	q.setCORSHeaders()

@@ -41,7 +41,8 @@ func (w *walk) collect(files []coord.Listed) {
 	w.truncated = len(files) > w.limit
 	for i := range min(len(files), w.limit) {
 		f := &files[i]
-		if w.last = w.commonPrefix(f.Name); w.last != "" {
+		w.last = w.commonPrefix(f.Name)
+		if w.last != "" {
 			w.prefixes = append(w.prefixes, w.last)
 		} else {
 			w.last, w.files = f.Name, append(w.files, f)

@@ -217,7 +217,8 @@ func (c *cluster) holds(key, want string) {
 func (c *cluster) plainPut(size int, body io.Reader, open func() io.Reader) (status int, err error) {
 	r, err := http.NewRequestWithContext(c.Context(), http.MethodPut, "http://any.test/"+bucket+"/k", io.NopCloser(body))
 	c.must(err)
-	if r.ContentLength = int64(size); open != nil {
+	r.ContentLength = int64(size)
+	if open != nil {
 		r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(open()), nil }
 	}
 	response, err := c.client.RoundTrip(r)

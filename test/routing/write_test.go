@@ -144,7 +144,8 @@ func TestAnExpiredReservation(t *testing.T) {
 		})
 		content, opened := strings.Repeat("x", 30), 0
 		open := func() io.Reader {
-			if opened++; opened > 2 {
+			opened++
+			if opened > 2 {
 				return strings.NewReader(content)
 			}
 			return newTrickle(content)

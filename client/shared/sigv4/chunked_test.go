@@ -40,7 +40,8 @@ func encodeChunks(t testing.TB, form string) (string, Payload) {
 			must(t, err)
 			fmt.Fprintf(&b, ";chunk-signature=%x", previous)
 		}
-		if b.WriteString("\r\n"); chunk != nil {
+		b.WriteString("\r\n")
+		if chunk != nil {
 			fmt.Fprintf(&b, "%s\r\n", chunk)
 		}
 	}

@@ -88,7 +88,8 @@ func appendLegacyQuery(b []byte, params Query) []byte {
 	slices.SortFunc(params, func(a, b Param) int { return strings.Compare(a.Name, b.Name) })
 	separator := "?"
 	for _, p := range params {
-		if b, separator = concat.Append(b, separator, p.Name), "&"; p.Value != "" {
+		b, separator = concat.Append(b, separator, p.Name), "&"
+		if p.Value != "" {
 			b = concat.Append(b, "=", p.Value)
 		}
 	}

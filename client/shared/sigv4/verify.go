@@ -174,7 +174,8 @@ func parsePresigned(h http.Header, query Query) (claim, error) {
 		return c, c.malformed(algorithmParam + " must be " + algorithm + ".")
 	}
 	seconds, err := strconv.ParseInt(query.Get(expiresParam), 10, 32)
-	if c.expiry = time.Duration(seconds) * time.Second; err != nil || c.expiry > maxExpiry {
+	c.expiry = time.Duration(seconds) * time.Second
+	if err != nil || c.expiry > maxExpiry {
 		return c, c.malformed(expiresParam + " must be a number of seconds, at most a week.")
 	}
 	return c, nil

@@ -177,7 +177,8 @@ type request struct {
 func (a *attempt) send(r request) (answer, error) {
 	c := a.caller
 	c.url = *a.endpoint.url
-	if c.url.Path, c.url.RawQuery = "/"+r.bucket, r.query.Encode(); r.name != "" {
+	c.url.Path, c.url.RawQuery = "/"+r.bucket, r.query.Encode()
+	if r.name != "" {
 		c.url.Path += "/" + r.name
 	}
 	if r.header == nil {
@@ -205,7 +206,8 @@ func (a *attempt) do(r *http.Request, body func() io.ReadCloser) (answer, error)
 		}
 		return a.endpoint.roundTrip(a.caller, r, a.deadline)
 	}
-	if r = r.Clone(a.ctx); body != nil {
+	r = r.Clone(a.ctx)
+	if body != nil {
 		r.GetBody = func() (io.ReadCloser, error) { return body(), nil }
 	}
 	r.Header.Del("Authorization")                    // that of an earlier plain attempt

@@ -184,7 +184,8 @@ func TestBodies(t *testing.T) {
 	var packed bytes.Buffer
 	packer, _ := flate.NewWriter(&packed, flate.DefaultCompression)
 	_, _ = packer.Write(content[:1<<20])
-	if _ = packer.Close(); packed.Len() < 1<<20 {
+	_ = packer.Close()
+	if packed.Len() < 1<<20 {
 		t.Fatalf("1 MiB compressed to %d bytes", packed.Len())
 	}
 }

@@ -103,7 +103,8 @@ func (b *bodies) identify(r io.Reader, size int64) (history.Value, error) {
 	}
 	value := history.Value(binary.BigEndian.Uint64(header[:]))
 	want := b.open(value)
-	if want.next(headerSize); want.size != size || value == history.Absent {
+	want.next(headerSize)
+	if want.size != size || value == history.Absent {
 		return history.Garbled, nil
 	}
 	if same, err := b.matches(r, want); err != nil {

@@ -156,7 +156,8 @@ func (s *fakeStore) list(w http.ResponseWriter, r *http.Request) {
 		if !inBucket || f.body == nil || !strings.HasPrefix(name, query.Get("prefix")) || name <= query.Get("start-after") || s.strikes(listsTooLittle) {
 			continue
 		}
-		if page.IsTruncated = len(page.Contents) == limit; page.IsTruncated {
+		page.IsTruncated = len(page.Contents) == limit
+		if page.IsTruncated {
 			break
 		}
 		page.Contents = append(page.Contents, entry{name, f.etag, len(f.body)})

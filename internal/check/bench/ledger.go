@@ -38,7 +38,8 @@ type shard struct {
 // lock returns a value's shard, locked.
 func (l *ledger) lock(v history.Value) *shard {
 	s := &l.shards[int(v>>callShift)%len(l.shards)]
-	if s.mu.Lock(); s.sent == nil {
+	s.mu.Lock()
+	if s.sent == nil {
 		s.sent = map[history.Value]sentValue{}
 	}
 	return s

@@ -15,7 +15,8 @@ func TestMergedFiguresAreThoseOfOneLoad(t *testing.T) {
 		r := &Result{Began: start.Add(began)}
 		for due := time.Duration(0); due < 5*time.Second; due += time.Millisecond {
 			s := sample{due: due, wait: time.Duration(rng.Int64N(2e9)), class: class(rng.IntN(3)), failed: rng.IntN(50) == 0}
-			if r.samples = append(r.samples, s); began+due >= 0 && began+due < 3*time.Second {
+			r.samples = append(r.samples, s)
+			if began+due >= 0 && began+due < 3*time.Second {
 				shared = append(shared, s)
 			}
 		}

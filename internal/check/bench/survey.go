@@ -106,7 +106,8 @@ func (v *surveyor) repeat(step, unit string, most int, limit time.Duration, do f
 		}
 		return nil
 	})
-	if done = min(int(next.Load()), most); err == nil {
+	done = min(int(next.Load()), most)
+	if err == nil {
 		v.report(Timing{step, float64(done) / time.Since(began).Seconds(), unit + " a second"})
 	}
 	return done, err

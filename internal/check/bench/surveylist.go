@@ -28,7 +28,8 @@ var errEnough = errors.New("no more pages are wanted")
 func (v *surveyor) pages(c *caller, bucket string, query url.Values, check func(*page) error) (took time.Duration, err error) {
 	for token := ""; ; {
 		r := request{method: http.MethodGet, bucket: bucket, query: url.Values{}}
-		if maps.Copy(r.query, query); bucket != "" {
+		maps.Copy(r.query, query)
+		if bucket != "" {
 			r.query.Set("list-type", "2")
 		}
 		if token != "" {
@@ -47,7 +48,8 @@ func (v *surveyor) pages(c *caller, bucket string, query url.Values, check func(
 		if err := check(&p); err != nil {
 			return took, err
 		}
-		if token = p.NextContinuationToken; bucket == "" {
+		token = p.NextContinuationToken
+		if bucket == "" {
 			token = p.ContinuationToken
 		}
 		if token == "" {

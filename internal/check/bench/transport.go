@@ -100,7 +100,8 @@ func (e *endpoint) roundTrip(user *caller, r *http.Request, deadline time.Time) 
 		return answer{}, err
 	}
 	c.user = user
-	if user.using.Store(c); user.ctx.Err() != nil {
+	user.using.Store(c)
+	if user.ctx.Err() != nil {
 		user.hangUp()
 	}
 	_ = c.SetDeadline(deadline) // on a closed connection, the write fails too
@@ -162,7 +163,8 @@ func (c *conn) readHead(method string) (a answer, err error) {
 			break
 		}
 		is := func(want string) bool { return len(name) == len(want) && bytes.EqualFold(name, []byte(want)) }
-		switch value = bytes.TrimSpace(value); {
+		value = bytes.TrimSpace(value)
+		switch {
 		case is("ETag"):
 			a.etag = string(value)
 		case is(versionHeader):

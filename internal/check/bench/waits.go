@@ -60,7 +60,8 @@ func summarize(samples []sample, include func(*sample) bool) Waits {
 			}
 		}
 	}
-	if w.Count = len(waits); w.Count == 0 {
+	w.Count = len(waits)
+	if w.Count == 0 {
 		return w
 	}
 	slices.Sort(waits)

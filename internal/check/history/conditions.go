@@ -118,7 +118,8 @@ func withoutImpliedReads(byStart []*step) (kept []*step) {
 }
 
 func (s *search) begin(st *step) bool {
-	if st.slot = slices.Index(s.open, nil); st.slot < 0 {
+	st.slot = slices.Index(s.open, nil)
+	if st.slot < 0 {
 		st.slot, s.open = len(s.open), append(s.open, nil)
 	}
 	s.open[st.slot] = st
@@ -135,7 +136,8 @@ func (s *search) finish(st *step) bool {
 		if seen[w] {
 			continue
 		}
-		if seen[w] = true; len(seen) > maxWorlds {
+		seen[w] = true
+		if len(seen) > maxWorlds {
 			return false
 		}
 		if w.done.has(st.slot) {

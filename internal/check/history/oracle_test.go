@@ -30,7 +30,8 @@ func (s shape) history(rng *rand.Rand) []Op {
 				o.Kind, o.Value = Delete, Absent
 			}
 			if rng.Float64() < s.conditional {
-				if o.Condition, o.Match = IfMatch, []Value{state, previous}[rng.IntN(2)]; o.Match == Absent {
+				o.Condition, o.Match = IfMatch, []Value{state, previous}[rng.IntN(2)]
+				if o.Match == Absent {
 					o.Condition = IfAbsent
 				}
 			}

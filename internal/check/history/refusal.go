@@ -51,10 +51,12 @@ func busyUntil(asked []*event) (until time.Duration, rest []*event) {
 	reach, lastAnswer := asked[0].start, -never
 	for ; len(asked) > 0 && asked[0].start <= reach; asked = asked[1:] {
 		e := asked[0]
-		if until = max(until, e.end); e.answered() {
+		until = max(until, e.end)
+		if e.answered() {
 			lastAnswer = max(lastAnswer, e.end)
 		}
-		if reach = until; lastAnswer < until {
+		reach = until
+		if lastAnswer < until {
 			reach += retryGap
 		}
 	}

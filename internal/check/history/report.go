@@ -67,7 +67,8 @@ func (r *Report) add(v *Violation) {
 	if v == nil {
 		return
 	}
-	if r.Broken++; len(r.Violations) < maxViolations {
+	r.Broken++
+	if len(r.Violations) < maxViolations {
 		r.Violations = append(r.Violations, *v)
 	}
 }

@@ -104,7 +104,8 @@ func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
 		default:
 			value.Version = w.Reserved.Version
 		}
-		if value.Origin = value.Version; value.Version.Above(present.Version) {
+		value.Origin = value.Version
+		if value.Version.Above(present.Version) {
 			records[w.Key] = value
 		}
 		return nil
@@ -145,7 +146,8 @@ func (b *Backend) Reserve(bucket, _ string) (r coord.Reservation, err error) {
 func (b *Backend) Read(r coord.Read) (*coord.File, error) {
 	file := new(coord.File)
 	err := b.in(r.Bucket, func(_ record.BucketID, records map[string]record.Record) error {
-		if file.Record = records[r.Key]; !file.Live {
+		file.Record = records[r.Key]
+		if !file.Live {
 			return coord.ErrNoSuchKey
 		}
 		return nil

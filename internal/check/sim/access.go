@@ -36,7 +36,8 @@ func (s *sim) createKey() {
 	order := admin.CreateKey{Name: "team", Write: world.Pick(s.World, s.buckets(), s.buckets()[:1], s.buckets()[len(s.buckets())-1:])}
 	s.command(func() {
 		key, err := s.operator().CreateKey(order)
-		if s.Logf("operator: create a key for %v: %+v, error %v", order.Write, key, err); err != nil {
+		s.Logf("operator: create a key for %v: %+v, error %v", order.Write, key, err)
+		if err != nil {
 			return
 		}
 		t := &team{buckets: map[string]record.BucketID{}, confirmed: map[*node]time.Duration{}, unaware: slices.Clone(s.nodes)}
@@ -54,7 +55,8 @@ func (s *sim) revokeKey() {
 	if t.revoking {
 		return
 	}
-	switch t.revoking = true; s.IntN(5) {
+	t.revoking = true
+	switch s.IntN(5) {
 	case 0:
 		s.laggard, s.lagsUntil = n, s.Elapsed()+lasting
 	case 1:
@@ -65,7 +67,8 @@ func (s *sim) revokeKey() {
 	s.during(lasting-s.UpTo(200*ms), func() { s.requestAs(t, n) })
 	s.command(func() {
 		revoked, err := s.operator().RevokeKey(t.id.String())
-		if s.Logf("operator: revoke %v: %+v, error %v", t.id, revoked, err); err != nil {
+		s.Logf("operator: revoke %v: %+v, error %v", t.id, revoked, err)
+		if err != nil {
 			return
 		}
 		for _, n := range s.nodes {
@@ -126,7 +129,8 @@ func (s *sim) serve(n *node, c *call, request func(*coord.Coordinator) error) {
 		s.reachIf(staleServerAsked, overdue && slices.Contains(t.unaware, n))
 		barred := s.barred(n, c, overdue)
 		key, err := authenticate(co, t.id)
-		if s.Logf("%s: key %v for %v: error %v", n.name, t.id, c.Key, err); err != nil {
+		s.Logf("%s: key %v for %v: error %v", n.name, t.id, c.Key, err)
+		if err != nil {
 			s.answer(c, history.Refused, record.Version{})
 		} else {
 			err = request(co.As(key))
@@ -169,7 +173,8 @@ func (s *sim) checkAccess(n *node, c *call, barred Mark, err error) {
 		barred = uploadCutShort
 	}
 	served, source := c.Outcome == history.OK || c.Outcome == history.ConditionFailed, s.puts[etag(c.Value)]
-	switch s.reachIf(keyServed, served); {
+	s.reachIf(keyServed, served)
+	switch {
 	case barred != "" && c.Outcome != history.Refused && (served || c.Kind != history.Get):
 		s.failf(Access, "%s let %v at %v (error %v), where the rule is: %s", n.name, t.id, c.Key, err, barred)
 	case barred != "":
@@ -187,7 +192,8 @@ func (s *sim) checkGranted(commit *wire.Commit) {
 	if put == nil {
 		return
 	}
-	if put.bucket = commit.Key.Bucket; put.team != nil && put.team.buckets[put.Key.Bucket] != put.bucket {
+	put.bucket = commit.Key.Bucket
+	if put.team != nil && put.team.buckets[put.Key.Bucket] != put.bucket {
 		s.failf(Access, "%v was sent to bucket %d, on which %v has no right", writeText{put}, put.bucket, put.team.id)
 	}
 }

@@ -79,7 +79,8 @@ func (s *sim) completed(before *config.Route) {
 	if holders = slices.DeleteFunc(holders, floor.Has); len(holders) > 0 {
 		s.lag(s.node(world.Pick(s.World, holders...)), s.pLagAtFloor)
 	}
-	if s.idler = nil; len(before.Planned) > 0 {
+	s.idler = nil
+	if len(before.Planned) > 0 {
 		s.planned(before.Planned[0])
 	}
 }
@@ -122,7 +123,8 @@ func (s *sim) doze(p *world.Process) {
 }
 
 func (s *sim) meddle(p *world.Packet) {
-	if s.observe(p); s.storming {
+	s.observe(p)
+	if s.storming {
 		s.disturb(p)
 		if p.Reply == nil {
 			s.steerRequest(p)
@@ -233,7 +235,8 @@ func (s *sim) drawSpread(coordinator *node, owners config.Owners, pLone float64)
 	switch one := owners[s.IntN(len(owners))]; {
 	case s.Chance(pLone):
 		s.reach(loneRecord)
-		if sp.only = one; owners.Has(coordinator.id) {
+		sp.only = one
+		if owners.Has(coordinator.id) {
 			sp.only = coordinator.id // its own copy does not cross the network
 		} else if owners.Has(s.shunned.id) && s.Chance(0.6) {
 			sp.only = s.shunned.id

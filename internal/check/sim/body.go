@@ -31,7 +31,8 @@ type body struct {
 
 func (b *body) Read(p []byte) (int, error) {
 	n := copy(p, content(b.value, b.offset, int(min(int64(len(p)), b.size-b.offset))))
-	if b.offset += int64(n); b.stall > 0 && b.offset >= b.stallAt {
+	b.offset += int64(n)
+	if b.stall > 0 && b.offset >= b.stallAt {
 		env.Sleep(b.rt, b.stall)
 		b.stall = 0
 	}

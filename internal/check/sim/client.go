@@ -99,7 +99,8 @@ func (s *sim) request() {
 	if s.Elapsed() < s.lagsUntil && s.laggard.serving() && s.Chance(0.5) {
 		n = s.laggard
 	}
-	switch s.requests++; {
+	s.requests++
+	switch {
 	case n == nil || s.requests > maxRequests:
 	case s.Chance(s.pList):
 		s.list(n, k.Bucket, coord.Selection{
@@ -147,7 +148,8 @@ func (s *sim) newCall(k *key, kind history.Kind) *call {
 func (s *sim) answer(c *call, outcome history.Outcome, version record.Version) {
 	c.Outcome, c.End = outcome, s.clock()
 	if outcome == history.OK {
-		if c.key.lastSeen = c.Value; !version.IsZero() && c.Key.Bucket == filesBucket {
+		c.key.lastSeen = c.Value
+		if !version.IsZero() && c.Key.Bucket == filesBucket {
 			c.Version = version.String()
 		}
 	}
@@ -198,7 +200,8 @@ func (s *sim) runGet(n *node, c *call, done then) {
 	if whole := s.Chance(0.7); whole || s.Chance(0.5) {
 		read.Range = func(r *record.Record) (int64, int64) {
 			s.doze(process)
-			if offset, length = 0, r.Size; !whole {
+			offset, length = 0, r.Size
+			if !whole {
 				offset = s.Int64N(r.Size + 1)
 				length = s.Int64N(r.Size - offset + 1)
 			}
@@ -257,7 +260,8 @@ func (s *sim) list(n *node, bucket string, which coord.Selection) {
 			if len(page.Files) > which.Limit || !page.Last && (page.Next <= which.From || len(page.Files) < which.Limit) {
 				s.failf(History, "a page of up to %d files from %q has %d, and goes on from %q", which.Limit, which.From, len(page.Files), page.Next)
 			}
-			if which.From = page.Next; page.Last {
+			which.From = page.Next
+			if page.Last {
 				return
 			}
 			s.reach(pagedListing)
@@ -273,7 +277,8 @@ func (s *sim) listed(bucket string, which coord.Selection, page coord.Page, bega
 			continue
 		}
 		c, version := s.newCall(k, history.Head), record.Version{}
-		if c.Start = began; len(files) > 0 && files[0].Name == k.Name {
+		c.Start = began
+		if len(files) > 0 && files[0].Name == k.Name {
 			c.Value, version, files = s.valueOf(&files[0].Record), files[0].Record.Origin, files[1:]
 			if folder := record.Folder(k.Name, which.Prefix, which.Delimiter); folder != "" {
 				which.From = record.PastFolder(folder)

@@ -76,7 +76,8 @@ func (s *sim) elect(rival bool) {
 	for _, i := range s.Perm(len(s.members)) {
 		if m := s.members[i]; !m.process.Dead() {
 			old := s.controller()
-			if s.ledger.Leaders = []string{m.name}; rival && m != old {
+			s.ledger.Leaders = []string{m.name}
+			if rival && m != old {
 				s.ledger.Leaders = append(s.ledger.Leaders, old.name)
 				s.reach(twoControllers)
 			}

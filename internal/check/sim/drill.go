@@ -54,7 +54,8 @@ func (s *sim) drill() {
 	case kind == 3:
 		s.jump(n.process)
 	case kind <= 5:
-		if s.cutPower(n); s.Chance(0.6) {
+		s.cutPower(n)
+		if s.Chance(0.6) {
 			s.loseDisk(n)
 		}
 		s.After(s.UpTo(3*time.Second), func() { s.boot(n) })
@@ -63,7 +64,8 @@ func (s *sim) drill() {
 		s.disable(p.faulty)
 	}
 	s.Run(drillLength)
-	if p.finish(); settles {
+	p.finish()
+	if settles {
 		p.awaitSettled()
 	}
 }

@@ -75,7 +75,8 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 	disks := make([]*records.Store, len(owners))
 	var mine *record.Record
 	for i, id := range owners {
-		if disks[i] = s.synced(s.node(id), s.node(id).disk); disks[i] != nil {
+		disks[i] = s.synced(s.node(id), s.node(id).disk)
+		if disks[i] != nil {
 			if held := s.recordOf(disks[i], k); held.Origin == v {
 				mine = &held
 			}

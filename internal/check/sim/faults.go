@@ -177,7 +177,8 @@ func (s *sim) restart(n *node) {
 		if !n.up() && s.Chance(s.pLoseDisk) && s.mayLose(n) {
 			s.loseDisk(n)
 		}
-		if s.boot(n); s.Chance(0.2) {
+		s.boot(n)
+		if s.Chance(0.2) {
 			s.during(s.UpTo(time.Second), func() { s.restart(world.Pick(s.World, n, s.victim())) })
 		}
 	})

@@ -58,7 +58,8 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 		h := &held[i]
 		h.node = s.node(id)
 		st := s.reliable(h.node)
-		if h.known = st != nil; h.known {
+		h.known = st != nil
+		if h.known {
 			h.Record = s.recordOf(st, k)
 		}
 		if h.leftover(k, r) {

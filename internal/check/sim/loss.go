@@ -138,7 +138,8 @@ func (t tap) Send(address string, req *wire.Request, timeout time.Duration, done
 	}
 	t.next.Send(address, req, timeout, func(reply *wire.Reply, err error) {
 		if err == nil {
-			if t.n.see(reply.From); witnessed != nil && reply.Witness != nil {
+			t.n.see(reply.From)
+			if witnessed != nil && reply.Witness != nil {
 				witnessed(reply)
 			}
 		}

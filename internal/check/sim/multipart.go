@@ -46,7 +46,8 @@ func (s *sim) step(u *upload, what string, request func(*node, *coord.Coordinato
 	}
 	s.on(n, func(co *coord.Coordinator) {
 		err := request(n, co)
-		if s.Logf("%s: %v: %s: %v", n.name, u, what, err); err == nil {
+		s.Logf("%s: %v: %s: %v", n.name, u, what, err)
+		if err == nil {
 			next()
 		} else if !errors.Is(err, coord.ErrNoSuchUpload) {
 			s.during(retryAfter, func() { s.step(u, what, request, next) })
@@ -73,7 +74,8 @@ func (s *sim) beginUpload(k *key, sent func(*upload)) {
 		for i := range u.parts {
 			send := func() {
 				s.sendPart(u, i, false, func() {
-					if left--; left == 0 {
+					left--
+					if left == 0 {
 						sent(u)
 					}
 				})
@@ -131,7 +133,8 @@ func (s *sim) assemble(u *upload, stored []coord.Part) (parts []record.Part, err
 	}
 	for i, p := range stored {
 		if p.Meta.ETag == draftETag {
-			if err = errDraft; !u.parts[i].unsure {
+			err = errDraft
+			if !u.parts[i].unsure {
 				s.failf(Uploads, "%v: the draft of part %d counts, though the part was sent after it", u, i+1)
 			}
 		}
@@ -167,7 +170,8 @@ func (s *sim) complete(n *node, u *upload) {
 			s.answerWrite(c, record.Version{}, err)
 			return
 		}
-		if u.completed = true; s.putOf(&file) == c {
+		u.completed = true
+		if s.putOf(&file) == c {
 			s.checkSynced(c, bucket, file.Origin, began)
 			s.reach(uploadCompleted)
 		} else { // another attempt wrote the file, and this one has only read it
@@ -250,7 +254,8 @@ func (s *sim) copy(n *node, from, to *key) {
 		read.Value = s.valueOf(&file.Record)
 		s.answer(read, history.OK, file.Origin)
 		var copied bytes.Buffer
-		if s.doze(process); file.Body != nil {
+		s.doze(process)
+		if file.Body != nil {
 			_, err = file.Body.WriteTo(&copied)
 		}
 		if err == nil && read.Value != history.Garbled && s.storming && s.mayWrite(to) {

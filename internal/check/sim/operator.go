@@ -35,7 +35,8 @@ func (s *sim) operate() {
 
 func (s *sim) move(in time.Duration) {
 	m := admin.Move{Bucket: world.Pick(s.World, s.buckets()...), Replace: 1 + s.IntN(min(3, s.servers-3))}
-	if m.In = in; s.Chance(0.3) {
+	m.In = in
+	if s.Chance(0.3) {
 		m.Bucket, m.Routes = "", 1+s.IntN(len(s.buckets()))
 	}
 	if s.Chance(0.5) {
@@ -60,7 +61,8 @@ func (s *sim) drain(n *node, in time.Duration) {
 		if err == nil {
 			_, err = client.Follow(context.Background(), moved.Plan, time.Hour, nil)
 		}
-		if s.Logf("operator: drain %s: error %v", n.name, err); err != nil {
+		s.Logf("operator: drain %s: error %v", n.name, err)
+		if err != nil {
 			return
 		}
 		s.reach(serverDrained)
@@ -82,7 +84,8 @@ func (s *sim) order(plan func(*admin.Client) (*admin.Moved, error)) {
 		s.during(s.UpTo(3*time.Second), func() {
 			s.outside.Go(func() {
 				cancelled, err := client.Cancel(moved.Plan)
-				switch s.Logf("operator: cancel %s: %+v, error %v", moved.Plan, cancelled, err); {
+				s.Logf("operator: cancel %s: %+v, error %v", moved.Plan, cancelled, err)
+				switch {
 				case err != nil:
 				case cancelled.Outcome == admin.HandedBack:
 					s.reach(handedBack)

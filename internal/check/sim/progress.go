@@ -40,7 +40,8 @@ func (p *prober) insist(what string, request func(*node, then), next func()) {
 		if n != nil {
 			process = n.process
 			request(n, func(ok bool) {
-				if failed = !ok; ok && !answered && mine == attempt {
+				failed = !ok
+				if ok && !answered && mine == attempt {
 					answered = true
 					p.waiting--
 					next()
@@ -103,7 +104,8 @@ func (s *sim) outlastOneFault() {
 	} else if s.Chance(0.5) {
 		p.faulty = nil
 	}
-	if s.mendAll(); p.faulty != nil {
+	s.mendAll()
+	if p.faulty != nil {
 		s.disable(p.faulty)
 	}
 	p.everyKey(p.read)

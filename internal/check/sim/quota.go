@@ -68,7 +68,8 @@ func (p *prober) checkUsage() {
 // fillQuota writes to a calm bucket that is near its quota.
 func (s *sim) fillQuota() {
 	p := &prober{sim: s, limit: restartLimit}
-	if p.checkUsage(); s.config.BucketNamed(filesBucket).Quota == (config.Quota{}) || s.Chance(0.7) {
+	p.checkUsage()
+	if s.config.BucketNamed(filesBucket).Quota == (config.Quota{}) || s.Chance(0.7) {
 		s.setQuota(s.drawQuota())
 		s.await("setting a quota", refusalLimit, func() bool { return s.orders == 0 })
 	}
@@ -155,7 +156,8 @@ func (p *prober) writeRound(changes []*change, through []*node, base config.Quot
 		})
 	}
 	p.finish()
-	if p.Run(lull); slices.ContainsFunc(changes, func(c *change) bool { return c.lingers > 0 }) {
+	p.Run(lull)
+	if slices.ContainsFunc(changes, func(c *change) bool { return c.lingers > 0 }) {
 		p.await("freeing a replaced file's parts", refusalLimit, func() bool { return !slices.ContainsFunc(p.nodes, p.keepsStrayPart) })
 	}
 	for _, c := range changes {

@@ -112,7 +112,8 @@ func (s *sim) begin() {
 		s.createBucket(name)
 	}
 	s.await("creating the buckets", 5*time.Second, func() bool { return int(s.config.LastBucket) == len(s.buckets()) })
-	if s.watchInvariants(); s.prefilled {
+	s.watchInvariants()
+	if s.prefilled {
 		p := &prober{sim: s, limit: refusalLimit}
 		p.everyKey(p.put)
 	}

@@ -90,7 +90,8 @@ func (s *sim) calmDown() {
 func (s *sim) reshape() {
 	s.pSplit, s.pHasty, s.pLoan, s.pDrain = 0.5, 1, 0, 0
 	s.operate()
-	if s.Run(s.UpTo(3 * time.Second)); s.Chance(0.3) {
+	s.Run(s.UpTo(3 * time.Second))
+	if s.Chance(0.3) {
 		s.restartEverything()
 		s.Run(time.Second)
 	}

@@ -164,7 +164,8 @@ func describeRequest(req *wire.Request) (text string) {
 	case req.Fetch != nil:
 		text = fmt.Sprintf("fetch blob %x/%d", req.Fetch.Chunk.Blob[:2], req.Fetch.Chunk.Index)
 	case req.Scan != nil:
-		if text = "scan"; req.Scan.Pull {
+		text = "scan"
+		if req.Scan.Pull {
 			text = "pull"
 		}
 		for _, r := range req.Scan.Routes {
@@ -191,7 +192,8 @@ func describeReply(r *wire.Reply) string {
 		text += fmt.Sprint(" missing ", r.Missing)
 	}
 	for i := range r.Entries {
-		if text += fmt.Sprint(" ", recordText{&r.Entries[i].Record}); !r.Entries[i].Promise.IsZero() {
+		text += fmt.Sprint(" ", recordText{&r.Entries[i].Record})
+		if !r.Entries[i].Promise.IsZero() {
 			text += fmt.Sprint(" promise ", versionText(r.Entries[i].Promise))
 		}
 	}

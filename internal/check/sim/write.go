@@ -12,7 +12,8 @@ import (
 func (s *sim) newWrite(k *key, remove, conditional bool) *call {
 	c := s.newCall(k, history.Put)
 	if conditional {
-		if c.Condition, c.Match = history.IfMatch, k.lastSeen; c.Match == history.Absent {
+		c.Condition, c.Match = history.IfMatch, k.lastSeen
+		if c.Match == history.Absent {
 			c.Condition, remove = history.IfAbsent, false
 		}
 	}
@@ -20,7 +21,8 @@ func (s *sim) newWrite(k *key, remove, conditional bool) *call {
 		c.Kind = history.Delete
 		return c
 	}
-	switch c.Value = history.Value(len(s.calls)); {
+	c.Value = history.Value(len(s.calls))
+	switch {
 	case s.storming && s.Chance(s.pLarge):
 		c.size = world.Pick[int64](s.World, 1, 1, 2, 6)*record.ChunkSize + 1 + s.Int64N(100) // 6 is more than an upload holds
 	case s.Chance(s.pBlob):
@@ -41,7 +43,8 @@ func (s *sim) write(n *node, c *call, done then) {
 }
 
 func (s *sim) answerWrite(c *call, version record.Version, err error) {
-	switch s.checkBucketKept(c.key, err); {
+	s.checkBucketKept(c.key, err)
+	switch {
 	case err == nil:
 		s.answer(c, history.OK, version)
 	case errors.Is(err, coord.ErrIndeterminate):
@@ -75,7 +78,8 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 		if s.storming && s.Chance(s.pSlowUpload) {
 			b.stallAt, b.stall = s.Int64N(c.size+1), s.Between(0, s.long)
 		}
-		if w.Body, w.Size = b, c.size; c.source != nil {
+		w.Body, w.Size = b, c.size
+		if c.source != nil {
 			w.Body = c.source
 		}
 		w.Describe = func() (record.Meta, error) {
@@ -130,7 +134,8 @@ func (s *sim) writeReserved(n *node, c *call) {
 	}
 	s.on(n, func(co *coord.Coordinator) {
 		reservation, err := co.Reserve(c.Key.Bucket, c.Key.Name)
-		if s.Logf("%s: reserve for %v: %v, error %v", n.name, writeText{c}, versionText(reservation.Version), err); err != nil {
+		s.Logf("%s: reserve for %v: %v, error %v", n.name, writeText{c}, versionText(reservation.Version), err)
+		if err != nil {
 			s.answer(c, history.Refused, record.Version{})
 			return
 		}

@@ -37,7 +37,8 @@ func (w *World) newTask() *task {
 		for t.yield = yield; ; {
 			t.job()
 			t.job = nil
-			if w.idle = append(w.idle, t); !yield(struct{}{}) {
+			w.idle = append(w.idle, t)
+			if !yield(struct{}{}) {
 				return
 			}
 		}
@@ -113,7 +114,8 @@ func (s *signal) Wait(timeout time.Duration) bool {
 		if s.waiter != nil {
 			panic("two tasks wait for one Signal")
 		}
-		if s.waiter = t; timeout < env.Forever/2 {
+		s.waiter = t
+		if timeout < env.Forever/2 {
 			s.w.schedule(&t.wake, timeout)
 		}
 		t.suspend()

@@ -139,7 +139,8 @@ func (w *World) schedule(e *event, d time.Duration) {
 }
 
 func (w *World) cancel(e *event) {
-	if e.held = false; e.slot != 0 {
+	e.held = false
+	if e.slot != 0 {
 		heap.Remove(&w.queue, e.slot-1)
 	}
 }

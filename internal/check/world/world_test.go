@@ -69,10 +69,12 @@ func TestAKilledProcessDoesNothingAndLeavesNoGoroutine(t *testing.T) {
 		p.Kill()
 		effects++
 	})
-	if w.Run(time.Hour); effects != 0 {
+	w.Run(time.Hour)
+	if effects != 0 {
 		t.Errorf("%d effects after death", effects)
 	}
-	if w.Close(); runtime.NumGoroutine() > before || w.Err() != nil {
+	w.Close()
+	if runtime.NumGoroutine() > before || w.Err() != nil {
 		t.Errorf("%d goroutines before and %d after; error %v", before, runtime.NumGoroutine(), w.Err())
 	}
 }
@@ -135,11 +137,13 @@ func TestNetworkFaults(t *testing.T) {
 			answers := 0
 			req := &wire.Request{Admin: &wire.Admin{Command: "echo"}, Payload: []byte("bytes")}
 			n.From(a).Send("b", req, 10*time.Second, func(reply *wire.Reply, err error) {
-				if answers++; !errors.Is(err, c.err) || err == nil && reply.Problem+string(reply.Payload) != "echobytes" {
+				answers++
+				if !errors.Is(err, c.err) || err == nil && reply.Problem+string(reply.Payload) != "echobytes" {
 					t.Errorf("got %+v, %v; want error %v", reply, err, c.err)
 				}
 			})
-			if w.Run(time.Hour); answers != 1 || handled != c.handled {
+			w.Run(time.Hour)
+			if answers != 1 || handled != c.handled {
 				t.Errorf("%d answers, and handled %d times; want 1 and %d", answers, handled, c.handled)
 			}
 		})

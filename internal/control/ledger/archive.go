@@ -95,7 +95,8 @@ func parseArchive(b []byte, cluster clusterID) (c contents, err error) {
 	c.Snapshot = header[1+headerPrefix:]
 	for len(b) > 0 {
 		record, rest, ok := nextRecord(b)
-		switch b = rest; {
+		b = rest
+		switch {
 		case !ok && len(rest) == 0: // the last write was cut short
 		case ok && record[0] == membersRecord:
 			c.Members = strings.Fields(string(record[1:]))

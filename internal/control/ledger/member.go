@@ -105,7 +105,8 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 	m.mu.Lock()
 	handler, problem, controller := m.handler, m.problem, m.controller
 	if m.waiting != 0 {
-		if m.heard = max(m.heard, req.From.Config); req.Watch != nil {
+		m.heard = max(m.heard, req.From.Config)
+		if req.Watch != nil {
 			m.heard = max(m.heard, req.Watch.Have)
 		}
 	}

@@ -36,7 +36,8 @@ type inquiry struct {
 func (q *inquiry) confirm(h history) (history, error) {
 	archives, heard := 0, config.Version(0)
 	for _, p := range q.present {
-		if heard = max(heard, p.value.Heard); p.value.Rank.Epoch > 0 {
+		heard = max(heard, p.value.Heard)
+		if p.value.Rank.Epoch > 0 {
 			archives++
 		}
 	}

@@ -94,7 +94,8 @@ func (c *Client) Routes(bucket string) ([]Route, error) {
 			return nil, err
 		}
 		routes = append(routes, page.Routes...)
-		if query.From = page.Next; page.Next == "" {
+		query.From = page.Next
+		if page.Next == "" {
 			return routes, nil
 		}
 	}

@@ -77,7 +77,8 @@ func (c *Client) awaitEverywhere(v config.Version) (unreachable []string, err er
 				behind, names = append(behind, s), append(names, s.Name)
 			}
 		}
-		if servers = behind; len(behind) == 0 {
+		servers = behind
+		if len(behind) == 0 {
 			return unreachable, nil
 		}
 		if c.rt.Elapsed()-began >= confirmPatience {

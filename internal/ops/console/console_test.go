@@ -79,7 +79,8 @@ func TestNothingReachesTheControllerWithoutASession(t *testing.T) {
 				t.Errorf("with %s: status %d", header, w.Code)
 			}
 		}
-		if r.do("POST /api/cancel", valid, `{"plan": "p1"}`); len(r.asked) != 1 || r.asked[0].Admin.By != "ana (console)" {
+		r.do("POST /api/cancel", valid, `{"plan": "p1"}`)
+		if len(r.asked) != 1 || r.asked[0].Admin.By != "ana (console)" {
 			t.Errorf("the controller should have had one order, from ana: %+v", r.asked)
 		}
 	})

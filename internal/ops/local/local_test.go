@@ -93,7 +93,8 @@ func TestStartFailsWithTheLastWordsOfADeadChild(t *testing.T) {
 	defer release()
 	var started []*Process
 	o := Options{Dir: t.TempDir(), Servers: 3, Port: port, Adjust: func(p *Process) {
-		if p.Command, started = []string{"sleep", "600"}, append(started, p); p.Name == "c2" {
+		p.Command, started = []string{"sleep", "600"}, append(started, p)
+		if p.Name == "c2" {
 			p.Command = []string{"sh", "-c", "echo starting; echo the disk is on fire >&2; exit 3"}
 		}
 	}}

@@ -20,7 +20,8 @@ func (c *Config) Contradicts(v Version, h Hash) bool {
 // succeed notes that c follows before.
 func (c *Config) succeed(before *Config) {
 	c.earlier = *before.earlier.Copy()
-	if c.earlier.Set(before.Version, before.Hash.short()); c.earlier.Len() > KeptHashes {
+	c.earlier.Set(before.Version, before.Hash.short())
+	if c.earlier.Len() > KeptHashes {
 		c.earlier.PopMin()
 	}
 }

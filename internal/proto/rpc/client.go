@@ -106,7 +106,8 @@ func (l *lane) retireIfIdle(s *session) {
 	s.mu.Lock()
 	lastID, waiting := s.lastID, len(s.calls.byID)
 	s.mu.Unlock()
-	if l.idle++; lastID != l.lastID || waiting > 0 {
+	l.idle++
+	if lastID != l.lastID || waiting > 0 {
 		l.lastID, l.idle = lastID, 0
 	}
 	if l.idle >= idleTicks && l.current.CompareAndSwap(s, nil) {

@@ -61,7 +61,8 @@ func (o *outbox) push(f outgoing, limit int64) error {
 		return ErrBusy
 	}
 	o.bytes.Add(f.bytes)
-	if o.frames = append(o.frames, f); len(o.frames) == 1 {
+	o.frames = append(o.frames, f)
+	if len(o.frames) == 1 {
 		// There is room: the drain takes the last signal before it empties the queue.
 		o.wake <- struct{}{}
 	}

@@ -176,7 +176,8 @@ func (c *caller) reply(id callID, reply *wire.Reply) {
 func (c *caller) check() {
 	read, wrote, queued := c.link.socket.didRead.Swap(false), c.link.socket.didWrite.Swap(false), c.outbox.bytes.Load() > 0
 	if queued && !wrote {
-		if c.stalled++; c.stalled >= stalledTicks {
+		c.stalled++
+		if c.stalled >= stalledTicks {
 			c.link.close()
 		}
 		return

@@ -137,7 +137,8 @@ func (s *session) expire() {
 	s.mu.Lock()
 	due := s.calls.takeDue(s.client.now())
 	s.unheard = s.unheard || len(due) > 0
-	if s.armed = s.calls.earliest(); s.armed != never {
+	s.armed = s.calls.earliest()
+	if s.armed != never {
 		s.arm(s.armed)
 	}
 	s.mu.Unlock()

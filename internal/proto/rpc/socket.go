@@ -36,7 +36,8 @@ func (s *socket) Read(b []byte) (int, error) {
 		s.ahead, s.unread = ahead, ahead[:n]
 	}
 	n := copy(b, s.unread)
-	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+	s.unread = s.unread[n:]
+	if len(s.unread) == 0 {
 		s.pool.reading.put(s.ahead)
 		s.ahead, s.unread = nil, nil
 	}

@@ -15,7 +15,8 @@ type scripted struct {
 }
 
 func (s *scripted) Send(address string, _ *Request, _ time.Duration, done func(*Reply, error)) {
-	if s.asked = append(s.asked, address); s.replies[address] == nil {
+	s.asked = append(s.asked, address)
+	if s.replies[address] == nil {
 		done(nil, ErrTimeout)
 		return
 	}

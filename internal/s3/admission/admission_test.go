@@ -21,7 +21,8 @@ func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T)
 		m.speed = 0.1
 		m.run(3 * second)
 		load.rate = 2 * slow
-		if m.run(2 * second); load.refused == 0 {
+		m.run(2 * second)
+		if load.refused == 0 {
 			t.Errorf("%d buckets: nothing was refused in the first two seconds", buckets)
 		}
 		m.run(5 * second)
@@ -30,7 +31,8 @@ func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T)
 		}
 		load.rate = 0.7 * slow
 		m.run(4 * second)
-		if m.run(second); load.refused > 0 || load.p99() > 20*transit {
+		m.run(second)
+		if load.refused > 0 || load.p99() > 20*transit {
 			t.Errorf("%d buckets: afterwards, %d were refused and the p99 was %v", buckets, load.refused, load.p99())
 		}
 	}
@@ -54,7 +56,8 @@ func TestWaitsStayBoundedPastTheBudget(t *testing.T) {
 		m := newModel(load)
 		m.speed = speed
 		m.run(10 * second)
-		if m.run(10 * second); load.delayed == 0 || m.longestQueue > maxWaiting+longQueue || load.p99() > overloadWait+second/2 {
+		m.run(10 * second)
+		if load.delayed == 0 || m.longestQueue > maxWaiting+longQueue || load.p99() > overloadWait+second/2 {
 			t.Errorf("at speed %v: the p99 was %v, behind up to %d", speed, load.p99(), m.longestQueue)
 		}
 	}
@@ -64,7 +67,8 @@ func TestASlightOverloadIsShedToo(t *testing.T) {
 	load := everyone(1.1)
 	m := newModel(load)
 	m.run(6 * second)
-	if m.run(second); load.refused == 0 || m.longestQueue > 2*longQueue {
+	m.run(second)
+	if load.refused == 0 || m.longestQueue > 2*longQueue {
 		t.Fatalf("%d were refused, and up to %d waited", load.refused, m.longestQueue)
 	}
 }
@@ -88,7 +92,8 @@ func TestNothingIsRefusedAtSeventyPercent(t *testing.T) {
 				m.speed, m.paused = c.speed, c.paused
 				run(c.lasts)
 				m.speed, m.paused = 1, false
-				if run(10 * second); refused > 0 {
+				run(10 * second)
+				if refused > 0 {
 					t.Fatalf("%d were refused", refused)
 				}
 			})
@@ -107,7 +112,8 @@ func TestALongPauseOrStallIsWaitedOut(t *testing.T) {
 		m.run(lasts)
 		refused := load.refused
 		m.speed, m.paused = 0.05, false
-		if m.run(40 * second); refused+load.refused > 0 {
+		m.run(40 * second)
+		if refused+load.refused > 0 {
 			t.Errorf("paused: %v; %d were refused, and then %d", paused, refused, load.refused)
 		}
 	}
@@ -118,12 +124,14 @@ func TestTheNextNoisyBucketIsRestrainedInItsTurn(t *testing.T) {
 	m := newModel(noisy, quiet)
 	m.run(3 * second)
 	for noisy.clients = 200; noisy.first <= 2; noisy.first++ {
-		if m.run(4 * second); m.noise.restrained != noisy.first {
+		m.run(4 * second)
+		if m.noise.restrained != noisy.first {
 			t.Fatalf("flow %d is noisy, and flow %d is restrained", noisy.first, m.noise.restrained)
 		}
 	}
 	noisy.clients = 0
-	if m.run(4 * second); m.noise.restrained != 0 {
+	m.run(4 * second)
+	if m.noise.restrained != 0 {
 		t.Fatal("the restraint has outlived the noise")
 	}
 }
@@ -133,7 +141,8 @@ func TestABucketThatFitsIsServedInFullThoughItSlowsTheOthers(t *testing.T) {
 	m := newModel(one, rest)
 	m.run(3 * second)
 	one.rate, m.speed = 0.6*capacity, 0.7
-	if m.run(20 * second); one.refused > 0 || len(one.waits) < 20*0.58*capacity {
+	m.run(20 * second)
+	if one.refused > 0 || len(one.waits) < 20*0.58*capacity {
 		t.Fatalf("%d were served and %d refused", len(one.waits), one.refused)
 	}
 }
@@ -144,7 +153,8 @@ func TestAClosedLoopIsNeverRefused(t *testing.T) {
 	m.run(3 * second)
 	flood.rate, m.speed = 0, 0.02 // not even while the server believes that it is overloaded, and is very slow
 	m.run(maxWait + 5*second)     // what the flood left behind has gone
-	if m.run(20 * second); load.refused > 0 || len(load.waits) == 0 {
+	m.run(20 * second)
+	if load.refused > 0 || len(load.waits) == 0 {
 		t.Fatalf("%d were served and %d refused", len(load.waits), load.refused)
 	}
 }
@@ -153,7 +163,8 @@ func TestRequestsThatHangDoNotHoldUpTheRest(t *testing.T) {
 	load := everyone(0.5)
 	load.hangs = 0.2
 	m := newModel(load)
-	if m.run(10 * second); load.refused > 0 || load.p99() > 3*transit {
+	m.run(10 * second)
+	if load.refused > 0 || load.p99() > 3*transit {
 		t.Fatalf("%d were refused, and the p99 was %v", load.refused, load.p99())
 	}
 }
@@ -163,7 +174,8 @@ func TestAServerThatServesNothingHoldsABoundedQueue(t *testing.T) {
 	m := newModel(load)
 	m.run(second)
 	m.speed, load.rate = 0, 2*capacity
-	if m.run(10 * second); load.refused == 0 || m.longestQueue > maxWaiting+longQueue {
+	m.run(10 * second)
+	if load.refused == 0 || m.longestQueue > maxWaiting+longQueue {
 		t.Fatalf("%d were refused, and up to %d waited", load.refused, m.longestQueue)
 	}
 }
@@ -186,12 +198,14 @@ func TestANoisyBucketDoesNotDoubleTheOthersWaits(t *testing.T) {
 			}
 			noisy.clients, noisy.rate, noisy.pool = 0, 0.6*capacity, 0
 			m.run(3 * second)
-			if m.run(3 * second); noisy.refused > 0 {
+			m.run(3 * second)
+			if noisy.refused > 0 {
 				t.Errorf("%d were refused after it had calmed down", noisy.refused)
 			}
 			noisy.clients, noisy.rate, quiet.rate = 200, 0, 0
 			m.run(4 * second)
-			if m.run(second); len(noisy.waits) < capacity*99/100 {
+			m.run(second)
+			if len(noisy.waits) < capacity*99/100 {
 				t.Errorf("with nobody else there, it got only %d", len(noisy.waits))
 			}
 		})
@@ -203,7 +217,8 @@ func TestARestrainedClosedLoopIsNeverRefused(t *testing.T) {
 	m := newModel(noisy, quiet)
 	m.run(3 * second)
 	noisy.clients, m.speed = 400, 0.005 // so slow that the others stay hurt, and the restrained queue takes long
-	if m.run(60 * second); noisy.refused+quiet.refused > 0 || m.noise.restrained == 0 {
+	m.run(60 * second)
+	if noisy.refused+quiet.refused > 0 || m.noise.restrained == 0 {
 		t.Fatalf("%d and %d were refused; flow %d is restrained", noisy.refused, quiet.refused, m.noise.restrained)
 	}
 }
@@ -212,7 +227,8 @@ func TestUnderOverloadABucketWithinItsShareIsNotRefused(t *testing.T) {
 	greedy, modest := &team{first: 1, buckets: 4, rate: 2 * capacity}, &team{first: 9, buckets: 1, rate: 0.05 * capacity}
 	m := newModel(greedy, modest)
 	m.run(2 * second)
-	if m.run(5 * second); modest.refused > 0 || greedy.refused == 0 {
+	m.run(5 * second)
+	if modest.refused > 0 || greedy.refused == 0 {
 		t.Fatalf("refused: %d of the modest bucket's, and %d of the others'", modest.refused, greedy.refused)
 	}
 }
@@ -251,7 +267,8 @@ func TestTheOnsetOfNoiseDoesNotDoubleTheOthersWaits(t *testing.T) {
 		m.run(3 * second)
 		alone := quiet.p99()
 		noisy.clients, noisy.rate, noisy.pool = noise.clients, noise.rate, noise.pool
-		if m.run(2 * second); quiet.p99() > 2*alone {
+		m.run(2 * second)
+		if quiet.p99() > 2*alone {
 			t.Errorf("%s: the others' p99 went from %v to %v", name, alone, quiet.p99())
 		}
 	}
@@ -269,7 +286,8 @@ func TestAFloodOfCostlyRequestsIsRestrainedThoughCheapOnesSetAHigherPeak(t *test
 	m.run(second)
 	noisy.rate = 1.5 * capacity
 	m.run(15 * second)
-	if m.run(5 * second); quiet.p99() > 2*alone {
+	m.run(5 * second)
+	if quiet.p99() > 2*alone {
 		t.Errorf("the others' p99 went from %v to %v", alone, quiet.p99())
 	}
 }
@@ -287,7 +305,8 @@ func TestAFloodThatWouldFitIsStillRestrained(t *testing.T) {
 		quiet.clients = 0
 		m.run(second)
 		noisy.rate = 0.14 * capacity
-		if m.run(30 * second); quiet.refused > 0 || quiet.p99() > 2*alone {
+		m.run(30 * second)
+		if quiet.refused > 0 || quiet.p99() > 2*alone {
 			t.Errorf("pool %d: the others' p99 went from %v to %v, and %d were refused", pool, alone, quiet.p99(), quiet.refused)
 		}
 	}
@@ -300,7 +319,8 @@ func TestABucketIsNotRestrainedWithAnotherInItsSlot(t *testing.T) {
 		m.run(3 * second)
 		noisy.clients = 200
 		m.run(second)
-		if m.run(3 * second); m.noise.restrained != 1 || twin.p99() > 3*transit {
+		m.run(3 * second)
+		if m.noise.restrained != 1 || twin.p99() > 3*transit {
 			t.Errorf("flow %d is restrained, and the p99 was %v", m.noise.restrained, twin.p99())
 		}
 	}
@@ -355,7 +375,8 @@ func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
 		m.run(second)
 		run(m, job, rest, func(d time.Duration) {
 			for end := m.clock + d; m.clock < end && !t.Failed(); {
-				if m.run(tick / 5); m.noise.restrained == job.first {
+				m.run(tick / 5)
+				if m.noise.restrained == job.first {
 					t.Errorf("%s was restrained at %v", name, m.clock)
 				}
 			}
@@ -368,10 +389,12 @@ func TestAHarmlessSurgeIsNotRefusedWhileItsAllowanceGrows(t *testing.T) {
 	m := newModel(job, rest)
 	m.run(3 * second)
 	job.rate = 0.7 * capacity
-	if m.run(second / 10); !m.noise.suspected {
+	m.run(second / 10)
+	if !m.noise.suspected {
 		t.Fatal("it is not suspected")
 	}
-	if m.run(10 * second); job.refused > 0 || m.noise.restrained != 0 {
+	m.run(10 * second)
+	if job.refused > 0 || m.noise.restrained != 0 {
 		t.Fatalf("%d were refused, and flow %d is restrained", job.refused, m.noise.restrained)
 	}
 }
@@ -382,7 +405,8 @@ func TestASuspectGetsTheWholeServerOnceTheOthersHaveGone(t *testing.T) {
 	m.run(second)
 	job.clients, rest.rate = 200, 0
 	m.run(lonely + tick)
-	if m.run(second); len(job.waits) < capacity*99/100 {
+	m.run(second)
+	if len(job.waits) < capacity*99/100 {
 		t.Fatalf("it got only %d", len(job.waits))
 	}
 }

@@ -76,7 +76,8 @@ func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
 	before := d.noise.restrained
 	d.noise.arrive(flow, int(d.runningOf[flow.slot()]), d.ordinary.running.len, d.now)
 	d.regroup(before)
-	if t.flow, t.arrived, t.lane = flow, d.now, &d.ordinary; flow == d.noise.restrained {
+	t.flow, t.arrived, t.lane = flow, d.now, &d.ordinary
+	if flow == d.noise.restrained {
 		t.lane = &d.restrained
 	}
 	d.dispatch(t.lane) // not both: the worst time to start a restrained request is along with another's
@@ -92,7 +93,8 @@ func (d *door) arrive(t *Ticket, flow flowID, now time.Duration) {
 	default:
 		t.state = waiting
 		t.lane.waiting.push(t)
-		if d.waitingOf[flow.slot()]++; d.waitingOf[flow.slot()] == 1 {
+		d.waitingOf[flow.slot()]++
+		if d.waitingOf[flow.slot()] == 1 {
 			d.flowsWaiting++
 		}
 	}
@@ -121,7 +123,8 @@ func (d *door) unlist(t *Ticket) {
 		d.runningOf[t.flow.slot()]--
 	case waiting:
 		t.lane.waiting.remove(t)
-		if d.waitingOf[t.flow.slot()]--; d.waitingOf[t.flow.slot()] == 0 {
+		d.waitingOf[t.flow.slot()]--
+		if d.waitingOf[t.flow.slot()] == 0 {
 			d.flowsWaiting--
 		}
 	}
@@ -165,10 +168,12 @@ func (d *door) dispatch(lanes ...*lane) {
 			d.unlist(t)
 		}
 		for t := l.waiting.first; t != nil; t = l.waiting.first {
-			if t.expired = d.now-t.arrived > maxWait; !t.expired && l.running.len >= d.limit(l) {
+			t.expired = d.now-t.arrived > maxWait
+			if !t.expired && l.running.len >= d.limit(l) {
 				break
 			}
-			if d.unlist(t); !t.expired {
+			d.unlist(t)
+			if !t.expired {
 				d.start(t)
 			}
 			d.decided(t)
@@ -207,7 +212,8 @@ func (d *door) regroup(before flowID) {
 	if noisy := d.noise.restrained; noisy != before {
 		var next *Ticket
 		for t := d.ordinary.waiting.first; t != nil; t = next {
-			if next = t.next; t.flow == noisy {
+			next = t.next
+			if t.flow == noisy {
 				d.ordinary.waiting.remove(t)
 				t.lane = &d.restrained
 				d.restrained.waiting.push(t)

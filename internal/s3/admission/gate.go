@@ -33,9 +33,11 @@ func New(cores int) *Gate {
 func (g *Gate) Enter(ctx context.Context, t *Ticket, bucket string) bool {
 	flow, now := flowID(maphash.String(g.seed, bucket)|1<<63), time.Since(g.epoch)
 	g.mu.Lock()
-	if g.door.arrive(t, flow, now); t.state != waiting {
+	g.door.arrive(t, flow, now)
+	if t.state != waiting {
 		admitted := t.state == running
-		if g.mu.Unlock(); t.delayed {
+		g.mu.Unlock()
+		if t.delayed {
 			time.Sleep(refusalDelay)
 		}
 		return admitted

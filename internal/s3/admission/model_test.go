@@ -61,7 +61,8 @@ func newModel(teams ...*team) *model {
 func (m *model) decide(j *job) {
 	switch {
 	case j.state != running:
-		if j.team.refused++; j.delayed {
+		j.team.refused++
+		if j.delayed {
 			j.team.delayed++
 			m.delayed = append(m.delayed, j)
 		} else {
@@ -105,7 +106,8 @@ func (m *model) serve() {
 	for n := 0; n < 5*int(capacity*step/time.Second) && len(m.outside) > 0; n++ {
 		j := m.outside[0]
 		m.outside = m.outside[1:]
-		if m.arrive(&j.Ticket, j.team.first+flowID(m.rng.IntN(int(j.team.buckets))), m.clock); j.state == waiting {
+		m.arrive(&j.Ticket, j.team.first+flowID(m.rng.IntN(int(j.team.buckets))), m.clock)
+		if j.state == waiting {
 			m.jobs[&j.Ticket] = j
 		} else {
 			m.decide(j)

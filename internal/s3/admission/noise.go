@@ -94,10 +94,12 @@ func (n *noise) excuse(flow flowID, ran time.Duration) {
 // blameless is whether the load is one that the server was coping with before the restraint.
 func (n *noise) tick(now, span time.Duration, backlog int, waited time.Duration, blameless bool) {
 	n.usage.tick(span)
-	if n.unused += span; backlog > 0 {
+	n.unused += span
+	if backlog > 0 {
 		n.unused = 0
 	}
-	if n.age += span; n.restrained == 0 || n.unused > needless || n.suspected && now-n.aloneSince(n.restrained) > lonely {
+	n.age += span
+	if n.restrained == 0 || n.unused > needless || n.suspected && now-n.aloneSince(n.restrained) > lonely {
 		n.restrained, n.gathered = 0, 0
 	} else if n.age <= gathering || !blameless {
 		n.gathered = min(backlog, maxWaiting/2)
@@ -107,7 +109,8 @@ func (n *noise) tick(now, span time.Duration, backlog int, waited time.Duration,
 	if spared {
 		n.relax(n.allowance)
 	}
-	if n.unjudged += span; n.seen < enoughWaits && n.unjudged < judgeEvery {
+	n.unjudged += span
+	if n.seen < enoughWaits && n.unjudged < judgeEvery {
 		return
 	}
 	n.judge(spared)
@@ -128,7 +131,8 @@ func (n *noise) judge(spared bool) {
 	}
 	ratio := float64(wait) / float64(n.usual)
 	hurt := ratio > harm || ratio > doubt && n.doubted
-	switch n.doubted = ratio > doubt; {
+	n.doubted = ratio > doubt
+	switch {
 	case n.restrained != n.dominant && ratio > harm && n.streak >= dominantTicks:
 		n.restrain(n.dominant, false)
 	case ratio < 1.0/harm && n.restrained == 0:

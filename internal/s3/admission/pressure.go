@@ -63,7 +63,8 @@ func remains(span, halfLife time.Duration) float64 {
 // tick ends a span. While a flow is restrained, the server serves less than it could, and what it has gathered is no overload.
 func (p *pressure) tick(span time.Duration, waiting, gathered int, restraining bool) {
 	decay := remains(span, halfLife)
-	if p.excused *= decay; span > silence {
+	p.excused *= decay
+	if span > silence {
 		p.excused = min(p.excused+p.offered*span.Seconds(), maxWaiting)
 	}
 	p.offered += (float64(p.arrivals)/span.Seconds() - p.offered) / 2
@@ -74,7 +75,8 @@ func (p *pressure) tick(span time.Duration, waiting, gathered int, restraining b
 		}
 		p.mean += (float64(p.arrivals)/span.Seconds() - p.mean) * (1 - remains(span, meanHalfLife))
 	}
-	if p.peak = max(p.peak, p.served); p.overloaded() && !restraining {
+	p.peak = max(p.peak, p.served)
+	if p.overloaded() && !restraining {
 		p.peak = p.served
 	}
 

@@ -40,7 +40,8 @@ type queue struct {
 }
 
 func (q *queue) push(t *Ticket) {
-	if t.prev, t.next = q.last, nil; q.last == nil {
+	t.prev, t.next = q.last, nil
+	if q.last == nil {
 		q.first = t
 	} else {
 		q.last.next = t

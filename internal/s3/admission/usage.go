@@ -37,7 +37,8 @@ type usage struct {
 
 func (u *usage) observe(flow flowID, now, ran time.Duration) {
 	u.busy[flow.slot()] += ran
-	if u.total += ran; flow == u.candidate {
+	u.total += ran
+	if flow == u.candidate {
 		u.lead += ran
 	} else if u.lead -= ran; u.lead < 0 {
 		u.candidate, u.lead = flow, -u.lead
@@ -75,7 +76,8 @@ func (u *usage) tick(span time.Duration) {
 	switch busy := u.busy[u.candidate.slot()]; {
 	case u.total == 0:
 	case busy < dominantRunning*span || float64(busy) < dominantShare*float64(u.total):
-		if u.streak = max(u.streak-1, 0); u.streak == 0 {
+		u.streak = max(u.streak-1, 0)
+		if u.streak == 0 {
 			u.dominant = 0
 		}
 	case u.candidate != u.dominant:

@@ -64,7 +64,8 @@ func (m *Mem) PowerLoss() {
 		if m.rand.IntN(2) == 0 {
 			n = m.syncedNames[name]
 		}
-		if delete(m.names, name); n != nil {
+		delete(m.names, name)
+		if n != nil {
 			n.losePower(m.rand)
 			m.names[name] = n
 		}
@@ -120,7 +121,8 @@ func (m *Mem) Clone(r *rand.Rand) *Mem {
 		c.names[name] = n.clone()
 	}
 	for name, n := range m.syncedNames {
-		if c.syncedNames[name] = c.names[name]; n != m.names[name] {
+		c.syncedNames[name] = c.names[name]
+		if n != m.names[name] {
 			c.syncedNames[name] = n.clone()
 		}
 	}

@@ -142,7 +142,8 @@ func (w *Writer) Append(group []*Frame) error {
 		heads = w.salt.appendHeader(heads, f.Pos.Offset(), frameHeader{
 			uint32(start), uint32(len(f.Meta)), uint32(f.DataLen), Sum(0, f.Meta), f.DataSum,
 		})
-		if heads = append(heads, f.Meta...); f.DataLen > 0 {
+		heads = append(heads, f.Meta...)
+		if f.DataLen > 0 {
 			buffers, listed = append(append(buffers, heads[listed:]), f.Data...), len(heads)
 		}
 	}
@@ -150,7 +151,8 @@ func (w *Writer) Append(group []*Frame) error {
 	err := w.file.WriteAt(start, buffers...)
 	clear(buffers)
 	w.heads, w.buffers = heads, buffers
-	if w.meanGroup += (w.pos.Offset() - start - w.meanGroup) / 8; err == nil && w.meanGroup <= smallGroup {
+	w.meanGroup += (w.pos.Offset() - start - w.meanGroup) / 8
+	if err == nil && w.meanGroup <= smallGroup {
 		err = w.prewrite()
 	}
 	if err != nil {

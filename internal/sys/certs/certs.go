@@ -73,7 +73,8 @@ func (s *Served) Follow(ctx context.Context, log *slog.Logger) {
 		if bytes.Equal(now.cert, s.seen.cert) && bytes.Equal(now.key, s.seen.key) {
 			continue
 		}
-		if s.seen = now; err == nil {
+		s.seen = now
+		if err == nil {
 			err = s.adopt()
 		}
 		if err != nil {

@@ -31,7 +31,8 @@ func (g *Group) Go(f func()) {
 		f()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if g.running--; g.running == 0 && g.Stopped() {
+		g.running--
+		if g.running == 0 && g.Stopped() {
 			g.ended.Open()
 		}
 	})
