@@ -172,7 +172,8 @@ func (k *call) slowByNature(a *attempt, delay time.Duration) bool {
 }
 
 func (k *call) latency() *latency {
-	switch h := &k.client.hedging; {
+	h := &k.client.hedging
+	switch {
 	case k.key == "":
 		return &h.listings
 	case k.request.Method != http.MethodPut && k.request.Method != http.MethodDelete:

@@ -97,7 +97,8 @@ func (k *call) write() (*http.Response, error) {
 func (k *call) writeOnce(state *writeState, reserved bool) (*http.Response, error) {
 	if reserved {
 		if state.token == "" {
-			if refusal, err := k.reserve(state); state.token == "" {
+			refusal, err := k.reserve(state)
+			if state.token == "" {
 				closeBody(k.request)
 				return refusal, err
 			}

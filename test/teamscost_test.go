@@ -102,7 +102,8 @@ func BenchmarkKeys(b *testing.B) {
 	for _, keys := range []int{10, 40000} {
 		began := time.Now()
 		var group errgroup.Group
-		for group.SetLimit(64); present < keys; present++ {
+		group.SetLimit(64)
+		for ; present < keys; present++ {
 			group.Go(func() error { _, err := operator.CreateKey(order); return err })
 		}
 		if err := group.Wait(); err != nil {

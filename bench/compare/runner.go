@@ -37,9 +37,11 @@ func (r *runner) alternate(ctx context.Context, stores []string, run func(s stor
 	var failures error
 	for repeat := 1; repeat <= r.repeats; repeat++ {
 		for _, s := range r.stores {
-			if err := run(s, repeat); ctx.Err() != nil {
+			err := run(s, repeat)
+			if ctx.Err() != nil {
 				return ctx.Err()
-			} else if err != nil {
+			}
+			if err != nil {
 				fmt.Fprintln(os.Stderr, err)
 				failures = errors.Join(failures, err)
 			}

@@ -34,7 +34,8 @@ func (f *daemonFlags) register(cmd *cobra.Command) {
 // start returns the process's log and its monitor, which the caller closes.
 func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error) {
 	var log *slog.Logger
-	switch options := (&slog.HandlerOptions{Level: f.logLevel}); f.logFormat {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	switch f.logFormat {
 	case "text":
 		log = slog.New(slog.NewTextHandler(os.Stderr, options))
 	case "json":

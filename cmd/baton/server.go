@@ -187,9 +187,11 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)
-	if err := node.Boot(); !booting() {
+	err = node.Boot()
+	if !booting() {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	starting()

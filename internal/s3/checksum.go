@@ -170,7 +170,8 @@ func (c *checksum) expect(value string) (err error) {
 }
 
 func (c *checksum) verify() error {
-	if sum := c.Sum(nil); c.want == nil && !c.trailing {
+	sum := c.Sum(nil)
+	if c.want == nil && !c.trailing {
 		c.want = sum
 	} else if !bytes.Equal(sum, c.want) {
 		return badRequest("BadDigest", "The body does not match its "+c.name+".")

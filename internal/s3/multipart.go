@@ -89,7 +89,8 @@ func (q *request) parseScheme() (scheme, error) {
 	if err != nil {
 		return s, err
 	}
-	if types := a.multipartTypes(); s.Type == "" {
+	types := a.multipartTypes()
+	if s.Type == "" {
 		s.Type = types[0]
 	} else if !slices.Contains(types, s.Type) {
 		return s, badRequest("InvalidRequest", "With "+s.Algorithm+", x-amz-checksum-type must be "+strings.Join(types, " or ")+".")

@@ -154,7 +154,8 @@ func (c *conn) readHead(method string) (a answer, err error) {
 	if a.status, err = strconv.Atoi(string(status[:min(3, len(status))])); !ok || err != nil {
 		return a, fmt.Errorf("the response begins with %.40q", line)
 	}
-	for a.size, a.body, c.chunked = -1, c, false; ; {
+	a.size, a.body, c.chunked = -1, c, false
+	for {
 		if line, err = c.reader.ReadSlice('\n'); err != nil {
 			return a, err
 		}

@@ -232,7 +232,8 @@ func (s *sim) confine(p *world.Packet, id spreadID, k record.Key, pLone float64)
 
 func (s *sim) drawSpread(coordinator *node, owners config.Owners, pLone float64) *spread {
 	sp := &spread{late: s.Chance(0.3), until: s.Elapsed() + s.Between(0, 2*s.long)}
-	switch one := owners[s.IntN(len(owners))]; {
+	one := owners[s.IntN(len(owners))]
+	switch {
 	case s.Chance(pLone):
 		s.reach(loneRecord)
 		sp.only = one

@@ -85,7 +85,8 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 	copies := func(has func(*records.Store) bool) int {
 		found, excused := 0, 0
 		for i, id := range owners {
-			if n := s.node(id); disks[i] != nil && has(disks[i]) {
+			n := s.node(id)
+			if disks[i] != nil && has(disks[i]) {
 				found++
 			} else if n.rotten || n.lostStep > began {
 				excused = 1

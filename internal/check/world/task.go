@@ -34,7 +34,8 @@ func (w *World) newTask() *task {
 				w.Fail(fmt.Errorf("%s panicked: %v\n%s", t.wake.process.Name, r, debug.Stack()))
 			}
 		}()
-		for t.yield = yield; ; {
+		t.yield = yield
+		for {
 			t.job()
 			t.job = nil
 			w.idle = append(w.idle, t)

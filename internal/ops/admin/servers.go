@@ -71,7 +71,8 @@ func (c *Client) awaitEverywhere(v config.Version) (unreachable []string, err er
 		var behind []Server
 		var names []string
 		for i, reply := range c.askAll(servers, wire.Request{Ping: &wire.Ping{}}) {
-			if s := servers[i]; reply == nil {
+			s := servers[i]
+			if reply == nil {
 				unreachable = append(unreachable, s.Name)
 			} else if reply.From.Config < v {
 				behind, names = append(behind, s), append(names, s.Name)

@@ -57,7 +57,8 @@ func (f *Feed) Publish(next *config.Config, delta []byte) {
 		f.recent, f.bytes = nil, 0
 	} else {
 		f.recent = append(f.recent, delta)
-		for f.bytes += len(delta); len(f.recent) > keptDeltas || f.bytes > keptBytes; f.recent = f.recent[1:] {
+		f.bytes += len(delta)
+		for ; len(f.recent) > keptDeltas || f.bytes > keptBytes; f.recent = f.recent[1:] {
 			f.bytes -= len(f.recent[0])
 		}
 	}

@@ -42,8 +42,11 @@ func (c *ControlPlane) Call(req *Request, attempt, patience time.Duration) (*Rep
 		// Only a listed member's hint is followed, so stale hints cannot keep a caller from the list.
 		if hint != nil {
 			c.hint.CompareAndSwap(hint, nil)
-		} else if c.next.CompareAndSwap(turn, turn+1); err == nil && reply.Controller != "" {
-			c.hint.Store(&reply.Controller)
+		} else {
+			c.next.CompareAndSwap(turn, turn+1)
+			if err == nil && reply.Controller != "" {
+				c.hint.Store(&reply.Controller)
+			}
 		}
 		if c.rt.Elapsed()-began >= patience {
 			if err == nil {

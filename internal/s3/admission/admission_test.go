@@ -123,7 +123,8 @@ func TestTheNextNoisyBucketIsRestrainedInItsTurn(t *testing.T) {
 	noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.1)
 	m := newModel(noisy, quiet)
 	m.run(3 * second)
-	for noisy.clients = 200; noisy.first <= 2; noisy.first++ {
+	noisy.clients = 200
+	for ; noisy.first <= 2; noisy.first++ {
 		m.run(4 * second)
 		if m.noise.restrained != noisy.first {
 			t.Fatalf("flow %d is noisy, and flow %d is restrained", noisy.first, m.noise.restrained)
@@ -351,7 +352,8 @@ func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
 		},
 		"a job that goes from bucket to bucket": func(m *model, job, rest *team, run func(time.Duration)) {
 			rest.rate, job.clients = 0, 100
-			for m.run(second); job.first < 50; job.first++ {
+			m.run(second)
+			for ; job.first < 50; job.first++ {
 				run(tick)
 			}
 		},

@@ -40,8 +40,11 @@ func (u *usage) observe(flow flowID, now, ran time.Duration) {
 	u.total += ran
 	if flow == u.candidate {
 		u.lead += ran
-	} else if u.lead -= ran; u.lead < 0 {
-		u.candidate, u.lead = flow, -u.lead
+	} else {
+		u.lead -= ran
+		if u.lead < 0 {
+			u.candidate, u.lead = flow, -u.lead
+		}
 	}
 	if flow != u.last {
 		u.last, u.othersEnded = flow, u.lastEnded

@@ -170,7 +170,8 @@ func (w *Writer) prewrite() error {
 	}
 	// A page at a time, or the kernel would cache them in large units that every later write dirties whole.
 	zeros := make([]byte, page)
-	for w.prewritten = min(at+prewriteBytes, w.allocated); at < w.prewritten; at += page - at%page {
+	w.prewritten = min(at+prewriteBytes, w.allocated)
+	for ; at < w.prewritten; at += page - at%page {
 		if err := w.file.WriteAt(at, zeros[:min(page-at%page, w.prewritten-at)]); err != nil {
 			return err
 		}
