@@ -33,12 +33,16 @@ type cluster struct {
 	silent  map[config.ServerID]bool
 	disks   map[config.ServerID]wire.Usage // of those that have less than plenty of room
 	working bool                           // the servers pull and finish whatever they can
+	holders map[config.ServerID]*holder
+	stored  map[record.GroupID]int64 // the bytes in each group
+	copied  int64
 }
 
 // withCluster runs a test on servers s1, s2, ... which are dealt into three zones.
 func withCluster(t *testing.T, servers int, opts Options, test func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, rt: env.Real(0), log: &fakeLog{grown: make(chan struct{})}, silent: map[config.ServerID]bool{}, disks: map[config.ServerID]wire.Usage{}}
+		c.holders, c.stored = map[config.ServerID]*holder{}, map[record.GroupID]int64{}
 		for i := range 2 {
 			c.ledgers = append(c.ledgers, &fakeLedger{fakeLog: c.log, leads: i == 0})
 			c.members = append(c.members, c.start(c.ledgers[i], opts))
@@ -184,7 +188,11 @@ func served(cfg *config.Config, r *config.Route, n record.WindowNum, servers []c
 func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wire.Reply {
 	cfg := c.config()
 	from := wire.Sender{Server: id, Boot: cfg.Server(id).Boot, Config: cfg.Version}
-	return c.call(&wire.Request{From: from, Report: &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}})
+	report := &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}
+	c.addGroups(cfg, id, report)
+	reply := c.call(&wire.Request{From: from, Report: report})
+	c.hearTerm(id, reply)
+	return reply
 }
 
 func (c *cluster) change(change wire.BucketChange) *wire.Reply {

@@ -10,8 +10,8 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// draft is a delta in the making. Every decision in it is taken on the config before it, so each route, bucket name
-// and server is the subject of one decision at most. A second one waits for the next round.
+// draft is a delta in the making. Every decision in it is taken on the config before it, so each route, group,
+// bucket name and server is the subject of one decision at most. A second one waits for the next round.
 type draft struct {
 	term    *term
 	config  *config.Config
@@ -20,19 +20,20 @@ type draft struct {
 	timed   bool        // now no longer rests on this member's own clock. Until then nothing is dated by it.
 	elapsed time.Duration
 
-	delta      config.Delta
-	claimed    routeSet
-	created    map[string]bool // bucket names
-	placer     *place.Placer   // nil until needed
-	reservedIn *place.Placer   // the placer whose rooms allow for the moves that are planned or under way
-	reported   disks           // nil until needed
+	delta         config.Delta
+	claimed       routeSet
+	claimedGroups groupSet
+	created       map[string]bool // bucket names
+	placer        *place.Placer   // nil until needed
+	reservedIn    *place.Placer   // the placer whose rooms allow for the moves that are planned or under way
+	reported      disks           // nil until needed
 }
 
 func (t *term) newDraft() *draft {
 	return &draft{
 		term: t, config: t.config, health: *t.health.Load(),
 		timed: t.time.informed(), now: t.time.now(), elapsed: t.member.rt.Elapsed(),
-		claimed: routeSet{}, created: map[string]bool{},
+		claimed: routeSet{}, claimedGroups: groupSet{}, created: map[string]bool{},
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -14,11 +15,13 @@ const silence = 1500 * time.Millisecond
 
 // heartbeat is what a server has reported under its latest boot.
 type heartbeat struct {
-	furthest wire.Sender
-	at       time.Duration
-	usage    wire.Usage
-	traffic  *wire.Traffic
-	offset   time.Duration // of its wall clock from the cluster's time
+	furthest  wire.Sender
+	at        time.Duration
+	usage     wire.Usage
+	disks     []wire.DiskState
+	oldestEra record.Era
+	traffic   *wire.Traffic
+	offset    time.Duration // of its wall clock from the cluster's time
 }
 
 // heartbeats holds the heartbeats. It outlives terms, because the disk check wants the furthest that anyone has seen.
@@ -50,7 +53,7 @@ func (r *heartbeats) hear(from wire.Sender, report *wire.Report) {
 	if report.Term == 0 {
 		at = r.latest[from.Server].at
 	}
-	r.latest[from.Server] = heartbeat{from, at, report.Usage, report.Traffic, time.Duration(report.Clock - report.Time.Now)}
+	r.latest[from.Server] = heartbeat{from, at, report.Usage, report.Disks, report.OldestEra, report.Traffic, time.Duration(report.Clock - report.Time.Now)}
 }
 
 // last returns the heartbeat of the server's present boot.

@@ -30,6 +30,7 @@ func TestAFollowerOnlyAnswersWatch(t *testing.T) {
 		} {
 			equal(c, "status", follower.Handle(req).Status, wire.NotLeader)
 		}
+		quiesce()
 		have := c.config()
 		go c.create(1)
 		reply := follower.Handle(&wire.Request{Watch: &wire.Watch{Have: have.Version, Hash: have.Hash, Wait: time.Second}})

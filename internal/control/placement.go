@@ -5,14 +5,18 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
+func (d *draft) copysets() *place.Copysets {
+	if d.term.copysets == nil {
+		d.term.copysets = place.NewCopysets(d.config)
+	}
+	return d.term.copysets
+}
+
 // placement returns the placer that all of the draft's decisions share.
 func (d *draft) placement() *place.Placer {
 	if d.placer == nil {
 		t := d.term
-		if t.copysets == nil {
-			t.copysets = place.NewCopysets(d.config)
-		}
-		d.placer = place.NewPlacer(t.copysets, d.placeable(), d.config.Version)
+		d.placer = place.NewPlacer(d.copysets(), d.placeable(), d.config.Version)
 		d.placer.Room = d.roomsNow()
 		for id := range t.servers {
 			d.placer.Count[id] = t.servers[id].load

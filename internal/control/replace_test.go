@@ -115,8 +115,10 @@ func TestSalvage(t *testing.T) {
 		_, err := c.admin.Salvage(order)
 		c.refused(err, "is up")
 		c.kill(old[0], old[1])
-		version := c.config().Version
+		route := c.route()
 		time.Sleep(5 * time.Minute)
+		equal(c, "the route, left to itself", c.route(), route)
+		version := c.config().Version
 		equal(c, "routes refusing", c.counts().Refusing, 1)
 		report := must(c.admin.Salvage(order))(c)
 		equal(c, "the survivor", report.Routes[0].Survivor, name(old[2]))

@@ -22,7 +22,7 @@ const (
 
 type routeSet map[config.RouteID]struct{}
 
-// term is one member's time as the controller. Handlers use id, requests, progress, loads, time and health.
+// term is one member's time as the controller. Handlers use id, requests, progress, loads, holdings, time and health.
 // All else belongs to the member's task.
 type term struct {
 	member   *Member
@@ -30,6 +30,7 @@ type term struct {
 	requests *queue
 	progress *progress
 	loads    *loads
+	holdings *holdings
 	time     *timekeeper
 	health   atomic.Pointer[place.Healths] // as of the last round
 
@@ -48,6 +49,11 @@ type term struct {
 	dirty     routeSet
 	byClock   *timers[config.Time]
 	byElapsed *timers[time.Duration]
+
+	dirtyGroups                      groupSet              // those with reports that have yet to be reviewed
+	triples                          map[config.Owners]int // how many routes each sorted triple will own once every plan has run
+	groupsMaintained, serversChanged time.Duration
+	recentEra, ancientEra            eraDelay
 }
 
 type serverState struct {
@@ -71,11 +77,13 @@ func newTerm(m *Member) *term {
 	c := m.Config()
 	t := &term{
 		member: m, id: m.rt.Uint64() | 1, config: &config.Config{}, settings: c.Settings,
-		requests: &queue{rt: m.rt, wake: m.wake},
-		progress: &progress{windows: map[config.RouteID][]windowProgress{}, news: routeSet{}},
-		loads:    &loads{readings: map[config.RouteID][]reading{}, outgrown: map[config.RouteID]time.Duration{}},
-		time:     newTimekeeper(m.rt),
-		servers:  make([]serverState, 1), routes: map[config.RouteID]routeState{}, pending: map[config.PlanID]int{},
+		requests:    &queue{rt: m.rt, wake: m.wake},
+		progress:    &progress{windows: map[config.RouteID][]windowProgress{}, news: routeSet{}},
+		loads:       &loads{readings: map[config.RouteID][]reading{}, outgrown: map[config.RouteID]time.Duration{}},
+		holdings:    &holdings{byGroup: map[record.GroupID][]holding{}, news: groupSet{}},
+		dirtyGroups: groupSet{}, triples: map[config.Owners]int{},
+		time:    newTimekeeper(m.rt),
+		servers: make([]serverState, 1), routes: map[config.RouteID]routeState{}, pending: map[config.PlanID]int{},
 		dirty: routeSet{}, byClock: newTimers[config.Time](), byElapsed: newTimers[time.Duration](),
 	}
 	var all []config.RouteID
@@ -106,7 +114,7 @@ func (t *term) observe(next *config.Config, changed []config.RouteID) {
 		}
 		old := t.config.Server(s.ID)
 		if old == nil || old.Zone != s.Zone || old.Address != s.Address || old.Weight != s.Weight || old.Leaves != s.Leaves {
-			t.copysets = nil
+			t.copysets, t.serversChanged = nil, now
 		}
 		if state := &t.servers[s.ID]; state.boot != s.Boot {
 			// Giving up on a server changes its boot too, but not its log.
@@ -173,8 +181,13 @@ func (t *term) index(r *config.Route, sign int) {
 			delete(t.pending, p.Plan)
 		}
 	}
-	for _, id := range ownersAt(r, endOfTime) {
+	owners := place.Sorted(ownersAt(r, endOfTime))
+	for _, id := range owners {
 		t.servers[id].load += sign
+	}
+	t.triples[owners] += sign
+	if t.triples[owners] == 0 {
+		delete(t.triples, owners)
 	}
 }
 
@@ -222,7 +235,10 @@ func (t *term) round() {
 	decided, deferred := d.decide(t.requests.take())
 	t.requests.putBack(deferred)
 	d.maintain()
+	d.maintainGroups()
+	d.reviewGroups()
 	reviewed := d.reviewDirty()
+	d.closeEras()
 
 	err := d.commit(len(decided) > 0)
 	if err != nil {

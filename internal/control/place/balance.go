@@ -142,36 +142,49 @@ func (b balancer) shedTraffic(items []*Item) {
 	}
 }
 
-// fairShares divides the three copies of everything among the servers that are up, by weight. No server can have more
-// than one copy, or more than it has room for, and no zone more than it must.
+// fairShares divides all that is held among the servers that are up. None gets more than it has room for.
 func (s *Layout) fairShares() []Load {
-	zones := make([][]config.ServerID, slices.Max(s.zone)+1)
 	var total Load
+	var up []config.ServerID
 	for _, id := range s.Servers {
 		total.Bytes, total.Ops = total.Bytes+s.Held[id].Bytes, total.Ops+s.Held[id].Ops
 		if s.Health[id] == Up {
-			zones[s.zone[id]] = append(zones[s.zone[id]], id)
+			up = append(up, id)
 		}
 	}
+	shares := s.shareCopies(up, func(id config.ServerID) float64 { return min(1, s.capacity(id)*config.Copies/max(total.Bytes, 1)) })
+	fair := make([]Load, len(shares))
+	for id, share := range shares {
+		fair[id] = Load{total.Bytes * share / config.Copies, total.Ops * share / config.Copies}
+	}
+	return fair
+}
+
+// shareCopies divides the three copies of everything among the servers by weight, and returns the shares by server id.
+// No server gets more than its most, which is at most one copy, and no zone more than it must.
+func (s *Copysets) shareCopies(servers []config.ServerID, most func(config.ServerID) float64) []float64 {
+	zones := make([][]config.ServerID, slices.Max(s.zone)+1)
+	for _, id := range servers {
+		zones[s.zone[id]] = append(zones[s.zone[id]], id)
+	}
 	zones = slices.DeleteFunc(zones, func(zone []config.ServerID) bool { return len(zone) == 0 })
-	copies := float64(len(config.Owners{}))
 	zoneDemands, serverDemands := make([]demand, len(zones)), make([][]demand, len(zones))
 	for z, zone := range zones {
 		for _, id := range zone {
-			c := demand{s.weight[id], min(1, s.capacity(id)*copies/max(total.Bytes, 1))}
+			c := demand{s.weight[id], most(id)}
 			zoneDemands[z].weight += c.weight
 			zoneDemands[z].most += c.most
 			serverDemands[z] = append(serverDemands[z], c)
 		}
-		zoneDemands[z].most = min(zoneDemands[z].most, math.Ceil(copies/float64(len(zones))))
+		zoneDemands[z].most = min(zoneDemands[z].most, math.Ceil(config.Copies/float64(len(zones))))
 	}
-	fair := make([]Load, len(s.zone))
-	for z, ofZone := range divide(copies, zoneDemands) {
+	shares := make([]float64, len(s.zone))
+	for z, ofZone := range divide(config.Copies, zoneDemands) {
 		for i, ofServer := range divide(ofZone, serverDemands[z]) {
-			fair[zones[z][i]] = Load{total.Bytes * ofServer / copies, total.Ops * ofServer / copies}
+			shares[zones[z][i]] = ofServer
 		}
 	}
-	return fair
+	return shares
 }
 
 // capacity is the most that a rebalance leaves on a server. It is never 0, since excess divides by it.

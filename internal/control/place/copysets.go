@@ -59,6 +59,31 @@ func NewCopysets(c *config.Config) *Copysets {
 	return s
 }
 
+// BySize returns the same copysets with each weight multiplied by the server's size, relative to the mean.
+// sizes is indexed by server id, and one that is 0 counts as the mean.
+func (s *Copysets) BySize(sizes []float64) *Copysets {
+	var sum, known float64
+	for _, id := range s.Servers {
+		if sizes[id] > 0 {
+			sum, known = sum+sizes[id], known+1
+		}
+	}
+	sized := *s
+	sized.weight = slices.Clone(s.weight)
+	for _, id := range s.Servers {
+		if sizes[id] > 0 {
+			sized.weight[id] *= sizes[id] * known / sum
+		}
+	}
+	return &sized
+}
+
+// SpansZones reports whether the servers are in as many zones as the copysets are.
+func (s *Copysets) SpansZones(o config.Owners) bool {
+	sets := s.sets[o[0]]
+	return len(sets) > 0 && s.Clashes(o)/zoneClash <= s.Clashes(sets[0])/zoneClash
+}
+
 // numberHosts gives the same number to servers whose addresses name the same host. If all are on one host there is
 // nothing to choose, and each gets a number of its own.
 func numberHosts(c *config.Config) []int {

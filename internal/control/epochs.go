@@ -1,0 +1,44 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+)
+
+// reviewGroups completes epochs (rule B7), and begins new ones for members that have lost a disk.
+// A group stays dirty until a review finds nothing to do, so a write that fails loses nothing.
+func (d *draft) reviewGroups() {
+	t := d.term
+	t.holdings.collect(t.dirtyGroups)
+	if len(d.delta.Boots) > 0 {
+		return // a boot begins epochs, which this draft cannot see
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.dirtyGroups)) {
+		if _, claimed := d.claimedGroups[id]; claimed {
+			continue
+		}
+		switch g := t.holdings.of(d.config.Group(id)); {
+		case slices.ContainsFunc(g.Members(), g.hasLostDisk):
+			d.delta.RenewGroups = append(d.delta.RenewGroups, id)
+		case !g.IsComplete() && g.countFinished() == len(g.Holders):
+			d.delta.CompleteGroups = append(d.delta.CompleteGroups, config.GroupEpoch{Group: id, Epoch: g.Epoch})
+		default:
+			delete(t.dirtyGroups, id)
+		}
+	}
+}
+
+// hasLostDisk reports whether a member answers nothing for the group until it has a new epoch.
+func (g group) hasLostDisk(id config.ServerID) bool { return g.on(id).Lost >= g.Epoch }
+
+// countFinished counts the holders that have finished the latest epoch.
+func (g group) countFinished() (n int) {
+	for _, id := range g.Holders {
+		if g.on(id).Finished == g.Epoch {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,150 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// holder is a server's part in the groups. The cluster's mutex guards it.
+type holder struct {
+	capacity  int64
+	stalled   bool // it finishes no epoch
+	oldestEra record.Era
+	groups    map[record.GroupID]wire.GroupProgress
+	sent      map[record.GroupID]wire.GroupProgress // in the controller's present term
+	term      uint64
+}
+
+func (c *cluster) holder(id config.ServerID) *holder {
+	if c.holders[id] == nil {
+		c.holders[id] = &holder{capacity: plenty, groups: map[record.GroupID]wire.GroupProgress{}, sent: map[record.GroupID]wire.GroupProgress{}}
+	}
+	return c.holders[id]
+}
+
+func (c *cluster) editHolder(id config.ServerID, edit func(*holder)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	edit(c.holder(id))
+}
+
+func (c *cluster) setCapacity(capacity int64, ids ...config.ServerID) {
+	for _, id := range ids {
+		c.editHolder(id, func(h *holder) { h.capacity = capacity })
+	}
+	time.Sleep(2 * reportEvery)
+}
+
+func (c *cluster) stall(stalled bool, ids ...config.ServerID) {
+	for _, id := range ids {
+		c.editHolder(id, func(h *holder) { h.stalled = stalled })
+	}
+}
+
+func (h *holder) used() (bytes int64) {
+	for _, g := range h.groups {
+		bytes += g.Bytes
+	}
+	return bytes
+}
+
+// addGroups does a server's repair, as far as rule B7 and its disk let it, and adds the news to its report.
+func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire.Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.holder(id)
+	for g := range cfg.Groups() {
+		if !g.HasMember(id) {
+			delete(h.groups, g.ID)
+			delete(h.sent, g.ID)
+			continue
+		}
+		p := h.groups[g.ID]
+		p.Group = g.ID
+		if g.HasHolder(id) {
+			size := c.stored[g.ID]
+			if size > p.Bytes && !h.stalled && h.used()+size-p.Bytes <= h.capacity {
+				c.copied += size - p.Bytes
+				p.Bytes = size
+			}
+			p.Bytes = min(p.Bytes, size)
+			p.Pieces, p.Missing = p.Bytes/mib, (size-p.Bytes)/mib
+			unheard := func(m config.ServerID) bool { return c.silent[m] && !slices.Contains(g.GivenUp, m) }
+			if !h.stalled && p.Missing == 0 && p.Lost < g.Epoch && !slices.ContainsFunc(g.Members(), unheard) {
+				p.Finished = g.Epoch
+			}
+		}
+		h.groups[g.ID] = p
+		if h.sent[g.ID] != p {
+			h.sent[g.ID] = p
+			report.Groups = append(report.Groups, p)
+		}
+	}
+	report.Disks = []wire.DiskState{{Dir: "/data", Capacity: h.capacity, Used: h.used(), Room: h.capacity - h.used()}}
+	report.OldestEra = h.oldestEra
+}
+
+// hearTerm has a server report everything again to a new controller.
+func (c *cluster) hearTerm(id config.ServerID, reply *wire.Reply) {
+	c.editHolder(id, func(h *holder) {
+		if reply.Report != nil && reply.Report.Term != h.term {
+			h.term = reply.Report.Term
+			clear(h.sent)
+		}
+	})
+}
+
+// quiesce gives the controller and the holders time to act.
+func quiesce() { time.Sleep(5 * time.Second) }
+
+// store adds that many bytes to every open group, as writers do.
+func (c *cluster) store(bytes int64) {
+	quiesce()
+	c.mu.Lock()
+	for g := range c.config().Groups() {
+		if !g.Closed {
+			c.stored[g.ID] += bytes
+		}
+	}
+	c.mu.Unlock()
+	quiesce()
+	c.takeCopied()
+}
+
+// takeCopied returns how many bytes the holders have fetched since it was last called.
+func (c *cluster) takeCopied() (bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	bytes, c.copied = c.copied, 0
+	return bytes
+}
+
+func (c *cluster) usedOn(id config.ServerID) (bytes int64) {
+	c.editHolder(id, func(h *holder) { bytes = h.used() })
+	return bytes
+}
+
+// groups returns those that pass the test.
+func (c *cluster) groups(test func(*config.Group) bool) []*config.Group {
+	return slices.DeleteFunc(slices.Collect(c.config().Groups()), func(g *config.Group) bool { return !test(g) })
+}
+
+func (c *cluster) openOn(id config.ServerID) int {
+	return len(c.groups(func(g *config.Group) bool { return !g.Closed && g.HasHolder(id) }))
+}
+
+func (c *cluster) memberships(id config.ServerID) int {
+	return len(c.groups(func(g *config.Group) bool { return g.HasMember(id) }))
+}
+
+func (c *cluster) incomplete() int {
+	return len(c.groups(func(g *config.Group) bool { return !g.IsComplete() }))
+}
+
+func spansZones(g *config.Group) bool {
+	return g.Holders[0]%3 != g.Holders[1]%3 && g.Holders[1]%3 != g.Holders[2]%3 && g.Holders[0]%3 != g.Holders[2]%3
+}

@@ -1,0 +1,145 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+type groupSet map[record.GroupID]struct{}
+
+// holding is what one member last reported of a group.
+type holding struct {
+	server config.ServerID
+	wire.GroupProgress
+}
+
+// holdings has what the groups' members have reported in this term.
+type holdings struct {
+	mu      sync.Mutex
+	byGroup map[record.GroupID][]holding // a slice is replaced, never changed
+	news    groupSet
+}
+
+// add records a report. Reports may come in any order. c is no older than the reporter's config.
+func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.GroupProgress) {
+	if c.Server(from.Server).Boot != from.Boot {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, news := range reported {
+		g := c.Group(news.Group)
+		if g == nil || !g.HasMember(from.Server) {
+			continue
+		}
+		var kept []holding
+		for _, old := range h.byGroup[g.ID] {
+			if old.server == from.Server {
+				news.Finished, news.Lost = max(news.Finished, old.Finished), max(news.Lost, old.Lost)
+			} else if g.HasMember(old.server) {
+				kept = append(kept, old)
+			}
+		}
+		h.byGroup[g.ID] = append(kept, holding{from.Server, news})
+		h.news[g.ID] = struct{}{}
+	}
+}
+
+// collect moves the groups with news into a set.
+func (h *holdings) collect(into groupSet) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.Copy(into, h.news)
+	clear(h.news)
+}
+
+// group is a group with what its members have reported.
+type group struct {
+	*config.Group
+	holdings []holding
+	bytes    int64 // the most that any member has, which is what a new holder must fetch
+}
+
+func (h *holdings) of(g *config.Group) group {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	seen := group{Group: g, holdings: h.byGroup[g.ID]}
+	for _, r := range seen.holdings {
+		if g.HasMember(r.server) {
+			seen.bytes = max(seen.bytes, r.Bytes)
+		}
+	}
+	return seen
+}
+
+// all returns the config's groups in order of id.
+func (h *holdings) all(c *config.Config) []group {
+	groups := make([]group, 0, c.LastGroup)
+	for g := range c.Groups() {
+		groups = append(groups, h.of(g))
+	}
+	return groups
+}
+
+// on returns a member's report, which is zero if there has been none.
+func (g group) on(id config.ServerID) wire.GroupProgress {
+	for _, r := range g.holdings {
+		if r.server == id {
+			return r.GroupProgress
+		}
+	}
+	return wire.GroupProgress{}
+}
+
+// isEmpty reports whether every holder has said that it has nothing of the group.
+func (g group) isEmpty() bool {
+	return !slices.ContainsFunc(g.Holders, func(id config.ServerID) bool {
+		r := g.on(id)
+		return r.Group == 0 || r.Pieces+r.Missing > 0
+	})
+}
+
+// copyHolders returns the holders of the slots that have whole copies.
+func (g group) copyHolders() config.Owners { return config.Owners(g.Holders[:config.Copies]) }
+
+// space sums up a server's disks for pieces. A disk that has failed counts for nothing.
+type space struct {
+	known          bool // the server has reported its disks
+	capacity, room int64
+	smallest       int64 // the capacity of its smallest disk
+}
+
+func spaceOf(disks []wire.DiskState) space {
+	s := space{known: len(disks) > 0}
+	for _, disk := range disks {
+		if disk.Problem != "" {
+			continue
+		}
+		s.capacity += disk.Capacity
+		s.room += max(disk.Room, 0)
+		if s.smallest == 0 || disk.Capacity < s.smallest {
+			s.smallest = disk.Capacity
+		}
+	}
+	return s
+}
+
+func (s space) full() bool { return s.known && s.room == 0 }
+
+// spaces returns each server's space by its last report, indexed by server id.
+func (r *heartbeats) spaces(servers int) []space {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := make([]space, servers+1)
+	for id, b := range r.latest {
+		if int(id) <= servers {
+			all[id] = spaceOf(b.disks)
+		}
+	}
+	return all
+}
