@@ -45,7 +45,7 @@ CPU µs for each operation, the median of six runs in turns, four servers on tmp
 | Before | 870 | 1,388 | 8,194 | 5,460 |
 | After | 912 | 1,414 | 8,282 | 5,667 |
 
-Runs of one build differed by 13 to 19%.
+Runs of one build differed by 12 to 19%.
 
 ## The limit
 Scaling every old size by one factor, the limit over 8 GiB, leaves a large machine as it was and needs no tuning. The sizes come to under half of the limit, because

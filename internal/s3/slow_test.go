@@ -57,7 +57,7 @@ func TestStalledDownloadsShutNobodyOut(t *testing.T) {
 			for range c.stalled {
 				response, err := f.server.Client().Do(f.signed(http.MethodGet, "/files/k", "")) //nolint:bodyclose // reply closes it
 				f.must(err)
-				stalled = append(stalled, response)
+				stalled = append(stalled, response) //nolint:bodyclose // reply closes it
 			}
 			time.Sleep(2 * holdFor)
 			f.holds("k", large)
