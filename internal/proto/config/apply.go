@@ -27,6 +27,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	e.succeed(c)
 	err := cmp.Or(
 		e.raiseFormat(d.Format), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
+		each(d.Migrated, e.migrated),
 		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.MoveSlots, e.moveSlot),
 		each(d.RenewGroups, e.renewGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
@@ -104,7 +105,7 @@ func (e *editor) boot(b Boot) error {
 	s := Server{Name: b.Name, Zone: b.Zone, Weight: b.Weight, Address: b.Address, Endpoint: b.Endpoint, Build: b.Build, Boot: e.Version, Log: b.Log}
 	s.Formats, s.Domains = b.Formats, b.Domains
 	if old := e.ServerNamed(b.Name); old != nil {
-		s.ID, s.Lost, s.Leaves, s.WrittenOff = old.ID, old.Lost, old.Leaves, old.WrittenOff
+		s.ID, s.Lost, s.Leaves, s.WrittenOff, s.HoldsOld = old.ID, old.Lost, old.Leaves, old.WrittenOff, old.HoldsOld
 	} else {
 		s.ID = ServerID(len(e.servers) + 1)
 	}

@@ -85,6 +85,7 @@ func (c *Config) checkRoute(r *Route) error {
 		require(slices.IsSortedFunc(r.Planned, byStart), "its planned windows are out of order"),
 		each(r.Windows, func(w Window) error { return c.checkOwners(w.Owners) }),
 		each(r.Planned, func(p Planned) error { return c.checkOwners(p.Owners) }),
+		c.checkUpgrade(r.Upgrade),
 		each(r.Vouched, func(v Vouch) error {
 			s := c.Server(v.Server)
 			return require(s != nil && v.Boot <= s.Boot, "no such boot")

@@ -909,8 +909,8 @@ func (z Cancellation) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -928,105 +928,109 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.CompleteGroups == nil {
+	if z.Migrated == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.CreateGroups == nil {
+	if z.CompleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.MoveSlots == nil {
+	if z.CreateGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.RenewGroups == nil {
+	if z.MoveSlots == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.CloseGroups == nil {
+	if z.RenewGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.WriteOff == nil {
+	if z.CloseGroups == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x400
 	}
-	if z.Split == nil {
+	if z.WriteOff == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.CreateBuckets == nil {
+	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.CreateKeys == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.RevokeKeys == nil {
+	if z.CreateKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Quotas == nil {
+	if z.RevokeKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.CORS == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Settle == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.AllPulled == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Complete == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.ForgetPlans == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.PutPlans == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Unplan == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Plan == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Fix == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Open == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Vouch == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Redeploy == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Audits == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.Audits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1086,77 +1090,85 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Migrated"
+			o = append(o, 0xa8, 0x4d, 0x69, 0x67, 0x72, 0x61, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Migrated)))
+			for za0004 := range z.Migrated {
+				o = msgp.AppendUint32(o, uint32(z.Migrated[za0004]))
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "CompleteGroups"
 			o = append(o, 0xae, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CompleteGroups)))
-			for za0004 := range z.CompleteGroups {
+			for za0005 := range z.CompleteGroups {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.CompleteGroups[za0004].Group.MarshalMsg(o)
+				o, err = z.CompleteGroups[za0005].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CompleteGroups", za0004, "Group")
+					err = msgp.WrapError(err, "CompleteGroups", za0005, "Group")
 					return
 				}
 				// string "Epoch"
 				o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
-				o = msgp.AppendUint64(o, uint64(z.CompleteGroups[za0004].Epoch))
-			}
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "CreateGroups"
-			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups)))
-			for za0005 := range z.CreateGroups {
-				// map header, size 1
-				// string "Holders"
-				o = append(o, 0x81, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups[za0005].Holders)))
-				for za0006 := range z.CreateGroups[za0005].Holders {
-					o = msgp.AppendUint32(o, uint32(z.CreateGroups[za0005].Holders[za0006]))
-				}
+				o = msgp.AppendUint64(o, uint64(z.CompleteGroups[za0005].Epoch))
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "MoveSlots"
-			o = append(o, 0xa9, 0x4d, 0x6f, 0x76, 0x65, 0x53, 0x6c, 0x6f, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MoveSlots)))
-			for za0007 := range z.MoveSlots {
-				o, err = z.MoveSlots[za0007].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MoveSlots", za0007)
-					return
+			// string "CreateGroups"
+			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups)))
+			for za0006 := range z.CreateGroups {
+				// map header, size 1
+				// string "Holders"
+				o = append(o, 0x81, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups[za0006].Holders)))
+				for za0007 := range z.CreateGroups[za0006].Holders {
+					o = msgp.AppendUint32(o, uint32(z.CreateGroups[za0006].Holders[za0007]))
 				}
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "RenewGroups"
-			o = append(o, 0xab, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RenewGroups)))
-			for za0008 := range z.RenewGroups {
-				o, err = z.RenewGroups[za0008].MarshalMsg(o)
+			// string "MoveSlots"
+			o = append(o, 0xa9, 0x4d, 0x6f, 0x76, 0x65, 0x53, 0x6c, 0x6f, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MoveSlots)))
+			for za0008 := range z.MoveSlots {
+				o, err = z.MoveSlots[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RenewGroups", za0008)
+					err = msgp.WrapError(err, "MoveSlots", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "RenewGroups"
+			o = append(o, 0xab, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RenewGroups)))
+			for za0009 := range z.RenewGroups {
+				o, err = z.RenewGroups[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RenewGroups", za0009)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "CloseGroups"
 			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
-			for za0009 := range z.CloseGroups {
+			for za0010 := range z.CloseGroups {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.CloseGroups[za0009].Group.MarshalMsg(o)
+				o, err = z.CloseGroups[za0010].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0009, "Group")
+					err = msgp.WrapError(err, "CloseGroups", za0010, "Group")
 					return
 				}
 				// string "Closed"
 				o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
-				o = msgp.AppendBool(o, z.CloseGroups[za0009].Closed)
+				o = msgp.AppendBool(o, z.CloseGroups[za0010].Closed)
 			}
 		}
 		// string "OpenEra"
@@ -1166,245 +1178,245 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OpenEra")
 			return
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "WriteOff"
 			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
-			for za0010 := range z.WriteOff {
+			for za0011 := range z.WriteOff {
 				// map header, size 2
 				// string "Route"
 				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0010].Route))
+				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0011].Route))
 				// string "Window"
 				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
-				o, err = z.WriteOff[za0010].Window.MarshalMsg(o)
+				o, err = z.WriteOff[za0011].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0010, "Window")
+					err = msgp.WrapError(err, "WriteOff", za0011, "Window")
 					return
 				}
-			}
-		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "Split"
-			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
-			for za0011 := range z.Split {
-				o = msgp.AppendUint64(o, uint64(z.Split[za0011]))
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "CreateBuckets"
-			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
-			for za0012 := range z.CreateBuckets {
-				o, err = z.CreateBuckets[za0012].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0012)
-					return
-				}
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
+			for za0012 := range z.Split {
+				o = msgp.AppendUint64(o, uint64(z.Split[za0012]))
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "CreateKeys"
-			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
-			for za0013 := range z.CreateKeys {
-				o, err = z.CreateKeys[za0013].MarshalMsg(o)
+			// string "CreateBuckets"
+			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
+			for za0013 := range z.CreateBuckets {
+				o, err = z.CreateBuckets[za0013].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0013)
+					err = msgp.WrapError(err, "CreateBuckets", za0013)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "RevokeKeys"
-			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
-			for za0014 := range z.RevokeKeys {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0014].Born))
-				o = msgp.AppendUint64(o, z.RevokeKeys[za0014].Token)
+			// string "CreateKeys"
+			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
+			for za0014 := range z.CreateKeys {
+				o, err = z.CreateKeys[za0014].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateKeys", za0014)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "RevokeKeys"
+			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
+			for za0015 := range z.RevokeKeys {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0015].Born))
+				o = msgp.AppendUint64(o, z.RevokeKeys[za0015].Token)
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Quotas"
 			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0015 := range z.Quotas {
-				o, err = z.Quotas[za0015].MarshalMsg(o)
+			for za0016 := range z.Quotas {
+				o, err = z.Quotas[za0016].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0015)
+					err = msgp.WrapError(err, "Quotas", za0016)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0016 := range z.CORS {
+			for za0017 := range z.CORS {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.CORS[za0016].Bucket.MarshalMsg(o)
+				o, err = z.CORS[za0017].Bucket.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0016, "Bucket")
+					err = msgp.WrapError(err, "CORS", za0017, "Bucket")
 					return
 				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0016].Rules)))
-				for za0017 := range z.CORS[za0016].Rules {
-					o, err = z.CORS[za0016].Rules[za0017].MarshalMsg(o)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0017].Rules)))
+				for za0018 := range z.CORS[za0017].Rules {
+					o, err = z.CORS[za0017].Rules[za0018].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0016, "Rules", za0017)
+						err = msgp.WrapError(err, "CORS", za0017, "Rules", za0018)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Settle"
 			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0018 := range z.Settle {
+			for za0019 := range z.Settle {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0018].Route))
-				o, err = z.Settle[za0018].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0019].Route))
+				o, err = z.Settle[za0019].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0018, "Window")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0019 := range z.AllPulled {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0019].Route))
-				o, err = z.AllPulled[za0019].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0019, "Window")
+					err = msgp.WrapError(err, "Settle", za0019, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0020 := range z.Complete {
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0020 := range z.AllPulled {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0020].Route))
-				o, err = z.Complete[za0020].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0020].Route))
+				o, err = z.AllPulled[za0020].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0020, "Window")
+					err = msgp.WrapError(err, "AllPulled", za0020, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0021 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0021]))
-			}
-		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0022 := range z.PutPlans {
-				o, err = z.PutPlans[za0022].MarshalMsg(o)
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0021 := range z.Complete {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0021].Route))
+				o, err = z.Complete[za0021].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0022)
+					err = msgp.WrapError(err, "Complete", za0021, "Window")
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0022 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0022]))
+			}
+		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0023 := range z.Unplan {
-				o, err = z.Unplan[za0023].MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0023 := range z.PutPlans {
+				o, err = z.PutPlans[za0023].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0023)
+					err = msgp.WrapError(err, "PutPlans", za0023)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0024 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0024].Route))
-				o, err = z.Plan[za0024].Planned.MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0024 := range z.Unplan {
+				o, err = z.Unplan[za0024].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0024, "Planned")
+					err = msgp.WrapError(err, "Unplan", za0024)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0025 := range z.Fix {
-				o, err = z.Fix[za0025].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0025 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0025].Route))
+				o, err = z.Plan[za0025].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0025)
+					err = msgp.WrapError(err, "Plan", za0025, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0026 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0026].Route))
-				o, err = z.Open[za0026].Window.MarshalMsg(o)
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0026 := range z.Fix {
+				o, err = z.Fix[za0026].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0026, "Window")
+					err = msgp.WrapError(err, "Fix", za0026)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0027 := range z.Vouch {
-				o, err = z.Vouch[za0027].MarshalMsg(o)
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0027 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0027].Route))
+				o, err = z.Open[za0027].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0027)
+					err = msgp.WrapError(err, "Open", za0027, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0028 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0028].MarshalMsg(o)
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0028 := range z.Vouch {
+				o, err = z.Vouch[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0028)
+					err = msgp.WrapError(err, "Vouch", za0028)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0029 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0029].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0029)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1417,14 +1429,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
-			for za0029 := range z.Audits {
-				o, err = z.Audits[za0029].MarshalMsg(o)
+			for za0030 := range z.Audits {
+				o, err = z.Audits[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0029)
+					err = msgp.WrapError(err, "Audits", za0030)
 					return
 				}
 			}
@@ -1551,234 +1563,261 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.GiveUp[za0003] = ServerID(zb0005)
 				}
 			}
-		case "CompleteGroups":
+		case "Migrated":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CompleteGroups")
+				err = msgp.WrapError(err, "Migrated")
 				return
 			}
 			if zb0006 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CompleteGroups) >= int(zb0006) {
-				z.CompleteGroups = (z.CompleteGroups)[:zb0006]
+			if cap(z.Migrated) >= int(zb0006) {
+				z.Migrated = (z.Migrated)[:zb0006]
 			} else {
-				z.CompleteGroups = make([]GroupEpoch, zb0006)
+				z.Migrated = make([]ServerID, zb0006)
 			}
-			for za0004 := range z.CompleteGroups {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0004 := range z.Migrated {
+				{
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Migrated", za0004)
+						return
+					}
+					z.Migrated[za0004] = ServerID(zb0007)
+				}
+			}
+		case "CompleteGroups":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CompleteGroups")
+				return
+			}
+			if zb0008 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CompleteGroups) >= int(zb0008) {
+				z.CompleteGroups = (z.CompleteGroups)[:zb0008]
+			} else {
+				z.CompleteGroups = make([]GroupEpoch, zb0008)
+			}
+			for za0005 := range z.CompleteGroups {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CompleteGroups", za0004)
+					err = msgp.WrapError(err, "CompleteGroups", za0005)
 					return
 				}
-				if zb0007 > zf88ce922limitMaps {
+				if zb0009 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CompleteGroups", za0004)
+						err = msgp.WrapError(err, "CompleteGroups", za0005)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.CompleteGroups[za0004].Group.UnmarshalMsg(bts)
+						bts, err = z.CompleteGroups[za0005].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CompleteGroups", za0004, "Group")
+							err = msgp.WrapError(err, "CompleteGroups", za0005, "Group")
 							return
 						}
 					case "Epoch":
 						{
-							var zb0008 uint64
-							zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0010 uint64
+							zb0010, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "CompleteGroups", za0004, "Epoch")
+								err = msgp.WrapError(err, "CompleteGroups", za0005, "Epoch")
 								return
 							}
-							z.CompleteGroups[za0004].Epoch = Epoch(zb0008)
+							z.CompleteGroups[za0005].Epoch = Epoch(zb0010)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CompleteGroups", za0004)
+							err = msgp.WrapError(err, "CompleteGroups", za0005)
 							return
 						}
 					}
 				}
 			}
 		case "CreateGroups":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CreateGroups")
 				return
 			}
-			if zb0009 > zf88ce922limitArrays {
+			if zb0011 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateGroups) >= int(zb0009) {
-				z.CreateGroups = (z.CreateGroups)[:zb0009]
+			if cap(z.CreateGroups) >= int(zb0011) {
+				z.CreateGroups = (z.CreateGroups)[:zb0011]
 			} else {
-				z.CreateGroups = make([]NewGroup, zb0009)
+				z.CreateGroups = make([]NewGroup, zb0011)
 			}
-			for za0005 := range z.CreateGroups {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.CreateGroups {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateGroups", za0005)
+					err = msgp.WrapError(err, "CreateGroups", za0006)
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CreateGroups", za0005)
+						err = msgp.WrapError(err, "CreateGroups", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Holders":
-						var zb0011 uint32
-						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0013 uint32
+						zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CreateGroups", za0005, "Holders")
+							err = msgp.WrapError(err, "CreateGroups", za0006, "Holders")
 							return
 						}
-						if zb0011 > zf88ce922limitArrays {
+						if zb0013 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.CreateGroups[za0005].Holders) >= int(zb0011) {
-							z.CreateGroups[za0005].Holders = (z.CreateGroups[za0005].Holders)[:zb0011]
+						if cap(z.CreateGroups[za0006].Holders) >= int(zb0013) {
+							z.CreateGroups[za0006].Holders = (z.CreateGroups[za0006].Holders)[:zb0013]
 						} else {
-							z.CreateGroups[za0005].Holders = make([]ServerID, zb0011)
+							z.CreateGroups[za0006].Holders = make([]ServerID, zb0013)
 						}
-						for za0006 := range z.CreateGroups[za0005].Holders {
+						for za0007 := range z.CreateGroups[za0006].Holders {
 							{
-								var zb0012 uint32
-								zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+								var zb0014 uint32
+								zb0014, bts, err = msgp.ReadUint32Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "CreateGroups", za0005, "Holders", za0006)
+									err = msgp.WrapError(err, "CreateGroups", za0006, "Holders", za0007)
 									return
 								}
-								z.CreateGroups[za0005].Holders[za0006] = ServerID(zb0012)
+								z.CreateGroups[za0006].Holders[za0007] = ServerID(zb0014)
 							}
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CreateGroups", za0005)
+							err = msgp.WrapError(err, "CreateGroups", za0006)
 							return
 						}
 					}
 				}
 			}
 		case "MoveSlots":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "MoveSlots")
-				return
-			}
-			if zb0013 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.MoveSlots) >= int(zb0013) {
-				z.MoveSlots = (z.MoveSlots)[:zb0013]
-			} else {
-				z.MoveSlots = make([]SlotMove, zb0013)
-			}
-			for za0007 := range z.MoveSlots {
-				bts, err = z.MoveSlots[za0007].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "MoveSlots", za0007)
-					return
-				}
-			}
-		case "RenewGroups":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RenewGroups")
-				return
-			}
-			if zb0014 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RenewGroups) >= int(zb0014) {
-				z.RenewGroups = (z.RenewGroups)[:zb0014]
-			} else {
-				z.RenewGroups = make([]record.GroupID, zb0014)
-			}
-			for za0008 := range z.RenewGroups {
-				bts, err = z.RenewGroups[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RenewGroups", za0008)
-					return
-				}
-			}
-		case "CloseGroups":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CloseGroups")
+				err = msgp.WrapError(err, "MoveSlots")
 				return
 			}
 			if zb0015 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CloseGroups) >= int(zb0015) {
-				z.CloseGroups = (z.CloseGroups)[:zb0015]
+			if cap(z.MoveSlots) >= int(zb0015) {
+				z.MoveSlots = (z.MoveSlots)[:zb0015]
 			} else {
-				z.CloseGroups = make([]GroupClosing, zb0015)
+				z.MoveSlots = make([]SlotMove, zb0015)
 			}
-			for za0009 := range z.CloseGroups {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0008 := range z.MoveSlots {
+				bts, err = z.MoveSlots[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0009)
+					err = msgp.WrapError(err, "MoveSlots", za0008)
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+			}
+		case "RenewGroups":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RenewGroups")
+				return
+			}
+			if zb0016 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RenewGroups) >= int(zb0016) {
+				z.RenewGroups = (z.RenewGroups)[:zb0016]
+			} else {
+				z.RenewGroups = make([]record.GroupID, zb0016)
+			}
+			for za0009 := range z.RenewGroups {
+				bts, err = z.RenewGroups[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RenewGroups", za0009)
+					return
+				}
+			}
+		case "CloseGroups":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CloseGroups")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CloseGroups) >= int(zb0017) {
+				z.CloseGroups = (z.CloseGroups)[:zb0017]
+			} else {
+				z.CloseGroups = make([]GroupClosing, zb0017)
+			}
+			for za0010 := range z.CloseGroups {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CloseGroups", za0010)
+					return
+				}
+				if zb0018 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CloseGroups", za0009)
+						err = msgp.WrapError(err, "CloseGroups", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.CloseGroups[za0009].Group.UnmarshalMsg(bts)
+						bts, err = z.CloseGroups[za0010].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0009, "Group")
+							err = msgp.WrapError(err, "CloseGroups", za0010, "Group")
 							return
 						}
 					case "Closed":
-						z.CloseGroups[za0009].Closed, bts, err = msgp.ReadBoolBytes(bts)
+						z.CloseGroups[za0010].Closed, bts, err = msgp.ReadBoolBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0009, "Closed")
+							err = msgp.WrapError(err, "CloseGroups", za0010, "Closed")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0009)
+							err = msgp.WrapError(err, "CloseGroups", za0010)
 							return
 						}
 					}
@@ -1791,183 +1830,183 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WriteOff":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
-			if zb0017 > zf88ce922limitArrays {
+			if zb0019 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteOff) >= int(zb0017) {
-				z.WriteOff = (z.WriteOff)[:zb0017]
+			if cap(z.WriteOff) >= int(zb0019) {
+				z.WriteOff = (z.WriteOff)[:zb0019]
 			} else {
-				z.WriteOff = make([]WriteOff, zb0017)
+				z.WriteOff = make([]WriteOff, zb0019)
 			}
-			for za0010 := range z.WriteOff {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0011 := range z.WriteOff {
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0010)
+					err = msgp.WrapError(err, "WriteOff", za0011)
 					return
 				}
-				if zb0018 > zf88ce922limitMaps {
+				if zb0020 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "WriteOff", za0010)
+						err = msgp.WrapError(err, "WriteOff", za0011)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Route":
 						{
-							var zb0019 uint64
-							zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0021 uint64
+							zb0021, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "WriteOff", za0010, "Route")
+								err = msgp.WrapError(err, "WriteOff", za0011, "Route")
 								return
 							}
-							z.WriteOff[za0010].Route = RouteID(zb0019)
+							z.WriteOff[za0011].Route = RouteID(zb0021)
 						}
 					case "Window":
-						bts, err = z.WriteOff[za0010].Window.UnmarshalMsg(bts)
+						bts, err = z.WriteOff[za0011].Window.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0010, "Window")
+							err = msgp.WrapError(err, "WriteOff", za0011, "Window")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0010)
+							err = msgp.WrapError(err, "WriteOff", za0011)
 							return
 						}
 					}
 				}
 			}
 		case "Split":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Split")
-				return
-			}
-			if zb0020 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Split) >= int(zb0020) {
-				z.Split = (z.Split)[:zb0020]
-			} else {
-				z.Split = make([]RouteID, zb0020)
-			}
-			for za0011 := range z.Split {
-				{
-					var zb0021 uint64
-					zb0021, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Split", za0011)
-						return
-					}
-					z.Split[za0011] = RouteID(zb0021)
-				}
-			}
-		case "CreateBuckets":
 			var zb0022 uint32
 			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
+				err = msgp.WrapError(err, "Split")
 				return
 			}
 			if zb0022 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateBuckets) >= int(zb0022) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0022]
+			if cap(z.Split) >= int(zb0022) {
+				z.Split = (z.Split)[:zb0022]
 			} else {
-				z.CreateBuckets = make([]NewBucket, zb0022)
+				z.Split = make([]RouteID, zb0022)
 			}
-			for za0012 := range z.CreateBuckets {
-				bts, err = z.CreateBuckets[za0012].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0012)
-					return
+			for za0012 := range z.Split {
+				{
+					var zb0023 uint64
+					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Split", za0012)
+						return
+					}
+					z.Split[za0012] = RouteID(zb0023)
 				}
 			}
-		case "CreateKeys":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateKeys")
-				return
-			}
-			if zb0023 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateKeys) >= int(zb0023) {
-				z.CreateKeys = (z.CreateKeys)[:zb0023]
-			} else {
-				z.CreateKeys = make([]Key, zb0023)
-			}
-			for za0013 := range z.CreateKeys {
-				bts, err = z.CreateKeys[za0013].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0013)
-					return
-				}
-			}
-		case "RevokeKeys":
+		case "CreateBuckets":
 			var zb0024 uint32
 			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokeKeys")
+				err = msgp.WrapError(err, "CreateBuckets")
 				return
 			}
 			if zb0024 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0024) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0024]
+			if cap(z.CreateBuckets) >= int(zb0024) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0024]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0024)
+				z.CreateBuckets = make([]NewBucket, zb0024)
 			}
-			for za0014 := range z.RevokeKeys {
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0013 := range z.CreateBuckets {
+				bts, err = z.CreateBuckets[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokeKeys", za0014)
+					err = msgp.WrapError(err, "CreateBuckets", za0013)
 					return
 				}
-				for zb0025 > 0 {
+			}
+		case "CreateKeys":
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateKeys")
+				return
+			}
+			if zb0025 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateKeys) >= int(zb0025) {
+				z.CreateKeys = (z.CreateKeys)[:zb0025]
+			} else {
+				z.CreateKeys = make([]Key, zb0025)
+			}
+			for za0014 := range z.CreateKeys {
+				bts, err = z.CreateKeys[za0014].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateKeys", za0014)
+					return
+				}
+			}
+		case "RevokeKeys":
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokeKeys")
+				return
+			}
+			if zb0026 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RevokeKeys) >= int(zb0026) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0026]
+			} else {
+				z.RevokeKeys = make([]KeyID, zb0026)
+			}
+			for za0015 := range z.RevokeKeys {
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokeKeys", za0015)
+					return
+				}
+				for zb0027 > 0 {
 					{
-						var zb0026 uint64
-						zb0026, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0028 uint64
+						zb0028, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RevokeKeys", za0014, "Born")
+							err = msgp.WrapError(err, "RevokeKeys", za0015, "Born")
 							return
 						}
-						z.RevokeKeys[za0014].Born = Version(zb0026)
+						z.RevokeKeys[za0015].Born = Version(zb0028)
 					}
-					if zb0025--; zb0025 == 0 {
+					if zb0027--; zb0027 == 0 {
 						break
 					}
-					z.RevokeKeys[za0014].Token, bts, err = msgp.ReadUint64Bytes(bts)
+					z.RevokeKeys[za0015].Token, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RevokeKeys", za0014, "Token")
+						err = msgp.WrapError(err, "RevokeKeys", za0015, "Token")
 						return
 					}
-					if zb0025--; zb0025 == 0 {
+					if zb0027--; zb0027 == 0 {
 						break
 					}
-					for ; zb0025 > 0; zb0025-- {
+					for ; zb0027 > 0; zb0027-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1977,86 +2016,86 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0027 > zf88ce922limitArrays {
+			if zb0029 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0027) {
-				z.Quotas = (z.Quotas)[:zb0027]
+			if cap(z.Quotas) >= int(zb0029) {
+				z.Quotas = (z.Quotas)[:zb0029]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0027)
+				z.Quotas = make([]QuotaChange, zb0029)
 			}
-			for za0015 := range z.Quotas {
-				bts, err = z.Quotas[za0015].UnmarshalMsg(bts)
+			for za0016 := range z.Quotas {
+				bts, err = z.Quotas[za0016].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0015)
+					err = msgp.WrapError(err, "Quotas", za0016)
 					return
 				}
 			}
 		case "CORS":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0028 > zf88ce922limitArrays {
+			if zb0030 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0028) {
-				z.CORS = (z.CORS)[:zb0028]
+			if cap(z.CORS) >= int(zb0030) {
+				z.CORS = (z.CORS)[:zb0030]
 			} else {
-				z.CORS = make([]CORSChange, zb0028)
+				z.CORS = make([]CORSChange, zb0030)
 			}
-			for za0016 := range z.CORS {
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0017 := range z.CORS {
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0016)
+					err = msgp.WrapError(err, "CORS", za0017)
 					return
 				}
-				for zb0029 > 0 {
-					bts, err = z.CORS[za0016].Bucket.UnmarshalMsg(bts)
+				for zb0031 > 0 {
+					bts, err = z.CORS[za0017].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0016, "Bucket")
+						err = msgp.WrapError(err, "CORS", za0017, "Bucket")
 						return
 					}
-					if zb0029--; zb0029 == 0 {
+					if zb0031--; zb0031 == 0 {
 						break
 					}
-					var zb0030 uint32
-					zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0032 uint32
+					zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0016, "Rules")
+						err = msgp.WrapError(err, "CORS", za0017, "Rules")
 						return
 					}
-					if zb0030 > zf88ce922limitArrays {
+					if zb0032 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0016].Rules) >= int(zb0030) {
-						z.CORS[za0016].Rules = (z.CORS[za0016].Rules)[:zb0030]
+					if cap(z.CORS[za0017].Rules) >= int(zb0032) {
+						z.CORS[za0017].Rules = (z.CORS[za0017].Rules)[:zb0032]
 					} else {
-						z.CORS[za0016].Rules = make([]CORSRule, zb0030)
+						z.CORS[za0017].Rules = make([]CORSRule, zb0032)
 					}
-					for za0017 := range z.CORS[za0016].Rules {
-						bts, err = z.CORS[za0016].Rules[za0017].UnmarshalMsg(bts)
+					for za0018 := range z.CORS[za0017].Rules {
+						bts, err = z.CORS[za0017].Rules[za0018].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0016, "Rules", za0017)
+							err = msgp.WrapError(err, "CORS", za0017, "Rules", za0018)
 							return
 						}
 					}
-					if zb0029--; zb0029 == 0 {
+					if zb0031--; zb0031 == 0 {
 						break
 					}
-					for ; zb0029 > 0; zb0029-- {
+					for ; zb0031 > 0; zb0031-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2066,50 +2105,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Settle":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settle")
 				return
 			}
-			if zb0031 > zf88ce922limitArrays {
+			if zb0033 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0031) {
-				z.Settle = (z.Settle)[:zb0031]
+			if cap(z.Settle) >= int(zb0033) {
+				z.Settle = (z.Settle)[:zb0033]
 			} else {
-				z.Settle = make([]Progress, zb0031)
+				z.Settle = make([]Progress, zb0033)
 			}
-			for za0018 := range z.Settle {
-				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0019 := range z.Settle {
+				var zb0034 uint32
+				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0018)
+					err = msgp.WrapError(err, "Settle", za0019)
 					return
 				}
-				for zb0032 > 0 {
+				for zb0034 > 0 {
 					{
-						var zb0033 uint64
-						zb0033, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0035 uint64
+						zb0035, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0018, "Route")
+							err = msgp.WrapError(err, "Settle", za0019, "Route")
 							return
 						}
-						z.Settle[za0018].Route = RouteID(zb0033)
+						z.Settle[za0019].Route = RouteID(zb0035)
 					}
-					if zb0032--; zb0032 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					bts, err = z.Settle[za0018].Window.UnmarshalMsg(bts)
+					bts, err = z.Settle[za0019].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0018, "Window")
+						err = msgp.WrapError(err, "Settle", za0019, "Window")
 						return
 					}
-					if zb0032--; zb0032 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					for ; zb0032 > 0; zb0032-- {
+					for ; zb0034 > 0; zb0034-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2119,50 +2158,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "AllPulled":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0034 > zf88ce922limitArrays {
+			if zb0036 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0034) {
-				z.AllPulled = (z.AllPulled)[:zb0034]
+			if cap(z.AllPulled) >= int(zb0036) {
+				z.AllPulled = (z.AllPulled)[:zb0036]
 			} else {
-				z.AllPulled = make([]Progress, zb0034)
+				z.AllPulled = make([]Progress, zb0036)
 			}
-			for za0019 := range z.AllPulled {
-				var zb0035 uint32
-				zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0020 := range z.AllPulled {
+				var zb0037 uint32
+				zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0019)
+					err = msgp.WrapError(err, "AllPulled", za0020)
 					return
 				}
-				for zb0035 > 0 {
+				for zb0037 > 0 {
 					{
-						var zb0036 uint64
-						zb0036, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0038 uint64
+						zb0038, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0019, "Route")
+							err = msgp.WrapError(err, "AllPulled", za0020, "Route")
 							return
 						}
-						z.AllPulled[za0019].Route = RouteID(zb0036)
+						z.AllPulled[za0020].Route = RouteID(zb0038)
 					}
-					if zb0035--; zb0035 == 0 {
+					if zb0037--; zb0037 == 0 {
 						break
 					}
-					bts, err = z.AllPulled[za0019].Window.UnmarshalMsg(bts)
+					bts, err = z.AllPulled[za0020].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0019, "Window")
+						err = msgp.WrapError(err, "AllPulled", za0020, "Window")
 						return
 					}
-					if zb0035--; zb0035 == 0 {
+					if zb0037--; zb0037 == 0 {
 						break
 					}
-					for ; zb0035 > 0; zb0035-- {
+					for ; zb0037 > 0; zb0037-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2172,50 +2211,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0037 uint32
-			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0037 > zf88ce922limitArrays {
+			if zb0039 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0037) {
-				z.Complete = (z.Complete)[:zb0037]
+			if cap(z.Complete) >= int(zb0039) {
+				z.Complete = (z.Complete)[:zb0039]
 			} else {
-				z.Complete = make([]Progress, zb0037)
+				z.Complete = make([]Progress, zb0039)
 			}
-			for za0020 := range z.Complete {
-				var zb0038 uint32
-				zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0021 := range z.Complete {
+				var zb0040 uint32
+				zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0020)
+					err = msgp.WrapError(err, "Complete", za0021)
 					return
 				}
-				for zb0038 > 0 {
+				for zb0040 > 0 {
 					{
-						var zb0039 uint64
-						zb0039, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0041 uint64
+						zb0041, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0020, "Route")
+							err = msgp.WrapError(err, "Complete", za0021, "Route")
 							return
 						}
-						z.Complete[za0020].Route = RouteID(zb0039)
+						z.Complete[za0021].Route = RouteID(zb0041)
 					}
-					if zb0038--; zb0038 == 0 {
+					if zb0040--; zb0040 == 0 {
 						break
 					}
-					bts, err = z.Complete[za0020].Window.UnmarshalMsg(bts)
+					bts, err = z.Complete[za0021].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0020, "Window")
+						err = msgp.WrapError(err, "Complete", za0021, "Window")
 						return
 					}
-					if zb0038--; zb0038 == 0 {
+					if zb0040--; zb0040 == 0 {
 						break
 					}
-					for ; zb0038 > 0; zb0038-- {
+					for ; zb0040 > 0; zb0040-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2225,123 +2264,123 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetPlans":
-			var zb0040 uint32
-			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
-				return
-			}
-			if zb0040 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.ForgetPlans) >= int(zb0040) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0040]
-			} else {
-				z.ForgetPlans = make([]PlanID, zb0040)
-			}
-			for za0021 := range z.ForgetPlans {
-				{
-					var zb0041 uint64
-					zb0041, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0021)
-						return
-					}
-					z.ForgetPlans[za0021] = PlanID(zb0041)
-				}
-			}
-		case "PutPlans":
 			var zb0042 uint32
 			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0042 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0042) {
-				z.PutPlans = (z.PutPlans)[:zb0042]
+			if cap(z.ForgetPlans) >= int(zb0042) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0042]
 			} else {
-				z.PutPlans = make([]Plan, zb0042)
+				z.ForgetPlans = make([]PlanID, zb0042)
 			}
-			for za0022 := range z.PutPlans {
-				bts, err = z.PutPlans[za0022].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0022)
-					return
+			for za0022 := range z.ForgetPlans {
+				{
+					var zb0043 uint64
+					zb0043, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0022)
+						return
+					}
+					z.ForgetPlans[za0022] = PlanID(zb0043)
 				}
 			}
-		case "Unplan":
-			var zb0043 uint32
-			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
-				return
-			}
-			if zb0043 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Unplan) >= int(zb0043) {
-				z.Unplan = (z.Unplan)[:zb0043]
-			} else {
-				z.Unplan = make([]Unplanning, zb0043)
-			}
-			for za0023 := range z.Unplan {
-				bts, err = z.Unplan[za0023].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0023)
-					return
-				}
-			}
-		case "Plan":
+		case "PutPlans":
 			var zb0044 uint32
 			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Plan")
+				err = msgp.WrapError(err, "PutPlans")
 				return
 			}
 			if zb0044 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0044) {
-				z.Plan = (z.Plan)[:zb0044]
+			if cap(z.PutPlans) >= int(zb0044) {
+				z.PutPlans = (z.PutPlans)[:zb0044]
 			} else {
-				z.Plan = make([]Planning, zb0044)
+				z.PutPlans = make([]Plan, zb0044)
 			}
-			for za0024 := range z.Plan {
-				var zb0045 uint32
-				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0023 := range z.PutPlans {
+				bts, err = z.PutPlans[za0023].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0024)
+					err = msgp.WrapError(err, "PutPlans", za0023)
 					return
 				}
-				for zb0045 > 0 {
+			}
+		case "Unplan":
+			var zb0045 uint32
+			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplan")
+				return
+			}
+			if zb0045 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unplan) >= int(zb0045) {
+				z.Unplan = (z.Unplan)[:zb0045]
+			} else {
+				z.Unplan = make([]Unplanning, zb0045)
+			}
+			for za0024 := range z.Unplan {
+				bts, err = z.Unplan[za0024].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0024)
+					return
+				}
+			}
+		case "Plan":
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			if zb0046 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Plan) >= int(zb0046) {
+				z.Plan = (z.Plan)[:zb0046]
+			} else {
+				z.Plan = make([]Planning, zb0046)
+			}
+			for za0025 := range z.Plan {
+				var zb0047 uint32
+				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0025)
+					return
+				}
+				for zb0047 > 0 {
 					{
-						var zb0046 uint64
-						zb0046, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0048 uint64
+						zb0048, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0024, "Route")
+							err = msgp.WrapError(err, "Plan", za0025, "Route")
 							return
 						}
-						z.Plan[za0024].Route = RouteID(zb0046)
+						z.Plan[za0025].Route = RouteID(zb0048)
 					}
-					if zb0045--; zb0045 == 0 {
+					if zb0047--; zb0047 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0024].Planned.UnmarshalMsg(bts)
+					bts, err = z.Plan[za0025].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0024, "Planned")
+						err = msgp.WrapError(err, "Plan", za0025, "Planned")
 						return
 					}
-					if zb0045--; zb0045 == 0 {
+					if zb0047--; zb0047 == 0 {
 						break
 					}
-					for ; zb0045 > 0; zb0045-- {
+					for ; zb0047 > 0; zb0047-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2351,73 +2390,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0047 > zf88ce922limitArrays {
+			if zb0049 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0047) {
-				z.Fix = (z.Fix)[:zb0047]
+			if cap(z.Fix) >= int(zb0049) {
+				z.Fix = (z.Fix)[:zb0049]
 			} else {
-				z.Fix = make([]Fix, zb0047)
+				z.Fix = make([]Fix, zb0049)
 			}
-			for za0025 := range z.Fix {
-				bts, err = z.Fix[za0025].UnmarshalMsg(bts)
+			for za0026 := range z.Fix {
+				bts, err = z.Fix[za0026].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0025)
+					err = msgp.WrapError(err, "Fix", za0026)
 					return
 				}
 			}
 		case "Open":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0048 > zf88ce922limitArrays {
+			if zb0050 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0048) {
-				z.Open = (z.Open)[:zb0048]
+			if cap(z.Open) >= int(zb0050) {
+				z.Open = (z.Open)[:zb0050]
 			} else {
-				z.Open = make([]Progress, zb0048)
+				z.Open = make([]Progress, zb0050)
 			}
-			for za0026 := range z.Open {
-				var zb0049 uint32
-				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0027 := range z.Open {
+				var zb0051 uint32
+				zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0026)
+					err = msgp.WrapError(err, "Open", za0027)
 					return
 				}
-				for zb0049 > 0 {
+				for zb0051 > 0 {
 					{
-						var zb0050 uint64
-						zb0050, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0052 uint64
+						zb0052, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0026, "Route")
+							err = msgp.WrapError(err, "Open", za0027, "Route")
 							return
 						}
-						z.Open[za0026].Route = RouteID(zb0050)
+						z.Open[za0027].Route = RouteID(zb0052)
 					}
-					if zb0049--; zb0049 == 0 {
+					if zb0051--; zb0051 == 0 {
 						break
 					}
-					bts, err = z.Open[za0026].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0027].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0026, "Window")
+						err = msgp.WrapError(err, "Open", za0027, "Window")
 						return
 					}
-					if zb0049--; zb0049 == 0 {
+					if zb0051--; zb0051 == 0 {
 						break
 					}
-					for ; zb0049 > 0; zb0049-- {
+					for ; zb0051 > 0; zb0051-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2427,48 +2466,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0051 > zf88ce922limitArrays {
+			if zb0053 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0051) {
-				z.Vouch = (z.Vouch)[:zb0051]
+			if cap(z.Vouch) >= int(zb0053) {
+				z.Vouch = (z.Vouch)[:zb0053]
 			} else {
-				z.Vouch = make([]Vouching, zb0051)
+				z.Vouch = make([]Vouching, zb0053)
 			}
-			for za0027 := range z.Vouch {
-				bts, err = z.Vouch[za0027].UnmarshalMsg(bts)
+			for za0028 := range z.Vouch {
+				bts, err = z.Vouch[za0028].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0027)
+					err = msgp.WrapError(err, "Vouch", za0028)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0054 uint32
+			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0052 > zf88ce922limitArrays {
+			if zb0054 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0052) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0052]
+			if cap(z.DeleteBuckets) >= int(zb0054) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0054]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0052)
+				z.DeleteBuckets = make([]record.BucketID, zb0054)
 			}
-			for za0028 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0028].UnmarshalMsg(bts)
+			for za0029 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0028)
+					err = msgp.WrapError(err, "DeleteBuckets", za0029)
 					return
 				}
 			}
@@ -2490,25 +2529,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Audits")
 				return
 			}
-			if zb0053 > zf88ce922limitArrays {
+			if zb0055 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Audits) >= int(zb0053) {
-				z.Audits = (z.Audits)[:zb0053]
+			if cap(z.Audits) >= int(zb0055) {
+				z.Audits = (z.Audits)[:zb0055]
 			} else {
-				z.Audits = make([]Audit, zb0053)
+				z.Audits = make([]Audit, zb0055)
 			}
-			for za0029 := range z.Audits {
-				bts, err = z.Audits[za0029].UnmarshalMsg(bts)
+			for za0030 := range z.Audits {
+				bts, err = z.Audits[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0029)
+					err = msgp.WrapError(err, "Audits", za0030)
 					return
 				}
 			}
@@ -2540,88 +2579,88 @@ func (z *Delta) Msgsize() (s int) {
 	for za0002 := range z.Leave {
 		s += z.Leave[za0002].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.GiveUp) * (msgp.Uint32Size)) + 15 + msgp.ArrayHeaderSize
-	for za0004 := range z.CompleteGroups {
-		s += 1 + 6 + z.CompleteGroups[za0004].Group.Msgsize() + 6 + msgp.Uint64Size
+	s += 7 + msgp.ArrayHeaderSize + (len(z.GiveUp) * (msgp.Uint32Size)) + 9 + msgp.ArrayHeaderSize + (len(z.Migrated) * (msgp.Uint32Size)) + 15 + msgp.ArrayHeaderSize
+	for za0005 := range z.CompleteGroups {
+		s += 1 + 6 + z.CompleteGroups[za0005].Group.Msgsize() + 6 + msgp.Uint64Size
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0005 := range z.CreateGroups {
-		s += 1 + 8 + msgp.ArrayHeaderSize + (len(z.CreateGroups[za0005].Holders) * (msgp.Uint32Size))
+	for za0006 := range z.CreateGroups {
+		s += 1 + 8 + msgp.ArrayHeaderSize + (len(z.CreateGroups[za0006].Holders) * (msgp.Uint32Size))
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0007 := range z.MoveSlots {
-		s += z.MoveSlots[za0007].Msgsize()
+	for za0008 := range z.MoveSlots {
+		s += z.MoveSlots[za0008].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0008 := range z.RenewGroups {
-		s += z.RenewGroups[za0008].Msgsize()
+	for za0009 := range z.RenewGroups {
+		s += z.RenewGroups[za0009].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0009 := range z.CloseGroups {
-		s += 1 + 6 + z.CloseGroups[za0009].Group.Msgsize() + 7 + msgp.BoolSize
+	for za0010 := range z.CloseGroups {
+		s += 1 + 6 + z.CloseGroups[za0010].Group.Msgsize() + 7 + msgp.BoolSize
 	}
 	s += 8 + z.OpenEra.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0010 := range z.WriteOff {
-		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0010].Window.Msgsize()
+	for za0011 := range z.WriteOff {
+		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0011].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Split) * (msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
-	for za0012 := range z.CreateBuckets {
-		s += z.CreateBuckets[za0012].Msgsize()
+	for za0013 := range z.CreateBuckets {
+		s += z.CreateBuckets[za0013].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0013 := range z.CreateKeys {
-		s += z.CreateKeys[za0013].Msgsize()
+	for za0014 := range z.CreateKeys {
+		s += z.CreateKeys[za0014].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0015 := range z.Quotas {
-		s += z.Quotas[za0015].Msgsize()
+	for za0016 := range z.Quotas {
+		s += z.Quotas[za0016].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0016 := range z.CORS {
-		s += 1 + z.CORS[za0016].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0017 := range z.CORS[za0016].Rules {
-			s += z.CORS[za0016].Rules[za0017].Msgsize()
+	for za0017 := range z.CORS {
+		s += 1 + z.CORS[za0017].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0018 := range z.CORS[za0017].Rules {
+			s += z.CORS[za0017].Rules[za0018].Msgsize()
 		}
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0018 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0018].Window.Msgsize()
+	for za0019 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0019].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0019 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0019].Window.Msgsize()
+	for za0020 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0020].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0020 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0020].Window.Msgsize()
+	for za0021 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0021].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0022 := range z.PutPlans {
-		s += z.PutPlans[za0022].Msgsize()
+	for za0023 := range z.PutPlans {
+		s += z.PutPlans[za0023].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0023 := range z.Unplan {
-		s += z.Unplan[za0023].Msgsize()
+	for za0024 := range z.Unplan {
+		s += z.Unplan[za0024].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0024 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0024].Planned.Msgsize()
+	for za0025 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0025].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0025 := range z.Fix {
-		s += z.Fix[za0025].Msgsize()
+	for za0026 := range z.Fix {
+		s += z.Fix[za0026].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0026 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0026].Window.Msgsize()
+	for za0027 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0027].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0027 := range z.Vouch {
-		s += z.Vouch[za0027].Msgsize()
+	for za0028 := range z.Vouch {
+		s += z.Vouch[za0028].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0028 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0028].Msgsize()
+	for za0029 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0029].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -2630,8 +2669,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0029 := range z.Audits {
-		s += z.Audits[za0029].Msgsize()
+	for za0030 := range z.Audits {
+		s += z.Audits[za0030].Msgsize()
 	}
 	return
 }
@@ -4688,69 +4727,95 @@ func (z Right) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.ID))
-	// string "Span"
-	o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
-	o, err = z.Span.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Upgrade == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "Born"
-	o = append(o, 0xa4, 0x42, 0x6f, 0x72, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Born))
-	// string "Windows"
-	o = append(o, 0xa7, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
-	for za0001 := range z.Windows {
-		o, err = z.Windows[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.ID))
+		// string "Span"
+		o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+		o, err = z.Span.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Windows", za0001)
+			err = msgp.WrapError(err, "Span")
 			return
 		}
-	}
-	// string "Settled"
-	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
-	o, err = z.Settled.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Settled")
-		return
-	}
-	// string "AllPulled"
-	o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-	o, err = z.AllPulled.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "AllPulled")
-		return
-	}
-	// string "Opened"
-	o = append(o, 0xa6, 0x4f, 0x70, 0x65, 0x6e, 0x65, 0x64)
-	o, err = z.Opened.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Opened")
-		return
-	}
-	// string "Planned"
-	o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Planned)))
-	for za0002 := range z.Planned {
-		o, err = z.Planned[za0002].MarshalMsg(o)
+		// string "Born"
+		o = append(o, 0xa4, 0x42, 0x6f, 0x72, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Born))
+		// string "Windows"
+		o = append(o, 0xa7, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
+		for za0001 := range z.Windows {
+			o, err = z.Windows[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Windows", za0001)
+				return
+			}
+		}
+		// string "Settled"
+		o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+		o, err = z.Settled.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Planned", za0002)
+			err = msgp.WrapError(err, "Settled")
 			return
 		}
-	}
-	// string "Vouched"
-	o = append(o, 0xa7, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Vouched)))
-	for za0003 := range z.Vouched {
-		o, err = z.Vouched[za0003].MarshalMsg(o)
+		// string "AllPulled"
+		o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+		o, err = z.AllPulled.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Vouched", za0003)
+			err = msgp.WrapError(err, "AllPulled")
 			return
+		}
+		// string "Opened"
+		o = append(o, 0xa6, 0x4f, 0x70, 0x65, 0x6e, 0x65, 0x64)
+		o, err = z.Opened.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Opened")
+			return
+		}
+		// string "Planned"
+		o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Planned)))
+		for za0002 := range z.Planned {
+			o, err = z.Planned[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Planned", za0002)
+				return
+			}
+		}
+		// string "Vouched"
+		o = append(o, 0xa7, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Vouched)))
+		for za0003 := range z.Vouched {
+			o, err = z.Vouched[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouched", za0003)
+				return
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Upgrade"
+			o = append(o, 0xa7, 0x55, 0x70, 0x67, 0x72, 0x61, 0x64, 0x65)
+			if z.Upgrade == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Upgrade.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Upgrade")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -4891,6 +4956,23 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Upgrade":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Upgrade = nil
+			} else {
+				if z.Upgrade == nil {
+					z.Upgrade = new(Upgrade)
+				}
+				bts, err = z.Upgrade.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Upgrade")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4916,6 +4998,12 @@ func (z *Route) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0003 := range z.Vouched {
 		s += z.Vouched[za0003].Msgsize()
+	}
+	s += 8
+	if z.Upgrade == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Upgrade.Msgsize()
 	}
 	return
 }
@@ -5009,8 +5097,8 @@ func (z RouteRef) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -5019,6 +5107,10 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.WrittenOff == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.HoldsOld == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5081,6 +5173,11 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "WrittenOff"
 			o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x4f, 0x66, 0x66)
 			o = msgp.AppendBool(o, z.WrittenOff)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "HoldsOld"
+			o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x73, 0x4f, 0x6c, 0x64)
+			o = msgp.AppendBool(o, z.HoldsOld)
 		}
 	}
 	return
@@ -5225,6 +5322,12 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WrittenOff")
 				return
 			}
+		case "HoldsOld":
+			z.HoldsOld, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HoldsOld")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5243,7 +5346,7 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 
@@ -6303,6 +6406,112 @@ func (z *Unplanning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Unplanning) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Upgrade) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "At"
+	o = append(o, 0x83, 0xa2, 0x41, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.At))
+	// string "Window"
+	o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
+	o, err = z.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	// string "Owners"
+	o = append(o, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
+	for za0001 := range z.Owners {
+		o = msgp.AppendUint32(o, uint32(z.Owners[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Upgrade) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "At":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "At")
+					return
+				}
+				z.At = Version(zb0002)
+			}
+		case "Window":
+			bts, err = z.Window.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Window")
+				return
+			}
+		case "Owners":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owners")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Owners) >= int(zb0003) {
+				z.Owners = (z.Owners)[:zb0003]
+			} else {
+				z.Owners = make([]ServerID, zb0003)
+			}
+			for za0001 := range z.Owners {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Owners", za0001)
+						return
+					}
+					z.Owners[za0001] = ServerID(zb0004)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Upgrade) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 7 + z.Window.Msgsize() + 7 + msgp.ArrayHeaderSize + (len(z.Owners) * (msgp.Uint32Size))
 	return
 }
 

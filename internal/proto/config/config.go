@@ -60,6 +60,8 @@ type Server struct {
 	Leaves Time
 	// WrittenOff is set for good once a salvage has done without it. A disk that it has lost may then hold the only copy of a write.
 	WrittenOff bool `msg:",omitempty"`
+	// HoldsOld is set while files may depend on bytes that it keeps in format 1.
+	HoldsOld bool `msg:",omitempty"`
 }
 
 // Bucket is a named key space. Its routes are sorted, and together cover every hash.

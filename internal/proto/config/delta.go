@@ -14,6 +14,7 @@ type Delta struct {
 	Boots          []Boot            `msg:",omitempty"`
 	Leave          []Leaving         `msg:",omitempty"`
 	GiveUp         []ServerID        `msg:",omitempty"`
+	Migrated       []ServerID        `msg:",omitempty"` // they hold nothing in format 1 that a file needs
 	CompleteGroups []GroupEpoch      `msg:",omitempty"`
 	CreateGroups   []NewGroup        `msg:",omitempty"`
 	MoveSlots      []SlotMove        `msg:",omitempty"`

@@ -17,6 +17,11 @@ func (e *editor) raiseFormat(level format.Level) error {
 	if err := require(level > e.Format, "the format can only rise"); err != nil {
 		return err
 	}
+	if e.Format == 0 {
+		if err := e.leaveFormat1(); err != nil {
+			return err
+		}
+	}
 	e.Format = level
 	return checkKnown(level)
 }

@@ -88,6 +88,7 @@ type Route struct {
 	Opened    record.WindowNum // the controller has declared it open, whatever the clocks say
 	Planned   []Planned        // in order of start
 	Vouched   []Vouch
+	Upgrade   *Upgrade `msg:",omitempty"` // nil unless its bucket was made in format 1
 }
 
 // Floor returns the last window that completed.

@@ -2555,6 +2555,101 @@ func (z *Measure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z OldBytes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Problem == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Stuck == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Bytes"
+		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.Bytes)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Problem"
+			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+			o = msgp.AppendString(o, z.Problem)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Stuck"
+			o = append(o, 0xa5, 0x53, 0x74, 0x75, 0x63, 0x6b)
+			o = msgp.AppendInt(o, z.Stuck)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OldBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		case "Problem":
+			z.Problem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problem")
+				return
+			}
+		case "Stuck":
+			z.Stuck, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stuck")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OldBytes) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Problem) + 6 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Ping) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -4019,8 +4114,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -4029,6 +4124,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Disks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Old == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4143,6 +4242,45 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "OldestEra")
 			return
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Old"
+			o = append(o, 0xa3, 0x4f, 0x6c, 0x64)
+			if z.Old == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0004Len := uint32(3)
+				var zb0004Mask uint8 /* 3 bits */
+				_ = zb0004Mask
+				if z.Old.Problem == "" {
+					zb0004Len--
+					zb0004Mask |= 0x2
+				}
+				if z.Old.Stuck == 0 {
+					zb0004Len--
+					zb0004Mask |= 0x4
+				}
+				// variable map header, size zb0004Len
+				o = append(o, 0x80|uint8(zb0004Len))
+
+				// skip if no fields are to be emitted
+				if zb0004Len != 0 {
+					// string "Bytes"
+					o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+					o = msgp.AppendInt64(o, z.Old.Bytes)
+					if (zb0004Mask & 0x2) == 0 { // if not omitted
+						// string "Problem"
+						o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+						o = msgp.AppendString(o, z.Old.Problem)
+					}
+					if (zb0004Mask & 0x4) == 0 { // if not omitted
+						// string "Stuck"
+						o = append(o, 0xa5, 0x53, 0x74, 0x75, 0x63, 0x6b)
+						o = msgp.AppendInt(o, z.Old.Stuck)
+					}
+				}
+			}
 		}
 	}
 	return
@@ -4421,6 +4559,62 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OldestEra")
 				return
 			}
+		case "Old":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Old = nil
+			} else {
+				if z.Old == nil {
+					z.Old = new(OldBytes)
+				}
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Old")
+					return
+				}
+				if zb0010 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Old")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Bytes":
+						z.Old.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Old", "Bytes")
+							return
+						}
+					case "Problem":
+						z.Old.Problem, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Old", "Problem")
+							return
+						}
+					case "Stuck":
+						z.Old.Stuck, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Old", "Stuck")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Old")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4457,7 +4651,12 @@ func (z *Report) Msgsize() (s int) {
 	for za0005 := range z.Disks {
 		s += z.Disks[za0005].Msgsize()
 	}
-	s += 10 + z.OldestEra.Msgsize()
+	s += 10 + z.OldestEra.Msgsize() + 4
+	if z.Old == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Old.Problem) + 6 + msgp.IntSize
+	}
 	return
 }
 
