@@ -71,7 +71,7 @@ func benchCommand() *cobra.Command {
 	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long the load runs")
 	f.DurationVar(&o.boundary, "boundary", 0, "also report the span from 5 s before to 25 s after this time into the load")
 	f.TimeVar(&o.startAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this `time`, to join that of other machines")
-	f.StringVar(&o.samples, "samples", "", "save every wait in this `file`, for baton-scale merge")
+	f.StringVar(&o.samples, "samples", "", "save every wait in this `file`, for baton-lab scale merge")
 	f.DurationVar(&o.split, "split", 0, "also report the waits before and after this time into the load")
 	f.Var(&o.writeLimit, "write-limit", "end the load early once the run has sent this much, the preload included")
 	f.BoolVar(&o.keep, "keep", false, "leave the files in the store")

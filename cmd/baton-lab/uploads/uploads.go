@@ -1,20 +1,17 @@
-// Command uploads times multipart uploads, copies and a contended If-Match counter on any S3 store, and checks every answer.
-// It leaves a bucket behind, so use a cluster that you can throw away.
-//
-//	go run ./bench/uploads CLUSTER.json
-package main
+// Package uploads times multipart uploads, copies and a contended If-Match counter on any S3 store, and checks every answer.
+package uploads
 
 import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/sys/certs"
@@ -30,23 +27,24 @@ type store struct {
 
 func (s *store) next() *s3.Client { return s.servers[int(s.turn.Add(1))%len(s.servers)] }
 
-func main() {
-	if err := run(os.Args[1:]); err != nil {
-		fmt.Fprintln(os.Stderr, "uploads:", err)
-		os.Exit(1)
+// Command returns `baton-lab uploads`.
+func Command() *cobra.Command {
+	return &cobra.Command{
+		Use:   "uploads CLUSTER.json",
+		Short: "Time multipart uploads, copies and a contended If-Match counter on any S3 store",
+		Long:  "It leaves a bucket behind, so use a cluster that you can throw away.",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(_ *cobra.Command, args []string) error { return run(args[0]) },
 	}
 }
 
-func run(args []string) error {
-	if len(args) != 1 {
-		return fmt.Errorf("want one argument, a cluster.json or a like file for another store, and got %d", len(args))
-	}
-	target, err := bench.LoadTarget(args[0])
+func run(clusterFile string) error {
+	target, err := bench.LoadTarget(clusterFile)
 	if err != nil {
 		return err
 	}
 	if len(target.Endpoints) == 0 {
-		return fmt.Errorf("%s names no endpoint", args[0])
+		return fmt.Errorf("%s names no endpoint", clusterFile)
 	}
 	trust, err := certs.Trust(target.CAFile)
 	if err != nil {

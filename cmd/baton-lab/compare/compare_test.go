@@ -1,4 +1,4 @@
-package main
+package compare
 
 import (
 	"encoding/xml"
@@ -12,11 +12,11 @@ import (
 )
 
 func TestAStoreHasVariablesAndFlags(t *testing.T) {
-	s, err := parseStore("old=BATON=/tmp/old bench/baton.sh -- --client routing")
-	if err != nil || s.name != "old" || !slices.Equal(s.command, []string{"BATON=/tmp/old", "bench/baton.sh"}) || !slices.Equal(s.benchFlags, []string{"--client", "routing"}) {
+	s, err := parseStore("old=BATON=/tmp/old ./start.sh -- --client routing")
+	if err != nil || s.name != "old" || !slices.Equal(s.command, []string{"BATON=/tmp/old", "./start.sh"}) || !slices.Equal(s.benchFlags, []string{"--client", "routing"}) {
 		t.Fatalf("%+v, %v", s, err)
 	}
-	for _, text := range []string{"bench/baton.sh", "=x", "a/b=x", "a="} {
+	for _, text := range []string{"./start.sh", "=x", "a/b=x", "a="} {
 		if _, err := parseStore(text); err == nil {
 			t.Errorf("%q was accepted", text)
 		}

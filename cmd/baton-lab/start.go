@@ -1,0 +1,74 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	evictEvery = 20 * time.Millisecond
+	evictAbove = 1 << 20 // bytes; smaller files stay in the page cache
+)
+
+// baton prepares a run of the program that $BATON names. It gets SIGTERM when ctx ends, so that it stops its cluster.
+func baton(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, cmp.Or(os.Getenv("BATON"), "./baton"), args...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd
+}
+
+func startCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "start DIR BASE_PORT",
+		Short: "Run six Baton servers until SIGTERM, as a start script for compare",
+		Long:  "$BATON names the program (default ./baton), and $BATON_UP holds further flags for `baton up`.",
+		Args:  cobra.ExactArgs(2),
+	}
+	cold := cmd.Flags().Bool("cold", false, "make reads come from the disk: cache no bytes, and keep evicting files from the page cache")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, dir, port := cmd.Context(), args[0], args[1]
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+		// The link dangles until every server is serving.
+		if err := os.Symlink("cluster.json", filepath.Join(dir, "peer.json")); err != nil {
+			return err
+		}
+		up := baton(ctx, "up", "--servers", "6", "--dir", dir, "--port", port)
+		up.Args = append(up.Args, strings.Fields(os.Getenv("BATON_UP"))...)
+		up.Stdout, up.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		if *cold {
+			if err := evict(dir); err != nil {
+				return err
+			}
+			up.Env = append(os.Environ(), "BATON_CACHE=0")
+			go keepEvicting(dir)
+		}
+		if err := up.Run(); err != nil && ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}
+	return cmd
+}
+
+// keepEvicting runs until the process ends. It ignores errors, because files come and go.
+func keepEvicting(dir string) {
+	for range time.Tick(evictEvery) {
+		_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+			if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() > evictAbove {
+				_ = evict(path)
+			}
+			return nil
+		})
+	}
+}
