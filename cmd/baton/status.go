@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -43,6 +44,7 @@ func showStatus(w io.Writer, s *admin.Status) {
 	if r.Full > 0 {
 		fmt.Fprintf(w, "Out of space:\t%s refusing new files; delete files or add servers\n", routeCount(r.Full))
 	}
+	showMigration(w, s)
 	if s.FloorBucket != "" {
 		fmt.Fprintf(w, "Oldest floor:\t%v, in %s\n", s.FloorAge.Round(time.Second), s.FloorBucket)
 	}
@@ -67,6 +69,21 @@ func showStatus(w io.Writer, s *admin.Status) {
 			end = timeText(p.End)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", p.Plan, p.Kind, p.Routes, timeText(p.Start), end, planState(p, s.Time))
+	}
+}
+
+func showMigration(w io.Writer, s *admin.Status) {
+	var left []string
+	for _, server := range s.Servers {
+		if server.Old != nil {
+			left = append(left, fmt.Sprintf("%s on %s", byteCount(server.Old.Bytes), server.Name))
+		}
+	}
+	if s.Routes.Migrating > 0 || len(left) > 0 {
+		fmt.Fprintf(w, "Format 1:\t%s migrating; left: %s\n", routeCount(s.Routes.Migrating), cmp.Or(strings.Join(left, ", "), "what is on servers that are down"))
+	}
+	for _, trouble := range s.MigrationTroubles() {
+		fmt.Fprintf(w, "Stuck:\t%s\n", trouble)
 	}
 }
 

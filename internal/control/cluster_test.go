@@ -29,25 +29,33 @@ type cluster struct {
 	plane   *wire.ControlPlane
 	admin   *admin.Client
 
-	mu      sync.Mutex
-	silent  map[config.ServerID]bool
-	disks   map[config.ServerID]wire.Usage // of those that have less than plenty of room
-	working bool                           // the servers pull and finish whatever they can
-	holders map[config.ServerID]*holder
-	stored  map[record.GroupID]int64 // the bytes in each group
-	copied  int64
+	mu       sync.Mutex
+	silent   map[config.ServerID]bool
+	disks    map[config.ServerID]wire.Usage // of those that have less than plenty of room
+	working  bool                           // the servers pull and finish whatever they can
+	holders  map[config.ServerID]*holder
+	stored   map[record.GroupID]int64 // the bytes in each group
+	copied   int64
+	migrated map[config.ServerID]bool
 }
 
 // withCluster runs a test on servers s1, s2, ... which are dealt into three zones.
 func withCluster(t *testing.T, servers int, opts Options, test func(*cluster)) {
+	withClusterAfter(t, nil, servers, opts, test)
+}
+
+// withClusterAfter is withCluster on a ledger that already holds some deltas.
+func withClusterAfter(t *testing.T, deltas [][]byte, servers int, opts Options, test func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, rt: env.Real(0), log: &fakeLog{grown: make(chan struct{})}, silent: map[config.ServerID]bool{}, disks: map[config.ServerID]wire.Usage{}}
 		c.holders, c.stored = map[config.ServerID]*holder{}, map[record.GroupID]int64{}
+		c.log.deltas, c.migrated = deltas, map[config.ServerID]bool{}
 		for i := range 2 {
 			c.ledgers = append(c.ledgers, &fakeLedger{fakeLog: c.log, leads: i == 0})
 			c.members = append(c.members, c.start(c.ledgers[i], opts))
 		}
 		c.plane, c.admin = wire.NewControlPlane(c.rt, c, []string{"0", "1"}), admin.NewClient(c.rt, c, []string{"0", "1"})
+		synctest.Wait() // the members read the ledger
 		reporters := env.NewGroup(c.rt)
 		defer reporters.Stop()
 		reporters.Go(func() {
@@ -190,6 +198,7 @@ func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wi
 	from := wire.Sender{Server: id, Boot: cfg.Server(id).Boot, Config: cfg.Version}
 	report := &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}
 	c.addGroups(cfg, id, report)
+	report.Old = c.oldBytesOf(id)
 	reply := c.call(&wire.Request{From: from, Report: report})
 	c.hearTerm(id, reply)
 	return reply

@@ -58,6 +58,7 @@ func (d *draft) maintain() {
 		return
 	}
 	d.term.maintained = d.elapsed
+	d.releaseOldHolders()
 	for _, task := range []func(){d.replace, d.relieveFull, d.splitOutgrown} {
 		if d.isFree() {
 			task()

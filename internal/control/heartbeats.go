@@ -20,6 +20,7 @@ type heartbeat struct {
 	usage     wire.Usage
 	disks     []wire.DiskState
 	oldestEra record.Era
+	old       *wire.OldBytes
 	traffic   *wire.Traffic
 	offset    time.Duration // of its wall clock from the cluster's time
 }
@@ -53,7 +54,7 @@ func (r *heartbeats) hear(from wire.Sender, report *wire.Report) {
 	if report.Term == 0 {
 		at = r.latest[from.Server].at
 	}
-	r.latest[from.Server] = heartbeat{from, at, report.Usage, report.Disks, report.OldestEra, report.Traffic, time.Duration(report.Clock - report.Time.Now)}
+	r.latest[from.Server] = heartbeat{from, at, report.Usage, report.Disks, report.OldestEra, report.Old, report.Traffic, time.Duration(report.Clock - report.Time.Now)}
 }
 
 // last returns the heartbeat of the server's present boot.

@@ -38,6 +38,11 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 		if busy[id] || len(batch) == size {
 			continue
 		}
+		// Nothing repairs bytes in format 1, and a file may be on only two of its old holders.
+		holdsOld := func(id config.ServerID) bool { return r.config.Server(id).HoldsOld }
+		if holdsOld(id) && slices.ContainsFunc(batch, holdsOld) {
+			continue
+		}
 		batch = append(batch, id)
 		for route := range r.term.servers[id].routes {
 			for _, peer := range r.config.Route(route).Last().Owners {

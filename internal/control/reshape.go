@@ -151,7 +151,7 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 	case plan.Server != 0:
 		progress.Cancelled = progress.Cancelled || c.Server(plan.Server).Leaves == 0
 		for r := range c.Routes() {
-			if r.Names(plan.Server) {
+			if r.Names(plan.Server) || slices.Contains(c.OldHolders(r), plan.Server) {
 				left(r)
 			}
 		}

@@ -24,6 +24,9 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 			Health: describeHealth(judged, server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
 			Room: b.usage.Room(), Full: b.usage.Full(), CatchingUp: b.usage.Behind && !b.usage.Full(),
 		})
+		if b.old != nil {
+			s.Servers[server.ID-1].Old = &admin.OldBytes{Bytes: b.old.Bytes, Stuck: b.old.Stuck, Problem: b.old.Problem}
+		}
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
 	named := make([]bool, c.ServerCount()+1)
@@ -37,7 +40,14 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	}
 	for r := range c.Routes() {
 		countRoute(s, c, r, now)
-		if !atRest(r, sound) {
+		oldHolders := c.OldHolders(r)
+		for _, id := range oldHolders {
+			named[id] = true
+		}
+		if len(oldHolders) > 0 {
+			s.Routes.Migrating++
+		}
+		if len(oldHolders) > 0 || !atRest(r, sound) {
 			countAwaited(s, c, r)
 			countRisks(s, c, r)
 		}
@@ -132,7 +142,7 @@ func countAwaited(s *admin.Status, c *config.Config, r *config.Route) {
 		s.Awaited.Settled++
 	}
 	missed := slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool { return s.Servers[id-1].MissesFiles() })
-	if more || missed || !last.Periodic && r.Floor() < last.Num {
+	if more || missed || len(c.OldHolders(r)) > 0 || !last.Periodic && r.Floor() < last.Num {
 		s.Awaited.Complete++
 	}
 }

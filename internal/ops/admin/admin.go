@@ -159,10 +159,11 @@ type Server struct {
 	// From its last report, if there has been one.
 	Used        int64         `json:"used_bytes"`
 	Free        int64         `json:"free_bytes"`
-	Room        int64         `json:"room_bytes"`      // what is free, less the reserve
-	Full        bool          `json:"full"`            // it takes no new files
-	CatchingUp  bool          `json:"catching_up"`     // it was full, and has yet to fetch all that it missed
-	ClockOffset time.Duration `json:"clock_offset_ns"` // from the cluster's time
+	Room        int64         `json:"room_bytes"`         // what is free, less the reserve
+	Full        bool          `json:"full"`               // it takes no new files
+	CatchingUp  bool          `json:"catching_up"`        // it was full, and has yet to fetch all that it missed
+	ClockOffset time.Duration `json:"clock_offset_ns"`    // from the cluster's time
+	Old         *OldBytes     `json:"format_1,omitempty"` // nil once it holds nothing in that format
 }
 
 // MissesFiles reports whether a server that runs may lack files of its routes because its disk is or was full.
@@ -188,6 +189,8 @@ type RouteCounts struct {
 	Short    int `json:"short"`    // not known to have three copies on servers that are up and have room
 	Full     int `json:"full"`     // refusing new files, because an owner is full and another is full or down
 	Refusing int `json:"refusing"` // without a quorum
+	// Migrating counts those whose owners at the upgrade from format 1 still hold bytes in that format.
+	Migrating int `json:"migrating"`
 }
 
 // Awaited counts the routes that hold up a wait for each state. Periodic renewals are left out.

@@ -127,6 +127,10 @@ func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, p
 
 func (s *Status) holdUp(until State) error {
 	causes := append([]string{fmt.Sprint("with a plan pending: ", s.Routes.Planned)}, s.Troubles()...)
+	if s.Routes.Migrating > 0 {
+		causes = append(causes, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
+		causes = append(causes, s.MigrationTroubles()...)
+	}
 	return fmt.Errorf("%d of %d routes are not %s (%s)", s.Awaited.For(until), s.Routes.Total, until, strings.Join(causes, "; "))
 }
 
