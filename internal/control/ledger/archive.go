@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 )
 
@@ -58,7 +59,7 @@ type archive struct {
 	err  error // after a failed write the file's state is unknown, so no other is tried
 }
 
-// openArchive takes a damaged file for a lost one: the other members and the servers make up for either.
+// openArchive treats a damaged file as a missing one. The config is then recovered from the other members or the servers.
 func openArchive(path string, cluster clusterID, log *slog.Logger, failed func(error)) (*archive, error) {
 	a := &archive{path: path, cluster: cluster, failed: failed}
 	var c contents
@@ -154,7 +155,7 @@ func appendDeltas(b []byte, deltas [][]byte) []byte {
 // contents returns only what has been synced.
 func (a *archive) contents() contents { return *a.synced.Load() }
 
-// change runs write on a copy of the contents, and shows the result once that has succeeded.
+// change runs write on a copy of the contents, and publishes the copy only if write succeeds.
 func (a *archive) change(write func(*contents) error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -173,6 +174,7 @@ func (a *archive) change(write func(*contents) error) error {
 
 func (a *archive) promise(e epoch) error {
 	return a.change(func(c *contents) error {
+		assert.That(e >= c.promised, "promised epoch %d >= the earlier %d", e, c.promised)
 		c.promised = e
 		return a.extend(appendRecord(nil, promiseRecord, number(e)))
 	})

@@ -71,7 +71,7 @@ func startEtcd(o *Options, t ticket) (*embed.Etcd, error) {
 	c.MaxRequestBytes, c.QuotaBackendBytes = maxDeltaBytes, 8<<30
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, keptHistory
 	c.SnapshotCount, c.SnapshotCatchUpEntries = keptEntries, keptEntries
-	c.StrictReconfigCheck = false // it wants every member connected for 5 s; makeRoom has the check that is needed
+	c.StrictReconfigCheck = false // it wants every member connected for 5 s; replaceIdentity has the check that is needed
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
 	c.ListenPeerUrls, c.AdvertisePeerUrls = []url.URL{raftURL(o.Listen)}, []url.URL{raftURL(o.Self)}
 
@@ -113,9 +113,9 @@ func identityOf(s *etcdserver.EtcdServer, member string) *membership.Member {
 	return nil
 }
 
-// makeRoom replaces a member's old identity with a learner, and returns the members that then have one.
+// replaceIdentity replaces a member's old identity with a learner, and returns the members that then have one.
 // Only the leader calls it, for one member at a time.
-func makeRoom(ctx context.Context, s *etcdserver.EtcdServer, members []string, joiner string) ([]string, error) {
+func replaceIdentity(ctx context.Context, s *etcdserver.EtcdServer, members []string, joiner string) ([]string, error) {
 	if old := identityOf(s, joiner); old != nil {
 		// With at most one voter missing, a quorum of voters is still a majority of members.
 		voters := slices.DeleteFunc(s.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner })

@@ -3,7 +3,7 @@
 // Raft loses committed entries if a member votes from a disk that is secretly old or empty, and no member can tell
 // that from its own disk. So no etcd identity outlives its process. A member that starts joins as a new learner
 // if the others have a quorum. If they have none, a majority founds a new etcd cluster, the next epoch, from the
-// best of their archives, once the servers have confirmed that they know no more (witness.go).
+// best of their archives, once the servers have confirmed that none of them has a later config (witness.go).
 // etcd orders the changes, and the archives keep them.
 package ledger
 
@@ -25,15 +25,15 @@ const (
 )
 
 // Leads implements control.Ledger.
-func (s *stint) Leads() bool {
+func (s *session) Leads() bool {
 	return s.ctx.Err() == nil && s.etcd.Server.Leader() == s.etcd.Server.MemberID()
 }
 
 // CommonFormat implements control.Ledger.
-func (s *stint) CommonFormat() format.Level { return format.Level(s.commonFormat.Load()) }
+func (s *session) CommonFormat() format.Level { return format.Level(s.commonFormat.Load()) }
 
 // Append implements control.Ledger. It returns once the version is released.
-func (s *stint) Append(v config.Version, delta []byte) error {
+func (s *session) Append(v config.Version, delta []byte) error {
 	if v <= s.origin {
 		return control.ErrConflict
 	}
@@ -55,7 +55,7 @@ func (s *stint) Append(v config.Version, delta []byte) error {
 }
 
 // Read implements control.Ledger.
-func (s *stint) Read(after config.Version, wait time.Duration) (deltas [][]byte, snapshot []byte, err error) {
+func (s *session) Read(after config.Version, wait time.Duration) (deltas [][]byte, snapshot []byte, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, wait)
 	defer cancel()
 	// Only a version that has been released is ever a Base, but a member that has just joined may not know it yet.
@@ -75,7 +75,7 @@ func (s *stint) Read(after config.Version, wait time.Duration) (deltas [][]byte,
 }
 
 // Latest implements control.Ledger.
-func (s *stint) Latest() (config.Version, error) {
+func (s *session) Latest() (config.Version, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 	defer cancel()
 	result, err := s.client.Get(ctx, headKey, clientv3.WithKeysOnly())
@@ -89,7 +89,7 @@ func (s *stint) Latest() (config.Version, error) {
 }
 
 // Compact implements control.Ledger. It shortens only this member's archive.
-func (s *stint) Compact(v config.Version, snapshot []byte) error {
+func (s *session) Compact(v config.Version, snapshot []byte) error {
 	if err := context.Cause(s.ctx); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func TestAppendIsCompareAndSwap(t *testing.T) {
 func TestFollowersPointAtTheLeader(t *testing.T) {
 	p := runningPlane(t, 3)
 	p.eventually("asking the followers", func() error {
-		leader := p.leader().(*stint).self
+		leader := p.leader().(*session).self
 		for _, address := range p.addresses() {
 			reply := must(call(p.client, address, &wire.Request{Latest: &wire.Latest{}}, time.Minute))
 			if address != leader && reply.Controller != leader {
@@ -82,7 +82,7 @@ func TestMembersRejoinWhateverTheirDisks(t *testing.T) {
 		p.start(i)
 		p.expectConfig(0, 1, 2)
 		p.eventually("promoting", func() error {
-			if identityOf(p.leader().(*stint).etcd.Server, p.members[i].address).IsLearner {
+			if identityOf(p.leader().(*session).etcd.Server, p.members[i].address).IsLearner {
 				return errors.New("it is still a learner")
 			}
 			return nil
@@ -108,7 +108,7 @@ func TestVersionIsHiddenUntilAMajorityHasSyncedIt(t *testing.T) {
 	p.stop(2)
 	p.append(1)
 	p.expectConfig(0, 1)
-	healthy, stuck := p.members[0].get(), p.members[1].get().(*stint).archive
+	healthy, stuck := p.members[0].get(), p.members[1].get().(*session).archive
 	stuck.mu.Lock()
 	unstick := sync.OnceFunc(stuck.mu.Unlock)
 	defer unstick()

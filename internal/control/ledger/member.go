@@ -15,12 +15,13 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 )
 
 const pollEvery = 100 * time.Millisecond
 
-// member is either waiting, or in a stint.
+// member is either waiting, or in a session.
 type member struct {
 	Options
 	ctx     context.Context
@@ -29,12 +30,12 @@ type member struct {
 	archive *archive
 	routes  map[string]wire.Handler
 
-	entering sync.Mutex // held from the end of a wait until stint is set or the next wait has begun
+	entering sync.Mutex // held from the end of a wait until session is set or the next wait has begun
 
 	mu         sync.Mutex
 	waiting    nonce
-	stint      *stint
-	handler    wire.Handler // nil until the stint has a released version
+	session    *session
+	handler    wire.Handler // nil until the session has a released version
 	controller string       // another member that led at the last poll
 	heard      config.Version
 	lost       []string
@@ -130,7 +131,7 @@ func (m *member) status(lost []string) (status, error) {
 	}
 	c := m.archive.contents()
 	return status{
-		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.stint.Leads(), Rank: c.rank(), Promised: c.promised,
+		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
 		Heard: m.heard, Lost: m.lost, Problem: m.problem, Formats: format.Spoken(),
 	}, nil
 }
@@ -148,7 +149,7 @@ func (m *member) fetch(waiting nonce) (history, error) {
 
 func (m *member) admit(joiner string) (ticket, error) {
 	m.mu.Lock()
-	s := m.stint
+	s := m.session
 	m.mu.Unlock()
 	if s == nil {
 		return ticket{}, errMovedOn
@@ -156,14 +157,15 @@ func (m *member) admit(joiner string) (ticket, error) {
 	return s.admit(joiner)
 }
 
-// wait begins a spell of waiting.
+// wait puts the member in the waiting state, under a new nonce.
 func (m *member) wait() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.waiting, m.stint = nonce(rand.Uint64()|1), nil
+	m.waiting, m.session = nonce(rand.Uint64()|1), nil
 }
 
-// enter ends a spell of waiting. Each ends once, so what a founder saw of the member is still true.
+// enter starts a session, if the member is still in the wait that the nonce names. Its archive has then not changed
+// since the founder asked for its status.
 func (m *member) enter(waiting nonce, t ticket) error {
 	m.entering.Lock()
 	defer m.entering.Unlock()
@@ -176,19 +178,20 @@ func (m *member) enter(waiting nonce, t ticket) error {
 	if !ok {
 		return errMovedOn
 	}
-	s, err := startStint(m.ctx, &m.Options, m.archive, t)
+	s, err := startSession(m.ctx, &m.Options, m.archive, t)
 	if err != nil {
 		m.wait()
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.stint, m.heard, m.lost, m.problem = s, 0, nil, ""
+	assert.True(m.session == nil, "a member is in one session at a time")
+	m.session, m.heard, m.lost, m.problem = s, 0, nil, ""
 	return nil
 }
 
-// serve runs the service for as long as the stint lasts.
-func (m *member) serve(s *stint) {
+// serve runs the service for as long as the session lasts.
+func (m *member) serve(s *session) {
 	s.tasks.Go(func() { s.end(m.watchEpoch(s)) })
 	if p, err := s.awaitRelease(s.ctx, s.origin); err == nil {
 		m.Log.Info("in the control plane", "epoch", s.epoch, "config", p.released)

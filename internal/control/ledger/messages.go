@@ -33,7 +33,7 @@ func fetchCommand() command[nonce, history] { return command[nonce, history]{"fe
 func foundCommand() command[founding, bool] { return command[founding, bool]{"found", transferTimeout} }
 func admitCommand() command[string, ticket] { return command[string, ticket]{"admit", transferTimeout} }
 
-// nonce names one spell of waiting, during which a member's archive does not change.
+// nonce names one wait, during which a member's archive does not change.
 type nonce uint64
 
 // status is what a member says of itself.

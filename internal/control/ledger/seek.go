@@ -20,14 +20,14 @@ const (
 )
 
 // seek waits until the member is in an epoch. It returns nil once the member must stop.
-func (m *member) seek() *stint {
+func (m *member) seek() *session {
 	began, logged := time.Now(), ""
 	for {
-		// ctx is read first: once it has ended, no stint can begin after the next look.
+		// Read ctx first. If it has ended, no session can begin once the locks below are released, so none is left running.
 		stopping := m.ctx.Err() != nil
 		m.entering.Lock()
 		m.mu.Lock()
-		s, waiting := m.stint, m.waiting
+		s, waiting := m.session, m.waiting
 		m.mu.Unlock()
 		m.entering.Unlock()
 		if s != nil || stopping {
@@ -54,7 +54,7 @@ func (m *member) seek() *stint {
 	}
 }
 
-func (m *member) joinOrFound(waiting nonce, impatient bool) error {
+func (m *member) joinOrFound(waiting nonce, waitedForAll bool) error {
 	present, absent := m.poll()
 	promised := m.archive.contents().promised
 	if i := slices.IndexFunc(present, func(p answer[status]) bool { return p.value.Leads && p.value.Rank.Epoch >= promised }); i >= 0 {
@@ -69,7 +69,7 @@ func (m *member) joinOrFound(waiting nonce, impatient bool) error {
 		return errors.New("the other members have no leader")
 	case count(absent, hasOtherMembers) > 0: // they may be running a control plane of their own
 		return fmt.Errorf("the members disagree on who they are: %s", describe(absent))
-	case len(present) < majority(m.Members) || len(absent) > 0 && !impatient:
+	case len(present) < majority(m.Members) || len(absent) > 0 && !waitedForAll:
 		return fmt.Errorf("too few control members answer: %s", describe(absent))
 	case present[0].address != m.Self:
 		return fmt.Errorf("%s founds the next epoch, and says: %s", present[0].address, cmp.Or(present[0].value.Problem, "it is about to"))

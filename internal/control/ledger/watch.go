@@ -12,9 +12,10 @@ import (
 // leaderlessLimit is how long an epoch may lack a leader, with a majority of members up, before a member gives it up.
 const leaderlessLimit = 3 * time.Second
 
-// watchEpoch returns why the member should leave. Leaving is always safe; staying in a dead epoch blocks the next.
-func (m *member) watchEpoch(s *stint) error {
-	for hopeful := time.Now(); sleep(s.ctx, pollEvery); {
+// watchEpoch returns why the member should leave. Leaving is always safe, whereas a member that stays in an epoch
+// without a quorum can keep the next one from being founded.
+func (m *member) watchEpoch(s *session) error {
+	for lastHealthy := time.Now(); sleep(s.ctx, pollEvery); {
 		s.promote()
 		established := s.current().anyReleased // before that, members that wait may yet enter
 		present, absent := m.poll()
@@ -29,8 +30,8 @@ func (m *member) watchEpoch(s *stint) error {
 		// A learner calls no elections, so it would never forget a leader that has gone.
 		led := s.etcd.Server.Lead() != 0 && len(present)-count(present, isWaiting) >= majority(m.Members)
 		if led || len(present) < majority(m.Members) {
-			hopeful = time.Now()
-		} else if time.Since(hopeful) > leaderlessLimit {
+			lastHealthy = time.Now()
+		} else if time.Since(lastHealthy) > leaderlessLimit {
 			return errors.New("its quorum is lost")
 		}
 	}

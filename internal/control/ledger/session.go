@@ -17,16 +17,17 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // The keys in etcd. Each delta overwrites headKey, so etcd's count of writes to it gives the config version.
 // Each member puts the version that it has synced under its address.
 const (
-	headKey    = "head"
-	markPrefix = "synced/"
+	headKey      = "head"
+	syncedPrefix = "synced/"
 )
 
-const markTimeout = time.Second
+const announceTimeout = time.Second
 
 // ticket is all that a member needs to enter an epoch.
 type ticket struct {
@@ -34,14 +35,14 @@ type ticket struct {
 	Token    string   // makes the etcd cluster and its first identities unique
 	Peers    []string // the members that have an identity in it
 	Origin   config.Version
-	// History is what etcd held at Revision, and Marks what the members had synced by then.
+	// History is what etcd held at Revision, and Synced what the members had synced by then.
 	History  history
 	Revision int64
-	Marks    map[string]config.Version
+	Synced   map[string]config.Version
 }
 
-// stint is one member's time in one etcd cluster, under one identity. It implements control.Ledger.
-type stint struct {
+// session is one member's time in one etcd cluster, under one identity. It implements control.Ledger.
+type session struct {
 	self    string
 	members []string
 	epoch   epoch
@@ -61,17 +62,17 @@ type stint struct {
 	changed  chan struct{} // closed when progress is replaced
 }
 
-// progress is how far a stint has followed etcd. It is immutable.
+// progress is how far a session has followed etcd. It is immutable.
 type progress struct {
 	revision int64
-	marks    map[string]config.Version
+	synced   map[string]config.Version // by member
 	// A version is released once a majority has synced it in this epoch. Nobody may see it before: any later epoch
 	// is founded by a majority, and so begins with every released version.
 	released    config.Version
 	anyReleased bool
 }
 
-func startStint(ctx context.Context, o *Options, a *archive, t ticket) (*stint, error) {
+func startSession(ctx context.Context, o *Options, a *archive, t ticket) (*session, error) {
 	if err := a.promise(t.History.Epoch); err != nil {
 		return nil, err
 	}
@@ -79,7 +80,7 @@ func startStint(ctx context.Context, o *Options, a *archive, t ticket) (*stint, 
 	if err != nil {
 		return nil, err
 	}
-	s := &stint{
+	s := &session{
 		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin,
 		archive: a, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
 	}
@@ -95,8 +96,8 @@ func startStint(ctx context.Context, o *Options, a *archive, t ticket) (*stint, 
 	return s, nil
 }
 
-// close returns once the stint has stopped voting and writing, for good.
-func (s *stint) close() {
+// close returns once the session has stopped voting and writing, for good.
+func (s *session) close() {
 	s.end(nil)
 	s.etcd.Server.HardStop() // Close alone would wait to hand over the leadership
 	s.tasks.Wait()
@@ -106,7 +107,7 @@ func (s *stint) close() {
 }
 
 // follow copies etcd's deltas into the archive.
-func (s *stint) follow(t ticket) error {
+func (s *session) follow(t ticket) error {
 	// etcd is ready once it has committed something, which proves that a majority has promised this epoch.
 	// Until then the archive must not claim it: a failed founding and a later one may share a number.
 	select {
@@ -114,12 +115,14 @@ func (s *stint) follow(t ticket) error {
 	case <-s.ctx.Done():
 		return nil
 	}
+	promised := s.archive.contents().promised
+	assert.That(s.epoch == promised, "the epoch %d that the archive takes is the promised one, %d", s.epoch, promised)
 	if err := s.archive.replace(t.History); err != nil {
 		return err
 	}
-	marks := map[string]config.Version{}
-	maps.Copy(marks, t.Marks)
-	s.publish(t.Revision, marks)
+	synced := map[string]config.Version{}
+	maps.Copy(synced, t.Synced)
+	s.publish(t.Revision, synced)
 	s.tasks.Go(s.announce)
 
 	for batch := range s.client.Watch(s.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(t.Revision+1)) {
@@ -132,9 +135,11 @@ func (s *stint) follow(t ticket) error {
 		var deltas [][]byte
 		have := s.archive.contents().version()
 		for _, e := range batch.Events {
-			if member, ok := strings.CutPrefix(string(e.Kv.Key), markPrefix); ok {
-				marks[member] = max(marks[member], config.Version(binary.BigEndian.Uint64(e.Kv.Value)))
-			} else if s.origin+config.Version(e.Kv.Version) > have {
+			if member, ok := strings.CutPrefix(string(e.Kv.Key), syncedPrefix); ok {
+				synced[member] = max(synced[member], config.Version(binary.BigEndian.Uint64(e.Kv.Value)))
+			} else if v := s.origin + config.Version(e.Kv.Version); v > have {
+				last := have + config.Version(len(deltas))
+				assert.That(v == last+1, "config version %d follows %d without a gap", v, last)
 				deltas = append(deltas, e.Kv.Value)
 			}
 		}
@@ -143,30 +148,31 @@ func (s *stint) follow(t ticket) error {
 				return err
 			}
 		}
-		s.publish(batch.Events[len(batch.Events)-1].Kv.ModRevision, marks)
+		s.publish(batch.Events[len(batch.Events)-1].Kv.ModRevision, synced)
 	}
 	return errors.New("etcd has stopped")
 }
 
-func (s *stint) publish(revision int64, marks map[string]config.Version) {
-	p := progress{revision: revision, marks: maps.Clone(marks)}
-	if spare := len(marks) - majority(s.members); spare >= 0 {
-		p.released, p.anyReleased = slices.Sorted(maps.Values(marks))[spare], true
+func (s *session) publish(revision int64, synced map[string]config.Version) {
+	p := progress{revision: revision, synced: maps.Clone(synced)}
+	if spare := len(synced) - majority(s.members); spare >= 0 {
+		p.released, p.anyReleased = slices.Sorted(maps.Values(synced))[spare], true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	assert.That(p.released >= s.progress.released, "released version %d >= the earlier %d", p.released, s.progress.released)
 	close(s.changed)
 	s.progress, s.changed = p, make(chan struct{})
 }
 
-func (s *stint) current() progress {
+func (s *session) current() progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.progress
 }
 
 // await returns the first progress that is ok, or the last one and why the wait ended.
-func (s *stint) await(ctx context.Context, ok func(progress) bool) (progress, error) {
+func (s *session) await(ctx context.Context, ok func(progress) bool) (progress, error) {
 	for {
 		s.mu.Lock()
 		p, changed := s.progress, s.changed
@@ -182,16 +188,16 @@ func (s *stint) await(ctx context.Context, ok func(progress) bool) (progress, er
 	}
 }
 
-func (s *stint) awaitRelease(ctx context.Context, v config.Version) (progress, error) {
+func (s *session) awaitRelease(ctx context.Context, v config.Version) (progress, error) {
 	return s.await(ctx, func(p progress) bool { return p.anyReleased && p.released >= v })
 }
 
-// announce keeps this member's mark level with its archive.
-func (s *stint) announce() {
+// announce tells the others, through etcd, each time that this member's archive has synced a later version.
+func (s *session) announce() {
 	for s.ctx.Err() == nil {
 		v := s.archive.contents().version()
-		ctx, cancel := context.WithTimeout(s.ctx, markTimeout)
-		_, err := s.client.Put(ctx, markPrefix+s.self, string(number(v)))
+		ctx, cancel := context.WithTimeout(s.ctx, announceTimeout)
+		_, err := s.client.Put(ctx, syncedPrefix+s.self, string(number(v)))
 		cancel()
 		if err != nil {
 			sleep(s.ctx, pollEvery)
@@ -202,13 +208,13 @@ func (s *stint) announce() {
 }
 
 // admit gives a member a new identity in this epoch.
-func (s *stint) admit(joiner string) (ticket, error) {
+func (s *session) admit(joiner string) (ticket, error) {
 	if !s.Leads() || joiner == s.self || !slices.Contains(s.members, joiner) {
 		return ticket{}, errors.New("only the leader admits, and only another member")
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 	defer cancel()
-	// The joiner's archive will be replaced, so the ticket must have all that it may have synced and marked.
+	// The joiner's archive will be replaced, so the ticket must have every version that the joiner may have announced as synced.
 	latest, err := s.Latest()
 	if err != nil {
 		return ticket{}, err
@@ -219,15 +225,15 @@ func (s *stint) admit(joiner string) (ticket, error) {
 	}
 	s.reconfiguring.Lock()
 	defer s.reconfiguring.Unlock()
-	peers, err := makeRoom(ctx, s.etcd.Server, s.members, joiner)
+	peers, err := replaceIdentity(ctx, s.etcd.Server, s.members, joiner)
 	// The archive may be ahead of p. The joiner skips the deltas that it gets twice.
-	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Marks: p.marks}, err
+	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Synced: p.synced}, err
 }
 
-func (s *stint) promote() {
+func (s *session) promote() {
 	if s.Leads() && s.reconfiguring.TryLock() {
 		defer s.reconfiguring.Unlock()
-		ctx, cancel := context.WithTimeout(s.ctx, markTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, announceTimeout)
 		defer cancel()
 		promoteLearners(ctx, s.etcd.Server)
 	}
