@@ -28,14 +28,14 @@ func benchCallsCommand() *cobra.Command {
 			var report bench.SurveyReport
 			err = survey.Run(cmd.Context(), target, func(t bench.Timing) {
 				report.Timings = append(report.Timings, t)
-				if !o.json {
+				if !o.JSON {
 					_, _ = fmt.Fprintf(cmd.OutOrStdout(), "%-40s %10.0f %s\n", t.Step, t.Value, t.Unit)
 				}
 			})
 			if err != nil {
 				report.Problem = err.Error()
 			}
-			if o.json {
+			if o.JSON {
 				err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(report))
 			}
 			return err

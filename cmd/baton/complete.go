@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/sys/abandon"
 )
 
 const (
@@ -43,7 +44,7 @@ func fromCluster(ask func(client *admin.Client, prefix string) ([]string, error)
 	return func(cmd *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
 		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 		defer cancel()
-		names, _ := unlessStopped(ctx, func() ([]string, error) {
+		names, _ := abandon.OnCancel(ctx, func() ([]string, error) {
 			c, err := connect(cmd)
 			if err != nil {
 				return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/sys/abandon"
 )
 
 // operate completes an operator's command: it adds the common flags, connects, asks, and prints the result, either as
@@ -30,7 +31,7 @@ func operate[Result any](
 		defer c.network.Close()
 		client := c.operator().As(operatorName())
 
-		result, err := unlessStopped(cmd.Context(), func() (Result, error) { return ask(client, args) })
+		result, err := abandon.OnCancel(cmd.Context(), func() (Result, error) { return ask(client, args) })
 		if err != nil {
 			return err
 		}

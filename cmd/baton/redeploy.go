@@ -53,8 +53,8 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 		if err != nil {
 			return nil, err
 		}
-		shell := restartShell{script: *script, lockFile: cluster.SecretFile}
-		order.Restart, order.Orphans, order.Operator = shell.restart, shell.running, fmt.Sprintf("process %d on %s", os.Getpid(), host)
+		shell := admin.RestartShell{Script: *script, LockFile: cluster.SecretFile}
+		order.Restart, order.Orphans, order.Operator = shell.Restart, shell.Running, fmt.Sprintf("process %d on %s", os.Getpid(), host)
 		order.Progress = redeployProgress()
 		return client.Redeploy(cmd.Context(), order)
 	}, showRedeployed)

@@ -41,23 +41,6 @@ func untilSignal() context.Context {
 	return ctx
 }
 
-// unlessStopped returns what work does, or leaves it behind when ctx ends.
-func unlessStopped[T any](ctx context.Context, work func() (T, error)) (T, error) {
-	var value, none T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = work()
-		done <- err
-	}()
-	select {
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	case err := <-done:
-		return value, err
-	}
-}
-
 // exitSoon ends the process if closing takes too long, as on a device with no room at all. Nothing that was acknowledged
 // depends on a clean close.
 func exitSoon(log *slog.Logger) {

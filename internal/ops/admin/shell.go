@@ -1,4 +1,4 @@
-package main
+package admin
 
 import (
 	"errors"
@@ -6,24 +6,23 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
-
-	"baton.example/baton/internal/ops/admin"
 )
 
-// restartShell runs the operator's command for one server at a time.
+// RestartShell runs the operator's command for one server at a time.
 //
 // A command outlives an interrupted redeploy, since cutting it short could leave its server stopped. So the redeploy that
 // resumes must not hand routes back while one may still stop its server. Each holds a shared lock to show that it runs.
-type restartShell struct {
-	script string
-	// lockFile is only locked, never written. Every operator's machine has the cluster's secret, and nothing replaces it.
-	lockFile string
+type RestartShell struct {
+	Script string
+	// LockFile is only locked, never written. Every operator's machine has the cluster's secret, and nothing replaces it.
+	LockFile string
 }
 
 // holdLock runs $1 in a shell that lacks the lock, which a server that it starts in the background would keep for good.
 const holdLock = `sh -c "$1" 3<&-; exit $?`
 
-func (s restartShell) restart(t admin.Turn) error {
+// Restart runs the command for one server, and returns when it has ended.
+func (s RestartShell) Restart(t Turn) error {
 	host, _, err := net.SplitHostPort(t.Address)
 	if err != nil {
 		return err
@@ -33,7 +32,7 @@ func (s restartShell) restart(t admin.Turn) error {
 		return err
 	}
 	defer lock.Close()
-	cmd := exec.Command("sh", "-c", holdLock, "sh", s.script)
+	cmd := exec.Command("sh", "-c", holdLock, "sh", s.Script)
 	cmd.Env = append(os.Environ(),
 		"BATON_SERVER="+t.Name, "BATON_ZONE="+t.Zone, "BATON_HOST="+host, "BATON_ADDRESS="+t.Address, "BATON_ENDPOINT="+t.Endpoint)
 	// Its output goes straight to stderr: stdout is for the result, and a pipe would break with this process.
@@ -42,14 +41,14 @@ func (s restartShell) restart(t admin.Turn) error {
 	return cmd.Run()
 }
 
-// running reports whether a command of any redeploy of this cluster is running on this machine, or may be.
-func (s restartShell) running() bool {
+// Running reports whether a command of any redeploy of this cluster is running on this machine, or may be.
+func (s RestartShell) Running() bool {
 	lock, err := s.lock(syscall.LOCK_EX | syscall.LOCK_NB)
 	return err != nil || lock.Close() != nil
 }
 
-func (s restartShell) lock(how int) (*os.File, error) {
-	f, err := os.Open(s.lockFile)
+func (s RestartShell) lock(how int) (*os.File, error) {
+	f, err := os.Open(s.LockFile)
 	if err != nil {
 		return nil, err
 	}
