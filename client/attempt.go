@@ -31,8 +31,8 @@ func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCod
 
 func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.read.Load() < a.upload.size }
 
-// dropIfIncomplete ends an attempt while that is still sure to leave no doubt. Left alone, it could finish
-// sending into the socket buffer of a paused server.
+// dropIfIncomplete ends an attempt that has not sent its whole body, and so cannot have taken effect. If it went on, it could
+// finish sending into the socket buffer of a paused server, and the write's outcome would be unknown.
 func (a *attempt) dropIfIncomplete() {
 	if a.incomplete() {
 		a.dropped = true
@@ -48,7 +48,7 @@ func (a *attempt) send(r *http.Request, results chan<- *attempt) {
 	target.Scheme, target.Host = a.server.url.Scheme, a.server.url.Host
 	r.URL = &target
 	if a.upload != nil {
-		// Without GetBody the transport cannot read the body behind the upload's back.
+		// Clear GetBody, so that the transport reads the body only through a.upload, which counts the bytes.
 		r.Body, r.GetBody = io.NopCloser(a.upload), nil
 	}
 	a.server.inFlight.Add(1)
@@ -117,7 +117,7 @@ func (u *upload) Read(p []byte) (int, error) {
 	u.waited.Add(int64(time.Since(start)))
 	u.reading.Store(false)
 	if u.stopped.Load() {
-		return 0, context.Canceled // bytes that are held back cannot complete the body
+		return 0, context.Canceled // these bytes are not sent, so the server never gets the whole body
 	}
 	u.read.Add(int64(n))
 	if err != nil && !errors.Is(err, io.EOF) {

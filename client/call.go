@@ -16,8 +16,8 @@ import (
 const (
 	// maxAttempts covers a route's three owners and two other servers.
 	maxAttempts = 5
-	// hearingSpan is how long a write's refusal waits for the answers to its other attempts.
-	hearingSpan = 2 * time.Second
+	// otherAttemptsWait is how long a write's refusal waits for the answers to its other attempts.
+	otherAttemptsWait = 2 * time.Second
 	// staleAfter is when a signature is renewed for a further attempt. Servers refuse one that is 15 minutes old.
 	staleAfter = 10 * time.Minute
 )
@@ -33,7 +33,7 @@ type call struct {
 	bucket, key string
 	owners      []*server
 	first       *server // if set, the server to start with
-	shunned     *server // if set, a server to leave out
+	excluded    *server // if set, a server to leave out
 	// repeatable means that any number of servers may receive the request.
 	repeatable bool
 
@@ -53,7 +53,7 @@ func (k *call) run() (*http.Response, error) {
 	}
 	k.winner = k.race()
 	if k.pending > 0 && isWrite(k.request) && !k.winner.succeeded() {
-		k.hearOut()
+		k.awaitOtherAttempts()
 	}
 	k.dismissLosers()
 	if k.winner.err != nil {
@@ -74,20 +74,20 @@ func (k *call) race() *attempt {
 	for {
 		select {
 		case <-timer.C:
-			timer.Reset(k.onSilence(delay))
+			timer.Reset(k.onNoAnswer(delay))
 		case a := <-k.results:
 			k.collect(a)
 			if a.err == nil && (a.response.StatusCode < 500 || a.response.StatusCode == http.StatusNotImplemented) {
-				if !k.slowByNature(a, delay) {
+				if !k.slowUpload(a, delay) {
 					latency.observe(a.age())
 				}
-				k.credit(a)
+				k.updateHealth(a)
 				return a
 			}
 			if k.onFailure(a) {
 				timer.Reset(delay)
 			} else if k.pending == 0 {
-				return k.attempts[len(k.attempts)-1] // an earlier one may say only that it was dropped
+				return k.attempts[len(k.attempts)-1] // the last attempt has the real error; earlier ones may just have been cancelled
 			}
 		}
 	}
@@ -98,15 +98,15 @@ func (k *call) collect(a *attempt) {
 	k.pending--
 }
 
-// hearOut follows a write's refusal, which speaks for one attempt only. Cancelling another that has sent its
-// whole body would leave the write in doubt for good, while its answer is probably a moment away.
-func (k *call) hearOut() {
+// awaitOtherAttempts runs after one attempt of a write has been refused. Another that has sent its whole body may still
+// succeed. Cancelling it would leave the outcome unknown, so we wait a little for its answer.
+func (k *call) awaitOtherAttempts() {
 	for _, a := range k.attempts {
 		if !a.collected {
 			a.dropIfIncomplete()
 		}
 	}
-	patience := time.After(hearingSpan)
+	patience := time.After(otherAttemptsWait)
 	for k.pending > 0 {
 		select {
 		case a := <-k.results:
@@ -125,7 +125,7 @@ func (k *call) hearOut() {
 func (k *call) onFailure(a *attempt) bool {
 	switch {
 	case k.request.Context().Err() != nil, a.dropped, a.upload != nil && a.upload.failed.Load():
-		return false // not the server's doing
+		return false // the caller or this call ended the attempt, so the server is not at fault
 	case a.err != nil:
 		a.server.penalize()
 	case a.response.StatusCode == http.StatusInsufficientStorage:
@@ -140,8 +140,8 @@ func (k *call) onFailure(a *attempt) bool {
 	return true
 }
 
-// onSilence may start another attempt. It returns how long to wait before it is called again.
-func (k *call) onSilence(delay time.Duration) time.Duration {
+// onNoAnswer may start another attempt. It returns how long to wait before it is called again.
+func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 	var latest *attempt
 	for _, a := range k.attempts {
 		if !a.collected {
@@ -155,8 +155,9 @@ func (k *call) onSilence(delay time.Duration) time.Duration {
 			k.client.failovers.Add(1)
 			latest.dropIfIncomplete()
 		}
-	case k.slowByNature(latest, delay):
-	// The few calls that are caught on a failed server must get away, even if a busy moment has used up the hedges.
+	case k.slowUpload(latest, delay):
+	// Only hedges away from a healthy server are charged to the budget. Calls on a failed server must be able to leave it even when
+	// the budget is used up.
 	case latest.server.healthy() && !k.client.hedging.afford():
 		return min(delay, quietSpan)
 	case k.launch():
@@ -166,8 +167,8 @@ func (k *call) onSilence(delay time.Duration) time.Duration {
 	return quietSpan
 }
 
-// slowByNature reports whether an attempt's duration says nothing about its server.
-func (k *call) slowByNature(a *attempt, delay time.Duration) bool {
+// slowUpload reports whether an attempt is slow because of its own body, so that its duration says nothing about its server.
+func (k *call) slowUpload(a *attempt, delay time.Duration) bool {
 	return a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))
 }
 
@@ -193,10 +194,10 @@ func (k *call) launch() bool {
 	a := &attempt{server: k.first, started: k.client.servers.instant()}
 	if a.server == nil || len(k.attempts) > 0 {
 		a.server = k.client.servers.choose(k.owners, func(s *server) bool {
-			return s == k.shunned || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
+			return s == k.excluded || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
 		})
 	}
-	if a.server == nil || k.freshen() != nil {
+	if a.server == nil || k.renewSignature() != nil {
 		return false
 	}
 	if hasBody(k.request) {
@@ -216,8 +217,9 @@ func (k *call) launch() bool {
 	return true
 }
 
-// freshen signs the request again if a long upload has let its signature go stale, unless another key made that.
-func (k *call) freshen() error {
+// renewSignature signs the request again if its signature is about to expire, as after a long upload. It leaves alone a request
+// that the caller signed with another key.
+func (k *call) renewSignature() error {
 	c := k.client
 	now := c.options.Now()
 	if now.Sub(k.signed) < staleAfter || !strings.Contains(k.request.Header.Get("Authorization"), "Credential="+c.options.AccessKey+"/") {
@@ -227,9 +229,9 @@ func (k *call) freshen() error {
 	return c.keyring.Sign(k.request, now)
 }
 
-// credit marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:
+// updateHealth marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:
 // one slow answer among many good ones says little about a server.
-func (k *call) credit(winner *attempt) {
+func (k *call) updateHealth(winner *attempt) {
 	winner.server.served()
 	for _, a := range k.attempts[:slices.Index(k.attempts, winner)] {
 		if a.server.heard.Load() < a.started {

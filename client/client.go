@@ -81,7 +81,8 @@ func New(o Options) (*Client, error) {
 	background, cancel := context.WithCancel(context.Background())
 	stop := cancel
 	if o.Transport == nil {
-		// A machine that has lost power and come back passes the probe, and resets its old connections only when they speak.
+		// A machine that has rebooted passes the probe, but resets its old connections only when it gets a packet on them. Keep-alives
+		// send that packet.
 		keepAlive := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second}
 		transport := &http.Transport{
 			DialContext: (&net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}).DialContext, TLSHandshakeTimeout: 5 * time.Second,

@@ -20,7 +20,7 @@ type download struct {
 
 	source   atomic.Pointer[responseBody]
 	watchdog *time.Timer
-	mu       sync.Mutex // orders Close, a change of source, and the watchdog's setting itself again
+	mu       sync.Mutex // guards Close, a change of source, and rearming the watchdog
 	reading  bool
 	closed   bool
 }
@@ -69,19 +69,19 @@ func (d *download) watch(reading bool) {
 	case !reading:
 		d.watchdog.Stop()
 	case d.watchdog == nil:
-		d.watchdog = time.AfterFunc(quietSpan, d.onSilence)
+		d.watchdog = time.AfterFunc(quietSpan, d.onNoAnswer)
 	default:
 		d.watchdog.Reset(quietSpan)
 	}
 }
 
-func (d *download) onSilence() {
+func (d *download) onNoAnswer() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.reading {
 		return
 	}
-	// With a single known server there is nowhere to go, and waiting is the only hope.
+	// If no other server is known, keep waiting for this one.
 	if from := d.source.Load().call.winner; from.server.gone() && d.origin.client.servers.knowsOtherThan(from.server) {
 		from.cancel()
 	} else {
@@ -105,7 +105,7 @@ func (d *download) resume() error {
 	if err != nil {
 		return err
 	}
-	k.shunned = d.source.Load().call.winner.server
+	k.excluded = d.source.Load().call.winner.server
 	response, err := k.run()
 	if err != nil {
 		return err

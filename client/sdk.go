@@ -35,7 +35,7 @@ func aroundCall(ctx context.Context, in middleware.InitializeInput, next middlew
 ) {
 	state := new(writeState)
 	out, metadata, err := next.HandleInitialize(context.WithValue(ctx, writeStateKey{}, state), in)
-	return out, metadata, state.qualify(err)
+	return out, metadata, state.markIndeterminate(err)
 }
 
 // aroundTry runs inside the retry loop, on the signed request.
@@ -46,7 +46,7 @@ func aroundTry(ctx context.Context, in middleware.FinalizeInput, next middleware
 		r.GetBody = replayOf(r.GetStream(), r.ContentLength)
 	}
 	out, metadata, err := next.HandleFinalize(ctx, in)
-	return out, metadata, ctx.Value(writeStateKey{}).(*writeState).qualify(retryIfConflict(err))
+	return out, metadata, ctx.Value(writeStateKey{}).(*writeState).markIndeterminate(retryIfConflict(err))
 }
 
 // replayOf returns a GetBody for a stream that several attempts can read at once, or nil.

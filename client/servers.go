@@ -50,7 +50,8 @@ func newPool(background context.Context, transport http.RoundTripper, endpoints 
 	return p, nil
 }
 
-// add returns the server at an endpoint. All share the seed's scheme, so routes cannot talk a client out of TLS.
+// add returns the server at an endpoint. Every endpoint must have the first one's scheme, so that fetched routes cannot
+// downgrade a client from TLS.
 func (p *pool) add(endpoint string) (*server, error) {
 	u, err := url.Parse(strings.TrimSuffix(endpoint, "/"))
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || *u != (url.URL{Scheme: u.Scheme, Host: u.Host}) {
@@ -80,9 +81,9 @@ func (p *pool) choose(owners []*server, ruledOut func(*server) bool) *server {
 	p.mu.RLock()
 	all := p.all
 	p.mu.RUnlock()
-	for _, desperate := range [...]bool{false, true} {
+	for _, allowUnhealthy := range [...]bool{false, true} {
 		for _, group := range [...][]*server{owners, all} {
-			if s := leastBusy(group, func(s *server) bool { return !ruledOut(s) && (desperate || s.healthy()) }); s != nil {
+			if s := leastBusy(group, func(s *server) bool { return !ruledOut(s) && (allowUnhealthy || s.healthy()) }); s != nil {
 				return s
 			}
 		}
@@ -118,8 +119,8 @@ type server struct {
 
 	inFlight atomic.Int32
 	heard    atomic.Int64 // the instant of its last good answer
-	strikes  atomic.Int32 // failures since it last served a request
-	// avoidUntil is 0 for a healthy server. Once it has passed, a probe decides, so no real request pays to find out.
+	failures atomic.Int32 // failures since it last served a request
+	// avoidUntil is 0 for a healthy server. Once that time has passed, a probe tests the server before any request is sent to it.
 	avoidUntil atomic.Int64
 	silent     atomic.Bool // its last probe failed
 	probing    atomic.Bool
@@ -135,14 +136,15 @@ func (s *server) healthy() bool {
 
 func (s *server) served() {
 	s.heard.Store(s.pool.instant())
-	s.strikes.Store(0)
+	s.failures.Store(0)
 	s.silent.Store(false)
 }
 
-// penalize counts the failures of requests that were in flight together as one.
+// penalize avoids the server for a while. Failures during that time do not lengthen it, so requests that fail together count
+// once.
 func (s *server) penalize() {
 	if now := s.pool.instant(); s.avoidUntil.Load() < now {
-		s.avoidUntil.Store(now + int64(firstPenalty<<min(s.strikes.Add(1)-1, maxDoublings)))
+		s.avoidUntil.Store(now + int64(firstPenalty<<min(s.failures.Add(1)-1, maxDoublings)))
 	}
 }
 

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A throttled bucket is sent overreach times what the servers have lately accepted, and leeway requests more.
-	overreach = 1.15
-	leeway    = 5
+	// A throttled bucket is sent sendFactor times what the servers have lately accepted, and spareRequests requests more.
+	sendFactor    = 1.15
+	spareRequests = 5
 	// throttleMemory is the time constant of "lately". A throttle ends throttleFor after a server's last refusal.
 	throttleMemory = 500 * time.Millisecond
 	throttleFor    = time.Second
@@ -42,7 +42,7 @@ func (t *throttle) refuses(now int64, chance float64) bool {
 		return false
 	}
 	t.mu.Lock()
-	refused := chance*t.calls > overreach*t.accepted+leeway
+	refused := chance*t.calls > sendFactor*t.accepted+spareRequests
 	t.mu.Unlock()
 	if refused {
 		t.count(now, 0)

@@ -25,7 +25,8 @@ type writeState struct {
 	token     string // its reservation, once it has one
 	uncertain bool   // an attempt may have taken effect
 	expired   bool   // an earlier reservation has expired
-	// outlastsReservations means that another would probably expire too, so the write goes without, to one server.
+	// outlastsReservations means that a new reservation would probably expire too. The write is then sent without one, to a single
+	// server.
 	outlastsReservations bool
 }
 
@@ -42,8 +43,8 @@ func (e *indeterminateError) Error() string        { return ErrIndeterminate.Err
 func (e *indeterminateError) Unwrap() []error      { return []error{ErrIndeterminate, e.cause} }
 func (e *indeterminateError) RetryableError() bool { return e.retryable }
 
-// qualify marks err as indeterminate if the write is.
-func (s *writeState) qualify(err error) error {
+// markIndeterminate marks err as indeterminate if the write is.
+func (s *writeState) markIndeterminate(err error) error {
 	if err == nil || !s.uncertain || errors.Is(err, ErrIndeterminate) {
 		return err
 	}
@@ -109,17 +110,17 @@ func (k *call) writeOnce(state *writeState, reserved bool) (*http.Response, erro
 	response, err := k.run()
 	state.uncertain = state.uncertain || slices.ContainsFunc(k.attempts, (*attempt).uncertain)
 	if err == nil && response.StatusCode >= 300 && state.uncertain && !k.winner.uncertain() {
-		// This response says that nothing changed, which holds for its own attempt only.
+		// This attempt changed nothing, but an earlier one may have taken effect.
 		_ = response.Body.Close()
 		mayPass := response.StatusCode == http.StatusServiceUnavailable
 		return nil, &indeterminateError{fmt.Errorf("the last attempt got %s", response.Status), reserved && mayPass}
 	}
 	// The write has taken effect, and the SDK's call can still fail, if the response's body breaks off.
 	state.uncertain = state.uncertain || err == nil && k.winner.succeeded()
-	return response, state.qualify(err)
+	return response, state.markIndeterminate(err)
 }
 
-// reserve sets the write's token. Otherwise it returns the refusal or the error, which stands for the write's own.
+// reserve sets the write's token. If it cannot, it returns the server's refusal or an error, which becomes the write's result.
 func (k *call) reserve(state *writeState) (*http.Response, error) {
 	reserving, err := k.client.ownCall(k.request.Context(), http.MethodPost, k.request.URL.Path, extension.ReserveParam, nil)
 	if err != nil {

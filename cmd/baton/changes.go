@@ -32,7 +32,8 @@ func showChanges(w io.Writer, changes []admin.Change) {
 	}
 }
 
-// printable keeps what someone else has typed from steering the terminal.
+// printable quotes text that has control characters, so that another operator's input cannot send escape codes to this
+// terminal.
 func printable(text string) string {
 	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
 		return strconv.Quote(text)

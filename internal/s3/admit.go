@@ -12,8 +12,8 @@ import (
 	"baton.example/baton/internal/s3/admission"
 )
 
-// maxDrained is the longest body that is read and dropped for the sake of a refusal. Closing the connection instead
-// would cost more, and a client that is still sending might see only a reset.
+// maxDrained is the longest body that we read and discard before refusing its request. Closing the connection instead would
+// cost more, and a client that is still sending might see a reset and not our answer.
 const maxDrained = 4 << 20
 
 // gate is an admission.Gate.
@@ -23,7 +23,7 @@ type gate interface {
 	Leave(*admission.Ticket)
 }
 
-// refusals is what makes shedding a request cheap.
+// refusals holds a prebuilt response and pooled buffers, so that shedding a request is cheap.
 type refusals struct {
 	slowDown []byte // under overload most answers are this, so it is made once
 	buffers  sync.Pool
@@ -59,5 +59,5 @@ func (q *request) drain() {
 		_, err = q.r.Body.Read(buffer[:])
 	}
 	q.refusals.buffers.Put(buffer)
-	_, _ = io.Copy(io.Discard, q.r.Body) // a slow client's rest goes through a small buffer
+	_, _ = io.Copy(io.Discard, q.r.Body) // the client is slow, so discard the remainder through a small buffer
 }

@@ -18,7 +18,7 @@ type backlog struct {
 	q        *request
 	socket   net.Conn
 	deadline time.Time
-	spooled  spool.Queue // follows all that the socket has taken
+	spooled  spool.Queue // the bytes that come after those already written to the socket
 }
 
 func (b *backlog) Write(p []byte) (int, error) {
@@ -46,7 +46,8 @@ func (b *backlog) Write(p []byte) (int, error) {
 	return sent, nil
 }
 
-// sendBy gives the socket a moment even if the deadline has passed, as it may have while this goroutine did not run.
+// sendBy writes to the socket until the deadline. It always allows a short wait, since the deadline may have passed while this
+// goroutine was not scheduled.
 func (b *backlog) sendBy(deadline time.Time, p []byte) (int, error) {
 	if soon := time.Now().Add(holdCrowded); deadline.Before(soon) {
 		deadline = soon

@@ -89,8 +89,8 @@ func errUnsignedFraming() error {
 	return badRequest("InvalidRequest", "An aws-chunked body needs a STREAMING form of x-amz-content-sha256.")
 }
 
-// digest returns the hash that the body's reader has to feed, if any. With no later chunk to read meanwhile, a lone one
-// is digested as it arrives.
+// digest returns the MD5 that the body's reader must feed, or nil. A body of one chunk feeds it itself as it arrives, since
+// there is no later chunk whose reading could overlap with the hashing.
 func (b *body) digest() hash.Hash {
 	b.feedsMD5 = b.md5 != nil && b.size <= record.ChunkSize
 	if b.feedsMD5 {
@@ -159,7 +159,7 @@ func (b *body) Read(p []byte) (int, error) {
 		b.checksum.Write(p[:n])
 	}
 	if b.left == 0 && b.chunks != nil {
-		_ = b.trailer() // the client is not waited for after its last chunk has memory; finish reports the error
+		_ = b.trailer() // read it now, so that we never wait for the client while holding the last chunk; finish reports the error
 	}
 	if err == nil || errors.Is(err, io.EOF) && b.left == 0 {
 		return n, nil

@@ -16,8 +16,8 @@ type caller struct {
 	multipart Multipart
 }
 
-// callers spares the keys in use the derivation of their signing keys. It says nothing about which keys exist.
-// Tokens are random, so a slot for each does without a lock or eviction: a clash only costs a derivation.
+// callers caches the derived signing keys of the access keys in use. An entry does not show that its key still exists. It is a
+// direct-mapped cache, indexed by the key's random token, so it needs no lock. A collision only costs deriving the key again.
 type callers [1 << 17]atomic.Pointer[caller]
 
 // authenticate sets the caller, and the config by which it is judged. Until the signature has been verified,

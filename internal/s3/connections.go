@@ -13,7 +13,7 @@ import (
 
 const (
 	maxConnections = 16384
-	// While every place is taken, a connection may go crowdedIdle without a request. evictEvery is how often that is checked.
+	// At the limit, a connection is closed once it has been idle for idleWhenFull. evictEvery is how often that is checked.
 	crowdedIdle = 500 * time.Millisecond
 	evictEvery  = 100 * time.Millisecond
 )
@@ -83,7 +83,8 @@ func (c *connections) evict() {
 	c.evictSoonIfFull()
 }
 
-// limitedListener gives back what netutil's connections hide: the socket, which tells whether a request is abandoned.
+// limitedListener exposes the socket under netutil's connections. We poll it to learn whether a client has abandoned its
+// request.
 type limitedListener struct {
 	net.Listener
 	mu      sync.Mutex

@@ -49,7 +49,7 @@ func (q *request) putBucketCORS() error {
 	}
 	rules := make([]config.CORSRule, len(document.Rules))
 	for i, r := range document.Rules {
-		if problem := r.tidy(); problem != "" {
+		if problem := r.normalize(); problem != "" {
 			return badRequest("InvalidRequest", fmt.Sprintf("CORS rule %d: %s.", i+1, problem))
 		}
 		rules[i] = config.CORSRule{
@@ -62,8 +62,8 @@ func (q *request) putBucketCORS() error {
 	return q.respond(http.StatusOK)
 }
 
-// tidy trims the rule's values, and returns what is wrong with it. It refuses a value that no browser could match.
-func (r *corsRule) tidy() (problem string) {
+// normalize trims the rule's values, and returns what is wrong with it. It refuses a value that no browser could match.
+func (r *corsRule) normalize() (problem string) {
 	switch {
 	case r.Unknown != nil:
 		return "the element " + r.Unknown.Local + " is not known"

@@ -50,7 +50,7 @@ func (q *request) refuseAmbiguousHost() error {
 	return nil
 }
 
-// refuseHostsName stops a new bucket from making the host through which it is created ambiguous.
+// refuseHostsName refuses to create a bucket whose name would make this request's own Host look like BUCKET.DOMAIN.
 func (q *request) refuseHostsName() error {
 	if !strings.HasPrefix(q.host.unknown, q.bucket+".") {
 		return nil

@@ -16,7 +16,7 @@ import (
 // So an upload that waits for memory waits only for owners, and never for another client.
 type intake struct {
 	from    io.Reader
-	buffer  *bufio.Reader // in front of the body once awaitStart has been called, and then the same as from
+	buffer  *bufio.Reader // nil until awaitStart, which makes from read through it
 	ctx     context.Context
 	bucket  string
 	budgets budgets
@@ -24,7 +24,7 @@ type intake struct {
 
 	memory  share
 	spooled spool.Queue // the start of the next chunk
-	slow    bool        // the last chunk, or the next so far, was not prompt
+	slow    bool        // the previous chunk, or the current one so far, took longer than prompt
 }
 
 func (q *request) newIntake(from io.Reader) intake {
@@ -85,8 +85,8 @@ func (in *intake) Next(size int64) ([]byte, error) {
 	return in.assemble(size)
 }
 
-// awaitStart waits for as many of the body's first bytes as need no share. A client that is slow with those, or sends
-// none, never has memory set aside for it.
+// awaitStart buffers the body's first freeBytes before any memory is reserved. So a client that sends slowly, or not at all,
+// holds none of the budget.
 func (in *intake) awaitStart() error {
 	if in.buffer != nil {
 		return nil

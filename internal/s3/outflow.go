@@ -76,7 +76,8 @@ func (o *outflow) KeepingUp() bool {
 
 func (o *outflow) quick() bool { return o.trial == 0 && o.backlog.spooled.Len() == 0 }
 
-// CatchUp holds no memory while it waits, not even the cork's.
+// CatchUp waits until a slow client has taken all that was spooled, and then reserves memory for one chunk. While it waits it
+// holds no memory, not even the cork's buffer.
 func (o *outflow) CatchUp() error {
 	if o.quick() {
 		return nil

@@ -8,7 +8,7 @@ import (
 
 // verify checks the request's signature, in whichever form it comes.
 func (q *request) verify(keyring *sigv4.Keyring) (err error) {
-	// A listing's prefix would be unsigned in a legacy URL, so its holder could take it off.
+	// A legacy URL does not sign a listing's prefix, so its holder could remove the prefix and list everything.
 	if q.key != "" && sigv4.IsLegacyURL(q.r.Header, q.query) {
 		q.query, err = keyring.VerifyLegacyURL(q.r, q.query, q.host.bucket, q.Now())
 		return err

@@ -65,7 +65,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serve returns an error only if the response can still carry it.
+// serve returns an error only if the response has not begun, so that the error can still be sent.
 func (q *request) serve() (err error) {
 	if q.r.ContentLength == 0 && q.expectsContinue() {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next response.

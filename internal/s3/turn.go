@@ -8,13 +8,13 @@ import (
 // lookAfter is how long a request may wait for its client and keep its turn.
 const lookAfter = 5 * time.Millisecond
 
-// turn gives up a request's turn at the gate once the request is found waiting for its client. Slow clients would
-// otherwise fill the gate, and stretch its idea of how long a request may take.
+// turn is a request's slot in admission control. It is released early if the request is found waiting for its client. Otherwise
+// slow clients would take every slot, and inflate the gate's estimate of how long a request takes.
 type turn struct {
 	q       *request     // nil unless the request has its turn
 	timer   *time.Timer  // nil until the request first waits
 	awaited atomic.Int32 // the poll event that the request is waiting for, or zero
-	armed   atomic.Bool  // the timer is set, or need never be again
+	armed   atomic.Bool  // the timer is running, or the slot has been released
 }
 
 // awaitClient and resume go around each call that may block on the socket.

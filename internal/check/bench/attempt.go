@@ -29,11 +29,11 @@ const (
 // caller makes one call at a time.
 type caller struct {
 	*Bench
-	ctx   context.Context
-	tally *tally
-	rng   *rand.Rand
-	once  bool                 // a call gets one attempt
-	using atomic.Pointer[conn] // the connection of its present attempt
+	ctx      context.Context
+	counters *counters
+	rng      *rand.Rand
+	once     bool                 // a call gets one attempt
+	using    atomic.Pointer[conn] // the connection of its present attempt
 
 	// A plain attempt reuses these.
 	attempt attempt
@@ -42,8 +42,8 @@ type caller struct {
 	header  http.Header
 }
 
-func (b *Bench) newCaller(ctx context.Context, t *tally) *caller {
-	c := &caller{Bench: b, ctx: ctx, tally: t, header: http.Header{}, rng: rand.New(rand.NewPCG(b.workload.Seed, b.callers.Add(1)))}
+func (b *Bench) newCaller(ctx context.Context, t *counters) *caller {
+	c := &caller{Bench: b, ctx: ctx, counters: t, header: http.Header{}, rng: rand.New(rand.NewPCG(b.workload.Seed, b.callers.Add(1)))}
 	context.AfterFunc(ctx, c.hangUp)
 	return c
 }
@@ -86,7 +86,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 		if err == nil {
 			return nil
 		}
-		c.tally.attempts.note("", err)
+		c.counters.attempts.note("", err)
 		if !c.attempt.excused(err) {
 			counted++
 		}
@@ -103,7 +103,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 		if !Sleep(c.ctx, pause) {
 			return err
 		}
-		c.tally.retries.Add(1)
+		c.counters.retries.Add(1)
 	}
 }
 

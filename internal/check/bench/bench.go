@@ -123,7 +123,7 @@ func (b *Bench) each(ctx context.Context, step string, total int, progress Progr
 	group, ctx := errgroup.WithContext(ctx)
 	var next, done atomic.Int64
 	for range choreWorkers {
-		c := b.newCaller(ctx, new(tally))
+		c := b.newCaller(ctx, new(counters))
 		group.Go(func() error {
 			for i := int(next.Add(1)) - 1; i < total; i = int(next.Add(1)) - 1 {
 				if err := do(c, i); err != nil {

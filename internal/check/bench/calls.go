@@ -93,7 +93,7 @@ func (c *caller) read(kind history.Kind, id keyID) (found file, err error) {
 			op.Value, err = c.inspect(kind, response)
 			found.value, _ = op.Value, response.body.Close()
 		} else if e := asStatus(err); e.Code == "NoSuchKey" || kind == history.Head && e.status == http.StatusNotFound {
-			c.tally.misses.Add(1)
+			c.counters.misses.Add(1)
 			err = nil
 		}
 		op.End, op.Outcome = c.now(), a.outcome(err)

@@ -49,11 +49,11 @@ func (p Pace) Validate() error {
 
 // Load is load that is running.
 type Load struct {
-	bench *Bench
-	ctx   context.Context
-	pace  Pace
-	began time.Time
-	tally tally
+	bench    *Bench
+	ctx      context.Context
+	pace     Pace
+	began    time.Time
+	counters counters
 
 	running         context.Context
 	stop            context.CancelFunc
@@ -117,7 +117,7 @@ func (l *Load) now() time.Duration { return time.Since(l.began) }
 func (l *Load) dispatch(rate float64) {
 	work := make(chan time.Duration)
 	defer close(work)
-	rng, workers := l.bench.newCaller(l.ctx, &l.tally).rng, 0
+	rng, workers := l.bench.newCaller(l.ctx, &l.counters).rng, 0
 	for due := time.Duration(0); ; {
 		due += time.Duration(rng.ExpFloat64() / rate * float64(time.Second))
 		time.Sleep(due - l.now())
@@ -166,8 +166,8 @@ func (l *Load) Stop() *Result {
 	}
 	r.ServerMemory = l.servers.peakMemory
 	l.side.Wait()
-	r.Retries, r.Misses, r.samples = l.tally.retries.Load(), l.tally.misses.Load(), l.samples
-	r.Errors, r.Failures = l.tally.attempts.all(), l.tally.calls.all()
+	r.Retries, r.Misses, r.samples = l.counters.retries.Load(), l.counters.misses.Load(), l.samples
+	r.Errors, r.Failures = l.counters.attempts.all(), l.counters.calls.all()
 	slices.SortFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.due, b.due) })
 	r.summarize()
 	return r
@@ -182,7 +182,7 @@ type worker struct {
 
 func (l *Load) spawn(group *sync.WaitGroup, run func(*worker)) {
 	group.Go(func() {
-		w := &worker{caller: l.bench.newCaller(l.ctx, &l.tally), load: l}
+		w := &worker{caller: l.bench.newCaller(l.ctx, &l.counters), load: l}
 		w.once = l.pace.Overload
 		run(w)
 		l.mu.Lock()
@@ -200,7 +200,7 @@ func (w *worker) record(c class, due time.Duration, err error) {
 	w.samples = append(w.samples, sample{due: due, wait: wait, class: c, failed: err != nil})
 	if err != nil {
 		l.failed.Add(1)
-		l.tally.calls.note(c.String()+": ", err)
+		l.counters.calls.note(c.String()+": ", err)
 	} else if c < classTrickled {
 		l.done.Add(1)
 	}

@@ -88,7 +88,7 @@ func (s Survey) Run(ctx context.Context, target Target, report func(Timing)) err
 	return nil
 }
 
-func (v *surveyor) caller() *caller { return v.newCaller(v.ctx, new(tally)) }
+func (v *surveyor) caller() *caller { return v.newCaller(v.ctx, new(counters)) }
 
 // repeat runs do for 0, 1 and so on, in parallel, up to most or for at most the limit.
 func (v *surveyor) repeat(step, unit string, most int, limit time.Duration, do func(*caller, int) error) (done int, err error) {

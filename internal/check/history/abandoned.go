@@ -29,14 +29,14 @@ type successors struct {
 	soonest []inEffect
 }
 
-func newSuccessors(byStart []*event, reigns map[Value]*reign, include func(*event) bool) successors {
+func newSuccessors(byStart []*event, lifetimes map[Value]*lifetime, include func(*event) bool) successors {
 	var s successors
 	for _, e := range byStart {
 		var proof *event
 		switch {
 		case !e.mayWrite() || !include(e):
 		case e.kind == Put:
-			proof = reigns[e.value].first
+			proof = lifetimes[e.value].first
 		case e.outcome == OK:
 			proof = e
 		}
@@ -61,23 +61,23 @@ func (s successors) between(after, before time.Duration) (inEffect, bool) {
 	return s.soonest[i], true
 }
 
-// checkAbandoned holds that an abandoned write comes before every write that began after its connection was closed.
-// Linearizability does not: it lets a write of unknown outcome take effect at any later time.
-func (t *timeline) checkAbandoned(byStart []*event, reigns map[Value]*reign) *Violation {
+// checkAbandoned checks that an abandoned write comes before every write that began after its connection was closed.
+// Linearizability alone does not require this: it lets a write of unknown outcome take effect at any later time.
+func (t *timeline) checkAbandoned(byStart []*event, lifetimes map[Value]*lifetime) *Violation {
 	if !slices.ContainsFunc(byStart, func(e *event) bool { return e.outcome == Abandoned }) {
 		return nil
 	}
-	writes := newSuccessors(byStart, reigns, func(*event) bool { return true })
+	writes := newSuccessors(byStart, lifetimes, func(*event) bool { return true })
 	for _, e := range byStart {
 		if e.kind != Put || e.outcome != Abandoned {
 			continue
 		}
-		last := reigns[e.value].last
+		last := lifetimes[e.value].last
 		if later, ok := writes.between(e.end, last.start); ok {
 			return t.violation(UndoneWrite, "an abandoned put was found after a later write", e, later.write, later.proof, last)
 		}
 	}
-	return t.checkAbandonedDeletes(byStart, newSuccessors(byStart, reigns, func(e *event) bool { return e.kind == Put }))
+	return t.checkAbandonedDeletes(byStart, newSuccessors(byStart, lifetimes, func(e *event) bool { return e.kind == Put }))
 }
 
 // checkAbandonedDeletes looks for a read that found no file after a put which no delete can have followed.

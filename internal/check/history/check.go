@@ -68,15 +68,15 @@ func (t *timeline) check(report *Report) {
 	}
 
 	// One violation for each key is enough: the later checks would mostly repeat it.
-	reigns, v := t.reigns(byStart)
+	lifetimes, v := t.lifetimes(byStart)
 	if v == nil {
-		v = t.checkRegister(byStart, reigns)
+		v = t.checkRegister(byStart, lifetimes)
 	}
 	if v == nil {
-		v = t.checkAbandoned(byStart, reigns)
+		v = t.checkAbandoned(byStart, lifetimes)
 	}
 	if v == nil && conditional {
-		v = t.checkConditions(byStart, reigns)
+		v = t.checkConditions(byStart, lifetimes)
 	}
 	if v == nil {
 		v = t.checkVersions(byStart)

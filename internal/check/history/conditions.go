@@ -46,17 +46,17 @@ func (s *step) allows(value Value) bool {
 // search keeps every world that explains the answers so far, and lets a write take effect only when an answer needs it.
 // Its cost grows with the number of concurrent writes, and only linearly with the length of the history.
 type search struct {
-	open   []*step // nil where a slot is free
-	worlds []world
-	reigns map[Value]*reign
+	open      []*step // nil where a slot is free
+	worlds    []world
+	lifetimes map[Value]*lifetime
 }
 
 // checkConditions decides exactly whether a key with conditional writes is linearizable.
-func (t *timeline) checkConditions(byStart []*event, reigns map[Value]*reign) *Violation {
-	waiting := steps(byStart, reigns)
+func (t *timeline) checkConditions(byStart []*event, lifetimes map[Value]*lifetime) *Violation {
+	waiting := steps(byStart, lifetimes)
 	due := slices.DeleteFunc(slices.Clone(waiting), func(s *step) bool { return s.by == never })
 	slices.SortStableFunc(due, func(a, b *step) int { return cmp.Compare(a.by, b.by) })
-	s := search{worlds: []world{{}}, reigns: reigns}
+	s := search{worlds: []world{{}}, lifetimes: lifetimes}
 	for i, next := range due {
 		for ; len(waiting) > 0 && waiting[0].start <= next.by; waiting = waiting[1:] {
 			if !s.begin(waiting[0]) {
@@ -77,7 +77,7 @@ func (t *timeline) checkConditions(byStart []*event, reigns map[Value]*reign) *V
 	return nil
 }
 
-func steps(byStart []*event, reigns map[Value]*reign) []*step {
+func steps(byStart []*event, lifetimes map[Value]*lifetime) []*step {
 	matched := map[Value]bool{}
 	for _, e := range byStart {
 		matched[e.match] = true
@@ -89,7 +89,7 @@ func steps(byStart []*event, reigns map[Value]*reign) []*step {
 		}
 		s := &step{event: e, by: e.deadline(), changes: e.mayWrite(), result: e.value}
 		if e.kind == Put && s.changes {
-			if r := reigns[e.value]; r.first != nil {
+			if r := lifetimes[e.value]; r.first != nil {
 				s.by = r.from()
 			} else if !matched[e.value] {
 				s.result = Garbled // nothing tells such values apart, so they share a name
@@ -143,7 +143,7 @@ func (s *search) finish(st *step) bool {
 		if w.done.has(st.slot) {
 			w.done.flip(st.slot)
 			s.worlds = append(s.worlds, w)
-		} else if r := s.reigns[w.value]; r == nil || r.until() <= st.by { // else a read of this value is yet to begin
+		} else if r := s.lifetimes[w.value]; r == nil || r.until() <= st.by { // else a read of this value is yet to begin
 			queue = s.appendSuccessors(queue, w)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 func (t *timeline) version(e *event) string { return t.versions[e.version-1] }
 
-// checkVersions holds that versions and values name each other one to one, and that versions never go back in time.
+// checkVersions checks that versions and values match one to one, and that versions never go back in time.
 func (t *timeline) checkVersions(byStart []*event) *Violation {
 	byStart = slices.DeleteFunc(slices.Clone(byStart), func(e *event) bool { return e.version == 0 || e.outcome != OK })
 	byEnd := slices.Clone(byStart)

@@ -47,7 +47,8 @@ type Restarted struct {
 	Build string `json:"build"`
 }
 
-// driver carries a redeploy on. All that must outlive it is in the config, so it may end at any moment.
+// driver advances a redeploy step by step. All lasting state is in the config, so a driver may stop at any moment and another
+// resume.
 type driver struct {
 	*Client
 	Redeploy
@@ -130,7 +131,8 @@ func (d *driver) step(s RedeployStep) (*RedeployState, error) {
 	return call[RedeployState](d.Client, CommandRedeploy, s, patience)
 }
 
-// claim waits for the controller to give up on a driver that has gone, and fails as soon as one shows that it has not.
+// claim makes this command the driver. It waits for the controller to time out an earlier driver, and fails as soon as that one
+// turns out to be still running.
 func (d *driver) claim(ctx context.Context, action StepAction) (*RedeployState, error) {
 	for before := (*Rival)(nil); ctx.Err() == nil; env.Sleep(d.rt, stepEvery) {
 		state, err := d.step(RedeployStep{Action: action})

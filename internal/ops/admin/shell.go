@@ -18,7 +18,8 @@ type RestartShell struct {
 	LockFile string
 }
 
-// holdLock runs $1 in a shell that lacks the lock, which a server that it starts in the background would keep for good.
+// holdLock keeps the lock in an outer shell, and closes it for the command $1. Otherwise a server that the command starts in
+// the background would inherit the lock and never release it.
 const holdLock = `sh -c "$1" 3<&-; exit $?`
 
 // Restart runs the command for one server, and returns when it has ended.

@@ -10,7 +10,7 @@ import (
 // CommandQuota takes a SetQuota, and answers with a QuotaSet.
 const CommandQuota = "quota"
 
-const tallyPage = 2000
+const usagePage = 2000
 
 // SetQuota changes a bucket's limits. Nil keeps one, and zero lifts it.
 type SetQuota struct {
@@ -81,18 +81,18 @@ func (c *Client) Usage(bucket string) ([]Usage, error) {
 	if err != nil {
 		return nil, err
 	}
-	tally := wire.Tally{Limit: tallyPage}
+	query := wire.Tally{Limit: usagePage}
 	if bucket != "" {
-		tally = wire.Tally{From: bucket, Limit: 1}
+		query = wire.Tally{From: bucket, Limit: 1}
 	}
 	all := []Usage{}
 	for more := true; more; {
-		reply, err := c.askAny(status.Servers, wire.Request{Tally: new(tally)})
+		reply, err := c.askAny(status.Servers, wire.Request{Tally: new(query)})
 		if err != nil {
 			return nil, fmt.Errorf("measuring buckets: %w", err)
 		}
 		for _, u := range reply.Usage {
-			all, tally.From = append(all, UsageOf(u)), u.Name+"\x00"
+			all, query.From = append(all, UsageOf(u)), u.Name+"\x00"
 		}
 		more = reply.More && bucket == ""
 	}

@@ -17,7 +17,8 @@ const (
 	maxBodyBytes     = 16 << 10
 	shownRoutes      = 256
 	suggestedBuckets = 20
-	// restFactor is how many times its own duration an overview is reused, which bounds the controller's share of work.
+	// An overview is cached for restFactor times as long as it took to make, which bounds the load that the console puts on the
+	// controller.
 	restFactor = 4
 )
 
@@ -50,7 +51,7 @@ func relay[T any](w http.ResponseWriter, value T, err error) {
 	}
 }
 
-// overviewCache lets any number of pages share one question to the controller.
+// overviewCache lets any number of open pages share one request to the controller.
 type overviewCache struct {
 	mu    sync.Mutex
 	value *admin.Overview

@@ -58,7 +58,7 @@ func (c *child) end(with syscall.Signal) {
 	_ = c.cmd.Process.Signal(syscall.SIGCONT)
 }
 
-// lastWords quotes the last line of the process's log.
+// lastWords returns the last line of the process's log, for an error message.
 func (p *Process) lastWords() string {
 	const tailBytes = 2048
 	f, err := os.Open(p.Log)

@@ -61,7 +61,7 @@ func (c *Cluster) takeSecret(path string, newCluster bool) error {
 	return err
 }
 
-// exists errs towards yes, so that nothing is overwritten because it could not be seen.
+// exists also reports true if the file cannot be examined, so that such a file is never overwritten.
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)

@@ -26,12 +26,12 @@ type Requests struct {
 	failed         atomic.Uint64
 
 	mu      sync.Mutex
-	last    tally
+	last    totals
 	traffic *wire.Traffic
 }
 
-// tally is the requests since the process started.
-type tally struct {
+// totals is the requests since the process started.
+type totals struct {
 	at     time.Time
 	waits  [len(wire.Traffic{}.Waits)]uint64
 	failed uint64
@@ -47,7 +47,7 @@ func (m *Monitor) Requests() *Requests {
 			prometheus.CounterOpts{Name: "baton_s3_requests_total", Help: "S3 requests answered."}, []string{"operation", "code"}),
 		received: counter("baton_s3_received_bytes_total", "Bytes read from the bodies of S3 requests."),
 		sent:     counter("baton_s3_sent_bytes_total", "Bytes written to the bodies of S3 responses."),
-		last:     tally{at: time.Now()},
+		last:     totals{at: time.Now()},
 	}
 	m.registry.MustRegister(r.total, r.received, r.sent)
 	bounds := make([]float64, len(r.last.waits)-1)
@@ -101,7 +101,7 @@ func (r *Requests) Traffic() *wire.Traffic {
 		return r.traffic
 	}
 	old := r.last
-	r.last, r.traffic = r.tally(), nil
+	r.last, r.traffic = r.totals(), nil
 	if r.last.waits != old.waits {
 		seconds := float32(r.last.at.Sub(old.at).Seconds())
 		r.traffic = &wire.Traffic{Failed: float32(r.last.failed-old.failed) / seconds}
@@ -112,8 +112,8 @@ func (r *Requests) Traffic() *wire.Traffic {
 	return r.traffic
 }
 
-func (r *Requests) tally() tally {
-	t := tally{at: time.Now(), failed: r.failed.Load()}
+func (r *Requests) totals() totals {
+	t := totals{at: time.Now(), failed: r.failed.Load()}
 	for _, histogram := range r.waits {
 		var metric dto.Metric
 		_ = histogram.Write(&metric) // a histogram's never fails

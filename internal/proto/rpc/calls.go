@@ -10,7 +10,7 @@ import (
 
 const never time.Duration = 1<<63 - 1
 
-// call is a request that awaits its answer. Whoever takes it out of its calls owes the one call of done.
+// call is a request that awaits its answer. Whoever removes it from its set must call done, exactly once.
 type call struct {
 	id       callID
 	deadline time.Duration

@@ -17,7 +17,7 @@ import (
 const (
 	magic            = "baton"
 	handshakeTimeout = 5 * time.Second
-	// Liveness is counted in ticks and not in elapsed time, so a process that was paused does not blame its peers.
+	// Silence is counted in ticks and not in elapsed time, so that a process which was paused does not take its peers for dead.
 	tick = 200 * time.Millisecond
 )
 

@@ -63,7 +63,7 @@ func (o *outbox) push(f outgoing, limit int64) error {
 	o.bytes.Add(f.bytes)
 	o.frames = append(o.frames, f)
 	if len(o.frames) == 1 {
-		// There is room: the drain takes the last signal before it empties the queue.
+		// This send cannot block: drain receives the previous signal before it empties the queue.
 		o.wake <- struct{}{}
 	}
 	return nil

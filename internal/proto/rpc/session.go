@@ -86,7 +86,7 @@ func (s *session) run(ctx context.Context) error {
 	}
 }
 
-// send returns an error, or else takes on the duty to call done.
+// send queues a call. If it returns nil, the session will call done exactly once.
 func (s *session) send(req *wire.Request, deadline time.Duration, done func(*wire.Reply, error)) error {
 	c := &call{deadline: deadline, done: done}
 	s.mu.Lock()

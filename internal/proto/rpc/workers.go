@@ -5,7 +5,7 @@ import "sync"
 // maxIdleWorkers bounds the goroutines that stay after a burst.
 const maxIdleWorkers = 512
 
-// workers runs jobs on reused goroutines, whose stacks have already grown. The one that rested last goes first.
+// workers runs jobs on reused goroutines, whose stacks have already grown. The one that became idle last gets the next job.
 type workers struct {
 	do func(job)
 

@@ -109,8 +109,8 @@ func (w *Writer) allocate(n int64) error {
 	return noRoom(err)
 }
 
-// roll syncs the next segment's name before the end frame that promises it, and that before any frame in it.
-// So a missing segment is always noticed, even if it is the last.
+// roll starts the next segment. It syncs the new file's name first, then the end frame that points to it, and only then may
+// frames be written there. So recovery always notices a missing segment, even the last one.
 func (w *Writer) roll(room int64) error {
 	if err := w.allocate(0); err != nil {
 		return err

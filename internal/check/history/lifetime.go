@@ -7,18 +7,18 @@ import (
 
 const never = time.Duration(1<<63 - 1)
 
-// reign is a put and the reads that found its value. The value was in place by the time that the first of them ended,
+// lifetime is a put and the reads that found its value. The value was in place by the time that the first of them ended,
 // and still in place when the last of them began.
-type reign struct {
+type lifetime struct {
 	put         *event
 	first, last *event // first is nil if the put's outcome is unknown and nobody saw its value
 }
 
-func (r *reign) from() time.Duration  { return r.first.end }
-func (r *reign) until() time.Duration { return r.last.start }
+func (r *lifetime) from() time.Duration  { return r.first.end }
+func (r *lifetime) until() time.Duration { return r.last.start }
 
 // lasting reports whether the value must have stayed in place for a while. If not, one instant suffices.
-func (r *reign) lasting() bool { return r.first != nil && r.from() < r.until() }
+func (r *lifetime) lasting() bool { return r.first != nil && r.from() < r.until() }
 
 // mayWrite reports whether e is a write that may have taken effect.
 func (e *event) mayWrite() bool { return e.writes() && (e.outcome == OK || e.outcome.Undecided()) }
@@ -45,19 +45,19 @@ func (e *event) found() (Value, bool) {
 	}
 }
 
-// reigns matches every read with the put that it saw.
-func (t *timeline) reigns(byStart []*event) (map[Value]*reign, *Violation) {
-	reigns := map[Value]*reign{}
+// lifetimes matches every read with the put that it saw.
+func (t *timeline) lifetimes(byStart []*event) (map[Value]*lifetime, *Violation) {
+	lifetimes := map[Value]*lifetime{}
 	for _, e := range byStart {
 		if e.kind != Put {
 			continue
 		}
-		if reigns[e.value] != nil || e.value == Absent || e.value == Garbled {
+		if lifetimes[e.value] != nil || e.value == Absent || e.value == Garbled {
 			return nil, t.violation(Inconclusive, "a put was recorded without a value of its own", e)
 		}
-		reigns[e.value] = &reign{put: e, last: e}
+		lifetimes[e.value] = &lifetime{put: e, last: e}
 		if e.outcome == OK {
-			reigns[e.value].first = e
+			lifetimes[e.value].first = e
 		}
 	}
 	for _, e := range byStart {
@@ -65,7 +65,7 @@ func (t *timeline) reigns(byStart []*event) (map[Value]*reign, *Violation) {
 		if !ok || value == Absent {
 			continue
 		}
-		r := reigns[value]
+		r := lifetimes[value]
 		switch {
 		case r == nil:
 			return nil, t.violation(WrongBytes, "nobody put this content under this key", e)
@@ -81,12 +81,12 @@ func (t *timeline) reigns(byStart []*event) (map[Value]*reign, *Violation) {
 			r.last = e
 		}
 	}
-	return reigns, nil
+	return lifetimes, nil
 }
 
-// overthrown explains that r's value was found again after the operation by had ended r. If by belongs to another
-// reign, that is next.
-func (t *timeline) overthrown(r *reign, by *event, next *reign) *Violation {
+// foundAgain explains that r's value was found again after the operation by had ended r. If by belongs to another
+// lifetime, that is next.
+func (t *timeline) foundAgain(r *lifetime, by *event, next *lifetime) *Violation {
 	evidence := []*event{r.put, r.first, by, r.last}
 	if next != nil {
 		evidence = append(evidence, next.put)

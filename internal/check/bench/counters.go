@@ -9,8 +9,8 @@ import (
 
 const maxCauses = 20
 
-// tally counts what happens to the attempts and calls of several callers.
-type tally struct {
+// counters counts what happens to the attempts and calls of several callers.
+type counters struct {
 	retries, misses atomic.Int64
 	attempts, calls causes // those that failed
 }
