@@ -160,7 +160,7 @@ func BenchmarkAuthorize(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
 				q := request{handler: h, r: requests[i%len(requests)], bucket: bucket}
-				q.goBy(cfg)
+				q.useConfig(cfg)
 				if err := errors.Join(q.authenticate(), q.authorize(op)); err != nil {
 					b.Fatal(err)
 				}

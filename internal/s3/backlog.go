@@ -49,7 +49,7 @@ func (b *backlog) Write(p []byte) (int, error) {
 // sendBy writes to the socket until the deadline. It always allows a short wait, since the deadline may have passed while this
 // goroutine was not scheduled.
 func (b *backlog) sendBy(deadline time.Time, p []byte) (int, error) {
-	if soon := time.Now().Add(holdCrowded); deadline.Before(soon) {
+	if soon := time.Now().Add(holdContended); deadline.Before(soon) {
 		deadline = soon
 	}
 	_ = b.socket.SetWriteDeadline(deadline)

@@ -58,12 +58,12 @@ func (q *request) authenticate() (err error) {
 		slot.Store(c)
 	}
 	q.Backend, q.Multipart = c.backend, c.multipart
-	q.goBy(cfg)
+	q.useConfig(cfg)
 	return nil
 }
 
-// goBy looks up the request's bucket in a config.
-func (q *request) goBy(cfg *config.Config) {
+// useConfig makes cfg the request's config, and looks its bucket up there.
+func (q *request) useConfig(cfg *config.Config) {
 	if cfg != q.config {
 		q.config, q.found = cfg, cfg.BucketNamed(q.bucket)
 	}

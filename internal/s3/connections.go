@@ -14,8 +14,8 @@ import (
 const (
 	maxConnections = 16384
 	// At the limit, a connection is closed once it has been idle for idleWhenFull. evictEvery is how often that is checked.
-	crowdedIdle = 500 * time.Millisecond
-	evictEvery  = 100 * time.Millisecond
+	idleWhenFull = 500 * time.Millisecond
+	evictEvery   = 100 * time.Millisecond
 )
 
 // LimitConnections returns a listener for server that keeps at most limit connections open, and never over 16,384.
@@ -70,7 +70,7 @@ func (c *connections) evictSoonIfFull() {
 
 func (c *connections) evict() {
 	for key, since := range c.idleSince.Range {
-		if time.Since(since.(time.Time)) < crowdedIdle || !c.idleSince.CompareAndDelete(key, since) {
+		if time.Since(since.(time.Time)) < idleWhenFull || !c.idleSince.CompareAndDelete(key, since) {
 			continue
 		}
 		conn := key.(net.Conn)

@@ -40,7 +40,7 @@ func TestSurplusClientsTakeTurnsAndNoRequestIsCut(t *testing.T) {
 		if n := serving.Add(1); n > limit {
 			t.Errorf("%d connections are being served", n)
 		}
-		time.Sleep(crowdedIdle + 2*evictEvery)
+		time.Sleep(idleWhenFull + 2*evictEvery)
 		serving.Add(-1)
 	})
 	var clients sync.WaitGroup

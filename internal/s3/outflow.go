@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A download waits for its client with its chunks in memory for at most holdFor a chunk, and holdCrowded if others
+	// A download waits for its client with its chunks in memory for at most holdFor a chunk, and holdContended if others
 	// are waiting for memory. What the socket has not taken by then goes to the spool.
-	holdFor     = 100 * time.Millisecond
-	holdCrowded = 2 * time.Millisecond
+	holdFor       = 100 * time.Millisecond
+	holdContended = 2 * time.Millisecond
 	// trialChunks is how many chunks in a row a slow client must take at once to count as quick again.
 	// The socket's buffer can take a few for any client.
 	trialChunks = 8
@@ -60,7 +60,7 @@ func (q *request) sendBody(body io.WriterTo, length int64, memory *share) (int64
 func (o *outflow) Write(p []byte) (int, error) {
 	hold := holdFor
 	if o.trial > 0 || o.q.downloads.quick.waiters.Load() > 0 {
-		hold = holdCrowded
+		hold = holdContended
 	}
 	o.backlog.deadline = time.Now().Add(hold)
 	n, err := o.q.w.Write(p)

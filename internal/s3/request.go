@@ -77,7 +77,7 @@ func (q *request) serve() (err error) {
 	if err := q.parsePath(); err != nil {
 		return err
 	}
-	q.goBy(q.root.backend.Config())
+	q.useConfig(q.root.backend.Config())
 	if q.r.Method == http.MethodOptions {
 		return q.preflight()
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// lookAfter is how long a request may wait for its client and keep its turn.
-const lookAfter = 5 * time.Millisecond
+// pollAfter is how long a request may wait for its client and keep its turn.
+const pollAfter = 5 * time.Millisecond
 
 // turn is a request's slot in admission control. It is released early if the request is found waiting for its client. Otherwise
 // slow clients would take every slot, and inflate the gate's estimate of how long a request takes.
@@ -24,7 +24,7 @@ func (t *turn) awaitClient(event int16) {
 		return
 	}
 	if t.timer == nil {
-		t.timer = time.AfterFunc(time.Hour, t.look) // look uses the timer, so it must not run before that is set
+		t.timer = time.AfterFunc(time.Hour, t.poll) // poll uses the timer, so it must not run before that is set
 	}
 	t.arm()
 }
@@ -33,12 +33,12 @@ func (t *turn) resume() { t.awaited.Store(0) }
 
 func (t *turn) arm() {
 	if t.armed.CompareAndSwap(false, true) {
-		t.timer.Reset(lookAfter)
+		t.timer.Reset(pollAfter)
 	}
 }
 
-// look asks the socket, so that a request which is only waiting for a core keeps its turn.
-func (t *turn) look() {
+// poll releases the slot if the socket is not ready. If it is ready, the request is only waiting for a CPU, and keeps its slot.
+func (t *turn) poll() {
 	if event := t.awaited.Load(); event != 0 && !t.q.polls(int16(event)) {
 		t.q.limits.gate.Yield(&t.q.ticket)
 		return

@@ -62,9 +62,9 @@ func (s *sim) hasBytes(st *records.Store, k record.Key, r *record.Record) bool {
 	})
 }
 
-// checkSynced holds, at the moment when a write is acknowledged, that it would survive a power loss on two servers:
-// two have its record or a higher one, and two have its bytes or a higher record. It reads the bytes from copies of
-// the disks that keep only what was synced. One missing copy is excused if its disk has been lost since the write began.
+// checkSynced runs when a write is acknowledged, and checks that it would survive a power loss on two servers: two have its
+// record or a higher one, and two have its bytes or a higher record. It reads the bytes from copies of the disks that keep only
+// what was synced. One missing copy is excused if its disk has been lost since the write began.
 func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, began int) {
 	k := record.Key{Bucket: bucket, Name: c.Key.Name}
 	r := s.config.RouteOf(k)

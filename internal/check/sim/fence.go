@@ -13,8 +13,8 @@ type fence struct {
 	shown   record.Version
 }
 
-// guardFences holds a server to rule 1, by its answers alone. A breach only rarely goes on to lose a write, as that
-// takes a second owner and a badly timed pull too.
+// guardFences checks from a server's answers that it keeps rule 1. The history alone would rarely show a breach, because losing
+// a write also takes a second owner and a badly timed pull.
 func (s *sim) guardFences(n *node, req *wire.Request, handle wire.Handler) *wire.Reply {
 	var k record.Key
 	var u wire.Under

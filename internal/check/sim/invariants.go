@@ -100,8 +100,8 @@ func plannedWindows(r *config.Route) (windows []config.Window) {
 	return windows
 }
 
-// checkFloor holds what forgetting rests on. The floor's owners all have whatever anyone keeps from before the floor,
-// and nobody keeps a file whose tombstone may be forgotten. A breach is a loss that is waiting for its turn.
+// checkFloor checks the two conditions that make forgetting safe. The floor's owners all have every record from before the
+// floor that anyone keeps, and nobody keeps a file whose tombstone may be forgotten. A breach would lead to a loss later.
 func (s *sim) checkFloor(k record.Key, r *config.Route, held []holding) {
 	floor, forgettable := &r.Windows[0], s.fact(k).forgettable
 	for _, h := range held {

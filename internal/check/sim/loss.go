@@ -15,8 +15,8 @@ import (
 
 const maxBackups = 4
 
-// losses is the truth about a server's disks, which the fault budget and the checks go by.
-// The promise is one fault for each route, so only one server at a time may have lost data that a route still needs.
+// losses records what really happened to a server's disks. The fault budget and the checks use it. Baton promises to survive
+// one fault for each route, so only one server at a time may have lost data that a route still needs.
 type losses struct {
 	// rotten is set for good once a bit has flipped: completing a window does not find rot, so it does not make it good.
 	rotten bool
