@@ -100,6 +100,7 @@ func (f *file) checkRoom() error {
 	return nil
 }
 
+// giveBack erases the slots too: they may hold a file that is deleted later.
 func (f *file) giveBack(slots []int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -113,6 +114,12 @@ func (f *file) giveBack(slots []int) {
 	if end < len(f.lent) {
 		f.lent = f.lent[:end]
 		_ = f.Truncate(int64(end) * slotBytes) // a failure only leaves the file longer than it need be
+	}
+	for _, slot := range slots {
+		if slot < end {
+			// After a failure the bytes stay until the slot is lent again or the file shrinks.
+			_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(slot)*slotBytes, slotBytes)
+		}
 	}
 }
 

@@ -71,8 +71,11 @@ type Index interface {
 	Rows
 	// Begin starts a transaction. Its user runs one at a time.
 	Begin() (Txn, error)
-	// Flush is the only method that blocks, in the sense of package env.
+	// Flush and Purge are the only methods that block, in the sense of package env.
 	Flush() error
+	// Purge flushes, and removes from the index's files every key and value that had been deleted or replaced before the call.
+	// Between its steps it calls goOn, and fails with ErrInterrupted if that returns false.
+	Purge(goOn func() bool) error
 	// Size returns the bytes that the index takes on disk.
 	Size() int64
 	Close() error

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -17,7 +18,10 @@ const leastMemTableBytes = 2 << 20
 type pebbleIndex struct {
 	db    *pebble.DB
 	files *indexFiles
+	dir   string
 	log   *slog.Logger
+	// manifest is the number of the manifest that a restart would read.
+	manifest *atomic.Uint64
 	// open is read-locked by every call in progress, and locked for good by Close: Pebble panics on use after that.
 	open sync.RWMutex
 }
@@ -34,13 +38,15 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 	if _, err := pebble.Peek(dir, guarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("opening the index: %w", err)
 	}
+	manifest := new(atomic.Uint64)
 	o := &pebble.Options{
-		FS:                 guarded,
-		MaxOpenFiles:       CachedFiles(),
-		DisableWAL:         true,
-		FormatMajorVersion: pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
-		CacheSize:          cacheBytes,
-		MemTableSize:       uint64(max(cacheBytes/16, leastMemTableBytes)),
+		FS:                  guarded,
+		MaxOpenFiles:        CachedFiles(),
+		DisableWAL:          true,
+		FormatMajorVersion:  pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
+		CacheSize:           cacheBytes,
+		MemTableSize:        uint64(max(cacheBytes/16, leastMemTableBytes)),
+		MaxManifestFileSize: 1, // a new one as soon as Pebble finds it worth the cost, which Purge relies on
 		// A stalled write stalls fences too, so let a burst pile up instead.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
@@ -50,6 +56,11 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 		Logger:                     pebbleLogger{log, fatal},
 		EventListener: &pebble.EventListener{
 			BackgroundError: onBackgroundError(log, fatal),
+			ManifestCreated: func(info pebble.ManifestCreateInfo) {
+				if info.Err == nil {
+					manifest.Store(uint64(info.FileNum))
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fatal(fmt.Errorf("%w: index file %s: %w", ErrCorrupt, info.Path, info.Details))
 			},
@@ -63,7 +74,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 	if err := writeStamp(guarded, dir); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &pebbleIndex{db: db, files: guarded, log: log}, nil
+	return &pebbleIndex{db: db, files: guarded, dir: dir, log: log, manifest: manifest}, nil
 }
 
 func (p *pebbleIndex) whileOpen(f func() error) error {

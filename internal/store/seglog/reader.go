@@ -72,9 +72,13 @@ func Damage(err error) error {
 func (r *Reader) Close() error { return r.file.Close() }
 
 // Frames yields the frames of a segment that has ended, until yield returns false. It does not read their data.
+// A frame that has been blanked has no Meta, and only its Pos means anything.
 func (r *Reader) Frames(yield func(Frame) bool) error {
 	for at := int64(HeaderSize); ; {
 		f, h, err := r.frame(at)
+		if errors.Is(err, errNoFrame) && len(f.Meta) > 0 && isZero(f.Meta) {
+			f.Meta, err = nil, nil
+		}
 		if errors.Is(err, errNoFrame) {
 			return r.corrupt(at, "bad frame")
 		} else if err != nil || h.isEnd() || !yield(f) {
@@ -121,17 +125,24 @@ func (r *Reader) each(from, to int64, f func(at int64, b []byte) error) error {
 	return nil
 }
 
-// frame reads the header and the meta of the frame at an offset.
-func (r *Reader) frame(at int64) (Frame, frameHeader, error) {
+// header reads the header of the frame at an offset.
+func (r *Reader) header(at int64) (frameHeader, error) {
 	b, err := r.bytes(at, FrameOverhead)
 	if err != nil {
-		return Frame{}, frameHeader{}, err
+		return frameHeader{}, err
 	}
 	h, ok := r.salt.parseHeader(b, at)
 	if !ok || at+h.size() > r.size {
-		return Frame{}, h, errNoFrame
-	} else if h.isEnd() {
-		return Frame{}, h, nil
+		return h, errNoFrame
+	}
+	return h, nil
+}
+
+// frame reads the header and the meta of the frame at an offset.
+func (r *Reader) frame(at int64) (Frame, frameHeader, error) {
+	h, err := r.header(at)
+	if err != nil || h.isEnd() {
+		return Frame{}, h, err
 	}
 	meta, err := r.bytes(at+FrameOverhead, int64(h.metaLen))
 	if err == nil && Sum(0, meta) != h.metaSum {

@@ -1,0 +1,51 @@
+package seglog
+
+import "errors"
+
+// maxMetaSearch bounds how far before its data a frame is looked for.
+const maxMetaSearch = 256 << 10
+
+// Blank overwrites the meta and the data of the frame at a place with zeros. Its header stays, so Frames can pass over
+// it. Recover cannot: the segment must have ended, and lie before the place from which the log would be recovered.
+// After a crash before Sync, Blank can be repeated, but Frames may find the frame bad.
+func (r *Reader) Blank(frame Pos) error {
+	at := frame.Offset()
+	h, err := r.header(at)
+	if errors.Is(err, errNoFrame) {
+		return r.corrupt(at, "bad frame")
+	} else if err != nil {
+		return err
+	}
+	return r.each(at+FrameOverhead, at+h.size(), func(at int64, b []byte) error {
+		if isZero(b) {
+			return nil
+		}
+		clear(b)
+		return r.file.WriteAt(at, b)
+	})
+}
+
+// Sync makes the work of Blank durable.
+func (r *Reader) Sync() error { return r.file.Sync() }
+
+// FrameOf returns the place of the frame whose whole data is the length bytes at a place. It searches backwards, so it
+// reads little more than that frame.
+func (r *Reader) FrameOf(data Pos, length uint32) (Pos, error) {
+	end := data.Offset()
+	for span := int64(1 << 10); span <= maxMetaSearch; span *= 16 {
+		from := max(end-span, HeaderSize)
+		b, err := r.bytes(from, end-from)
+		if errors.Is(err, errNoFrame) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		for at := end - FrameOverhead; at >= from; at-- {
+			h, ok := r.salt.parseHeader(b[at-from:], at)
+			if ok && h.dataLen == length && at+FrameOverhead+int64(h.metaLen) == end {
+				return At(r.segment, at), nil
+			}
+		}
+	}
+	return 0, r.corrupt(end, "no frame leads to these bytes")
+}
