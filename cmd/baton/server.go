@@ -22,6 +22,7 @@ import (
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/memory"
@@ -168,6 +169,14 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
 	watch.WatchDisk(st)
+	erasure := &server.Erasure{}
+	held, err := pieces.Open(pieces.Options{
+		Runtime: rt, Disks: pieces.Dirs(f.dir), Log: log, EraseWithin: erasure.Within, Tuning: pieces.Tuning{QueueBytes: f.plan.PieceQueue},
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, held.Close()) }()
 	f.watchdog = disk.Watch(f.dir, log)
 	defer f.watchdog.Close()
 	watch.UnreadyWhile(f.watchdog.Stalled)
@@ -179,9 +188,11 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
-		Domains:     domains,
+		Domains: domains,
+		Pieces:  held, RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		Unsupported: exitWith(log),
 	})
+	erasure.Follow(node)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
 	defer peerLimits.Serve(netutil.LimitListener(peerListener, f.connections.peers), key.TLS(), node.Handle).Close()
 	defer node.Stop()

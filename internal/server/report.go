@@ -28,7 +28,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			all = true
 			continue
 		}
-		report := &wire.Report{Term: term, Progress: progress}
+		report := &wire.Report{Term: term, Progress: progress, Groups: r.holder.Progress(all), Disks: r.holder.Disks()}
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
 			report.Loads = r.owner.Loads(now-measured, allLoads)

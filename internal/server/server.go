@@ -12,11 +12,13 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob/holder"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/handover"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/server/reclaim"
+	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
@@ -31,6 +33,7 @@ type Options struct {
 	Runtime env.Runtime
 	Network wire.Network
 	Store   *records.Store
+	Pieces  *pieces.Store
 	Log     *slog.Logger
 
 	Name, Zone string
@@ -43,6 +46,8 @@ type Options struct {
 
 	// Unsupported ends the process. It is called if the cluster has a format that this program does not speak.
 	Unsupported func(error)
+	// Diskless ends the process too. It is called once the last disk for pieces has failed.
+	Diskless func(error)
 	// Traffic, if set, tells what the front end has lately served, for the controller to show.
 	Traffic func() *wire.Traffic
 
@@ -50,6 +55,8 @@ type Options struct {
 	ScanPage int
 	// CacheBytes is the coordinator's.
 	CacheBytes uint64
+	// RepairBytes bounds the pieces that are being fetched. Zero is the default.
+	RepairBytes int64
 }
 
 // Server is safe for concurrent use.
@@ -71,6 +78,7 @@ type running struct {
 	owner    *owner.Owner
 	handover *handover.Handover
 	coord    *coord.Coordinator
+	holder   *holder.Holder
 	changed  *handover.Changes
 }
 
@@ -116,10 +124,15 @@ func (s *Server) Boot() error {
 		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
 		Displace: r.coord.Displace, Log: s.Log,
 	})
+	r.holder = holder.New(holder.Options{
+		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,
+		Progressed: reporter.Notify, Diskless: s.Diskless, Memory: s.RepairBytes, Page: s.ScanPage,
+	})
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)
 	s.configChanged(nil)
 	r.handover.Start()
+	r.holder.Start()
 	reclaim.Start(reclaim.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Confirmed: r.coord.Confirmed, Log: s.Log,
 		Expired: r.coord.Expired, Tidy: r.coord.Tidy,
@@ -134,6 +147,7 @@ func (s *Server) configChanged(routes []config.RouteID) {
 	if r == nil {
 		return
 	}
+	r.holder.ConfigChanged()
 	if routes == nil {
 		routes = r.owner.Held()
 		for route := range s.follower.feed.Current().Routes() {
@@ -148,7 +162,10 @@ func (s *Server) configChanged(routes []config.RouteID) {
 // Coordinator may be called once Boot has succeeded.
 func (s *Server) Coordinator() *coord.Coordinator { return s.running.Load().coord }
 
-// Stop ends the background work. The caller closes the store afterwards.
+// Holder may be called once Boot has succeeded.
+func (s *Server) Holder() *holder.Holder { return s.running.Load().holder }
+
+// Stop ends the background work. The caller closes the stores afterwards.
 func (s *Server) Stop() { s.tasks.Stop() }
 
 // Handle answers a message from another process, or from this server to itself.
@@ -173,6 +190,9 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 }
 
 func (r *running) dispatch(req *wire.Request) *wire.Reply {
+	if reply := r.holder.Handle(req); reply != nil {
+		return reply
+	}
 	switch {
 	case req.Query != nil:
 		return r.owner.Query(req.Query)

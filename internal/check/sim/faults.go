@@ -243,7 +243,7 @@ func (s *sim) fill(n *node, room int64) (mend func()) {
 	if n.store != nil {
 		used, _ = n.store.Usage()
 	}
-	capacity := used + room
+	capacity := used + n.disk.Folder(piecesFolder).FolderSize() + room
 	s.Logf("the disk of %s shrinks to %d bytes", n.name, capacity)
 	d := n.disk
 	d.SetCapacity(capacity)

@@ -14,11 +14,15 @@ import (
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 )
 
 // respawn is how soon a server that has stopped by itself is started again.
 const respawn = 300 * ms
+
+// piecesFolder is where a disk has its pieces. The records are in folder 0.
+const piecesFolder = 1
 
 // node is one storage machine.
 type node struct {
@@ -30,9 +34,10 @@ type node struct {
 	backups []*disk.Mem
 	losses
 
-	// These belong to one run of the server. store and coord are nil until it has come that far.
+	// These belong to one run of the server. store, pieces and coord are nil until it has come that far.
 	process *world.Process
 	store   *records.Store
+	pieces  *pieces.Store
 	coord   *coord.Coordinator
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
 	seen map[config.ServerID]wire.Sender
@@ -104,10 +109,14 @@ func (s *sim) boot(n *node) {
 	n.process, p.Skew, n.seen = p, n.skew, map[config.ServerID]wire.Sender{}
 	p.Go(func() {
 		s.openStore(n)
+		erasure := &server.Erasure{}
+		s.openPieces(n, erasure)
 		srv := server.New(server.Options{
+			Pieces: n.pieces, Diskless: func(err error) { s.exit(n, err) },
 			Runtime: p, Network: tap{s, n, s.net.From(p)}, Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage,
 			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Controls: s.memberNames(),
 		})
+		erasure.Follow(srv)
 		s.net.Listen(p, func(req *wire.Request) *wire.Reply {
 			n.see(req.From)
 			return s.guardFences(n, req, srv.Handle)
@@ -145,9 +154,23 @@ func (s *sim) openStore(n *node) {
 	}
 }
 
+// openPieces opens the piece store, in another folder of the same disk. Like the real one, it fills up before the records do.
+func (s *sim) openPieces(n *node, erasure *server.Erasure) {
+	tuning := pieces.Small()
+	tuning.Reserve = s.tuning.Reserve * 3 / 2
+	st, err := pieces.Open(pieces.Options{
+		Runtime: n.process, Disks: []pieces.Disk{pieces.Memory(n.name, n.process, n.disk.Folder(piecesFolder))},
+		Log: s.logger(n.name), EraseWithin: erasure.Within, Tuning: tuning,
+	})
+	if err != nil {
+		s.exit(n, err)
+	}
+	n.pieces = st
+}
+
 // exit is a server's own decision to stop. Only a failing disk excuses it, or one too full to open. It does not return.
 func (s *sim) exit(n *node, err error) {
-	tooFull := n.store == nil && errors.Is(err, disk.ErrNoSpace)
+	tooFull := n.pieces == nil && errors.Is(err, disk.ErrNoSpace)
 	if !errors.Is(err, disk.ErrIO) && !tooFull && (!n.rotten || !errors.Is(err, records.ErrCorrupt)) {
 		s.failf(Restart, "%s stopped for no fault of its disk: %v", n.name, err)
 	}
@@ -167,7 +190,7 @@ func (s *sim) kill(n *node) {
 	if n.store != nil {
 		n.shown = n.store.Head()
 	}
-	n.store, n.coord, n.frozen = nil, nil, nil
+	n.store, n.pieces, n.coord, n.frozen = nil, nil, nil, nil
 	n.disk.Kill()
 	n.process.Kill()
 }

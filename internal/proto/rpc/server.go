@@ -125,8 +125,7 @@ func (s *Server) answer(j job) {
 		s.finish(j, wire.Fail(err))
 		return
 	}
-	if f := req.Fetch; f != nil && f.To > f.From {
-		fetched := int64(f.To - f.From)
+	if fetched := req.FetchedBytes(); fetched > 0 {
 		defer s.handledBytes.Add(-fetched)
 		if !s.charge(fetched) {
 			s.finish(j, tooBusy())

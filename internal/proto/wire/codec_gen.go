@@ -81,6 +81,204 @@ func (z Admin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Blobs"
+	o = append(o, 0x84, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o, err = z.Next.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	// string "More"
+	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.More)
+	// string "Pieces"
+	o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Pieces)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Arrivals) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Blobs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Blobs) >= int(zb0002) {
+				z.Blobs = (z.Blobs)[:zb0002]
+			} else {
+				z.Blobs = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Blobs {
+				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001)
+					return
+				}
+			}
+		case "Next":
+			bts, err = z.Next.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		case "More":
+			z.More, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More")
+				return
+			}
+		case "Pieces":
+			z.Pieces, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pieces")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Arrivals) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
+	s += 5 + z.Next.Msgsize() + 5 + msgp.BoolSize + 7 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Arrived) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Groups"
+	o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0001 := range z.Groups {
+		o, err = z.Groups[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Arrived) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Groups":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0002) {
+				z.Groups = (z.Groups)[:zb0002]
+			} else {
+				z.Groups = make([]record.GroupID, zb0002)
+			}
+			for za0001 := range z.Groups {
+				bts, err = z.Groups[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Arrived) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Groups {
+		s += z.Groups[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z AskTime) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 0
@@ -388,6 +586,112 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketUsage) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + z.Quota.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CatchUp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Config"
+	o = append(o, 0x83, 0xa6, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67)
+	o, err = z.Config.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Config")
+		return
+	}
+	// string "Groups"
+	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0001 := range z.Groups {
+		o, err = z.Groups[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups", za0001)
+			return
+		}
+	}
+	// string "Wait"
+	o = append(o, 0xa4, 0x57, 0x61, 0x69, 0x74)
+	o = msgp.AppendDuration(o, z.Wait)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CatchUp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Config":
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		case "Groups":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0002) {
+				z.Groups = (z.Groups)[:zb0002]
+			} else {
+				z.Groups = make([]record.GroupID, zb0002)
+			}
+			for za0001 := range z.Groups {
+				bts, err = z.Groups[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+			}
+		case "Wait":
+			z.Wait, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wait")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CatchUp) Msgsize() (s int) {
+	s = 1 + 7 + z.Config.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Groups {
+		s += z.Groups[za0001].Msgsize()
+	}
+	s += 5 + msgp.DurationSize
 	return
 }
 
@@ -842,6 +1146,92 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
 	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + z.Record.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Compare) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Group"
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "After"
+	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Compare) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "After":
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Compare) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 6 + z.Epoch.Msgsize() + 6 + z.After.Msgsize()
 	return
 }
 
@@ -1438,6 +1828,79 @@ func (z *Fetch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FetchPiece) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Blob"
+	o = append(o, 0x82, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
+	o, err = z.Blob.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Blob")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FetchPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Blob":
+			bts, err = z.Blob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blob")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FetchPiece) Msgsize() (s int) {
+	s = 1 + 5 + z.Blob.Msgsize() + 6 + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GetCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1500,6 +1963,136 @@ func (z *GetCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetCopy) Msgsize() (s int) {
 	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GroupLag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Problem == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Group"
+		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o, err = z.Group.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		// string "Unread"
+		o = append(o, 0xa6, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unread)))
+		for za0001 := range z.Unread {
+			o, err = z.Unread[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Unread", za0001)
+				return
+			}
+		}
+		// string "Missing"
+		o = append(o, 0xa7, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67)
+		o = msgp.AppendInt64(o, z.Missing)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Problem"
+			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+			o = msgp.AppendString(o, z.Problem)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupLag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Unread":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unread")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unread) >= int(zb0002) {
+				z.Unread = (z.Unread)[:zb0002]
+			} else {
+				z.Unread = make([]config.ServerID, zb0002)
+			}
+			for za0001 := range z.Unread {
+				bts, err = z.Unread[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unread", za0001)
+					return
+				}
+			}
+		case "Missing":
+			z.Missing, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missing")
+				return
+			}
+		case "Problem":
+			z.Problem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problem")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupLag) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Unread {
+		s += z.Unread[za0001].Msgsize()
+	}
+	s += 8 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Problem)
 	return
 }
 
@@ -1601,6 +2194,89 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupProgress) Msgsize() (s int) {
 	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HasPieces) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Blobs"
+	o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HasPieces) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Blobs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Blobs) >= int(zb0002) {
+				z.Blobs = (z.Blobs)[:zb0002]
+			} else {
+				z.Blobs = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Blobs {
+				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HasPieces) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
 	return
 }
 
@@ -3110,8 +3786,8 @@ func (z *Release) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -3192,6 +3868,22 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Arrivals == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
+	}
+	if z.Key == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
+	}
+	if z.Has == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.Lags == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3456,6 +4148,52 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Era"
 				o = append(o, 0xa3, 0x45, 0x72, 0x61)
 				o = msgp.AppendUint64(o, z.Time.Era)
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Arrivals"
+			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
+			if z.Arrivals == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Arrivals.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Arrivals")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Key"
+			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+			if z.Key == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Key.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "Has"
+			o = append(o, 0xa3, 0x48, 0x61, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
+			for za0006 := range z.Has {
+				o = msgp.AppendBool(o, z.Has[za0006])
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
+			for za0007 := range z.Lags {
+				o, err = z.Lags[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0007)
+					return
+				}
 			}
 		}
 	}
@@ -4023,6 +4761,86 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Arrivals":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Arrivals = nil
+			} else {
+				if z.Arrivals == nil {
+					z.Arrivals = new(Arrivals)
+				}
+				bts, err = z.Arrivals.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Arrivals")
+					return
+				}
+			}
+		case "Key":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Key = nil
+			} else {
+				if z.Key == nil {
+					z.Key = new(record.Key)
+				}
+				bts, err = z.Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+			}
+		case "Has":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Has")
+				return
+			}
+			if zb0016 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Has) >= int(zb0016) {
+				z.Has = (z.Has)[:zb0016]
+			} else {
+				z.Has = make([]bool, zb0016)
+			}
+			for za0006 := range z.Has {
+				z.Has[za0006], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Has", za0006)
+					return
+				}
+			}
+		case "Lags":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lags) >= int(zb0017) {
+				z.Lags = (z.Lags)[:zb0017]
+			} else {
+				z.Lags = make([]GroupLag, zb0017)
+			}
+			for za0007 := range z.Lags {
+				bts, err = z.Lags[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4106,6 +4924,22 @@ func (z *Reply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 4 + z.Time.Now.Msgsize() + 4 + msgp.Uint64Size
+	}
+	s += 9
+	if z.Arrivals == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Arrivals.Msgsize()
+	}
+	s += 4
+	if z.Key == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Key.Msgsize()
+	}
+	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 5 + msgp.ArrayHeaderSize
+	for za0007 := range z.Lags {
+		s += z.Lags[za0007].Msgsize()
 	}
 	return
 }
@@ -4720,8 +5554,8 @@ func (z ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -4803,33 +5637,53 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Watch == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Witness == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Register == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Report == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Bucket == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Latest == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Admin == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Register == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.Report == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
+	}
+	if z.Bucket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5157,6 +6011,110 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "Compare"
+			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
+			if z.Compare == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Group"
+				o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.Compare.Group.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Compare", "Group")
+					return
+				}
+				// string "Epoch"
+				o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+				o, err = z.Compare.Epoch.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Compare", "Epoch")
+					return
+				}
+				// string "After"
+				o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+				o, err = z.Compare.After.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Compare", "After")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "FetchPiece"
+			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
+			if z.FetchPiece == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Blob"
+				o = append(o, 0x82, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
+				o, err = z.FetchPiece.Blob.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FetchPiece", "Blob")
+					return
+				}
+				// string "Epoch"
+				o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+				o, err = z.FetchPiece.Epoch.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FetchPiece", "Epoch")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Arrived"
+			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
+			if z.Arrived == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Groups"
+				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
+				for za0003 := range z.Arrived.Groups {
+					o, err = z.Arrived.Groups[za0003].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Arrived", "Groups", za0003)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "HasPieces"
+			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
+			if z.HasPieces == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Blobs"
+				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
+				for za0004 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0004].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0004)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "CatchUp"
+			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
+			if z.CatchUp == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.CatchUp.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CatchUp")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -5182,7 +6140,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -5198,7 +6156,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -5221,7 +6179,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -5234,7 +6192,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -5247,7 +6205,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -5258,7 +6216,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -5920,6 +6878,251 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Compare":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Compare = nil
+			} else {
+				if z.Compare == nil {
+					z.Compare = new(Compare)
+				}
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Compare")
+					return
+				}
+				if zb0012 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0012 > 0 {
+					zb0012--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Compare")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.Compare.Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Compare", "Group")
+							return
+						}
+					case "Epoch":
+						bts, err = z.Compare.Epoch.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Compare", "Epoch")
+							return
+						}
+					case "After":
+						bts, err = z.Compare.After.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Compare", "After")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Compare")
+							return
+						}
+					}
+				}
+			}
+		case "FetchPiece":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FetchPiece = nil
+			} else {
+				if z.FetchPiece == nil {
+					z.FetchPiece = new(FetchPiece)
+				}
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FetchPiece")
+					return
+				}
+				if zb0013 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0013 > 0 {
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FetchPiece")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Blob":
+						bts, err = z.FetchPiece.Blob.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FetchPiece", "Blob")
+							return
+						}
+					case "Epoch":
+						bts, err = z.FetchPiece.Epoch.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FetchPiece", "Epoch")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FetchPiece")
+							return
+						}
+					}
+				}
+			}
+		case "Arrived":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Arrived = nil
+			} else {
+				if z.Arrived == nil {
+					z.Arrived = new(Arrived)
+				}
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Arrived")
+					return
+				}
+				if zb0014 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0014 > 0 {
+					zb0014--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Arrived")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Groups":
+						var zb0015 uint32
+						zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Arrived", "Groups")
+							return
+						}
+						if zb0015 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Arrived.Groups) >= int(zb0015) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0015]
+						} else {
+							z.Arrived.Groups = make([]record.GroupID, zb0015)
+						}
+						for za0003 := range z.Arrived.Groups {
+							bts, err = z.Arrived.Groups[za0003].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Arrived", "Groups", za0003)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Arrived")
+							return
+						}
+					}
+				}
+			}
+		case "HasPieces":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.HasPieces = nil
+			} else {
+				if z.HasPieces == nil {
+					z.HasPieces = new(HasPieces)
+				}
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HasPieces")
+					return
+				}
+				if zb0016 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0016 > 0 {
+					zb0016--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "HasPieces")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Blobs":
+						var zb0017 uint32
+						zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "HasPieces", "Blobs")
+							return
+						}
+						if zb0017 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.HasPieces.Blobs) >= int(zb0017) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0017]
+						} else {
+							z.HasPieces.Blobs = make([]record.BlobID, zb0017)
+						}
+						for za0004 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0004].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0004)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "HasPieces")
+							return
+						}
+					}
+				}
+			}
+		case "CatchUp":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CatchUp = nil
+			} else {
+				if z.CatchUp == nil {
+					z.CatchUp = new(CatchUp)
+				}
+				bts, err = z.CatchUp.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CatchUp")
+					return
+				}
+			}
 		case "Watch":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -5931,18 +7134,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0018 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -5987,18 +7190,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0019 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -6031,18 +7234,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0020 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -6115,18 +7318,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -6153,18 +7356,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+				if zb0022 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -6331,6 +7534,42 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1
+	}
+	s += 8
+	if z.Compare == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.Compare.Group.Msgsize() + 6 + z.Compare.Epoch.Msgsize() + 6 + z.Compare.After.Msgsize()
+	}
+	s += 11
+	if z.FetchPiece == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + z.FetchPiece.Blob.Msgsize() + 6 + z.FetchPiece.Epoch.Msgsize()
+	}
+	s += 8
+	if z.Arrived == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.ArrayHeaderSize
+		for za0003 := range z.Arrived.Groups {
+			s += z.Arrived.Groups[za0003].Msgsize()
+		}
+	}
+	s += 10
+	if z.HasPieces == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.ArrayHeaderSize
+		for za0004 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0004].Msgsize()
+		}
+	}
+	s += 8
+	if z.CatchUp == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CatchUp.Msgsize()
 	}
 	s += 6
 	if z.Watch == nil {

@@ -78,6 +78,13 @@ type Request struct {
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
 
+	// To a member of a group, from another or from an operator.
+	Compare    *Compare    `msg:",omitempty"`
+	FetchPiece *FetchPiece `msg:",omitempty"`
+	Arrived    *Arrived    `msg:",omitempty"`
+	HasPieces  *HasPieces  `msg:",omitempty"`
+	CatchUp    *CatchUp    `msg:",omitempty"`
+
 	// To a server or a control member.
 	Watch   *Watch   `msg:",omitempty"`
 	Witness *Witness `msg:",omitempty"`
@@ -95,7 +102,8 @@ type Request struct {
 
 // Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
 func (r *Request) Bulk() bool {
-	return r.PutCopy != nil || r.GetCopy != nil || r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
+	return r.PutCopy != nil || r.GetCopy != nil || r.Compare != nil || r.FetchPiece != nil ||
+		r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
 }
 
 // Status is how a request, or one route of a scan, was taken.
@@ -149,6 +157,11 @@ type Reply struct {
 	Claimed *Claim        `msg:",omitempty"`
 	Cover   *CoverReply   `msg:",omitempty"`
 	Time    *ClusterTime  `msg:",omitempty"` // answers AskTime, Report and Latest
+
+	Arrivals *Arrivals   `msg:",omitempty"`
+	Key      *record.Key `msg:",omitempty"` // of a fetched piece
+	Has      []bool      `msg:",omitempty"`
+	Lags     []GroupLag  `msg:",omitempty"`
 
 	Payload []byte `msg:"-"`
 }

@@ -13,12 +13,7 @@ import (
 
 // Mem is a disk in memory. It outlives the processes that mount it, and is deterministic given its random source.
 type Mem struct {
-	mu       sync.Mutex
-	rand     *rand.Rand
-	capacity int64
-	syncTime time.Duration
-	onSync   func()
-	failSync bool
+	*device
 
 	mounted *mount // nil if no process has the disk
 	// names is the directory that a process sees, and syncedNames the one on the device.
@@ -26,11 +21,42 @@ type Mem struct {
 	index              memIndexState
 }
 
+// device is what a disk's folders share: its room, its speed and its faults.
+type device struct {
+	mu       sync.Mutex
+	rand     *rand.Rand
+	capacity int64
+	syncTime time.Duration
+	onSync   func()
+	failSync bool
+	folders  []*Mem
+}
+
 // NewMem returns an empty disk of 1 TiB whose syncs take up to a millisecond.
 func NewMem(r *rand.Rand) *Mem {
-	return &Mem{
-		rand: r, capacity: 1 << 40, syncTime: time.Millisecond,
-		names: map[string]*inode{}, syncedNames: map[string]*inode{}, index: newMemIndexState(),
+	return (&device{rand: r, capacity: 1 << 40, syncTime: time.Millisecond}).folder(0)
+}
+
+// Folder returns the nth directory of the disk, which has an index of its own. NewMem, Clone and Synced return number 0.
+// Mount and FolderSize take one folder. Every other method acts on the whole disk.
+func (m *Mem) Folder(n int) *Mem {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.folder(n)
+}
+
+func (d *device) folder(n int) *Mem {
+	for len(d.folders) <= n {
+		d.folders = append(d.folders, &Mem{device: d, names: map[string]*inode{}, syncedNames: map[string]*inode{}, index: newMemIndexState()})
+	}
+	return d.folders[n]
+}
+
+func (d *device) eachFolder(f func(*Mem)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, folder := range d.folders {
+		f(folder)
 	}
 }
 
@@ -45,7 +71,7 @@ func (m *Mem) Mount(rt env.Runtime) (FS, Index) {
 
 // Kill ends the process that has the disk: its calls fail from now on. Its unsynced writes stay in the page cache,
 // and the index falls back to some point since its last flush.
-func (m *Mem) Kill() { m.locked(m.kill) }
+func (m *Mem) Kill() { m.eachFolder((*Mem).kill) }
 
 func (m *Mem) kill() {
 	m.mounted = nil
@@ -53,9 +79,9 @@ func (m *Mem) kill() {
 }
 
 // PowerLoss is Kill, and also keeps, tears or drops each unsynced write, and keeps or undoes each unsynced name.
-func (m *Mem) PowerLoss() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+func (m *Mem) PowerLoss() { m.eachFolder((*Mem).losePower) }
+
+func (m *Mem) losePower() {
 	m.kill()
 	all := maps.Clone(m.syncedNames)
 	maps.Copy(all, m.names)
@@ -92,9 +118,11 @@ func (m *Mem) Rot() bool {
 	defer m.mu.Unlock()
 	var files []*inode
 	var total int
-	for _, name := range slices.Sorted(maps.Keys(m.names)) {
-		files = append(files, m.names[name])
-		total += m.names[name].syncedLen()
+	for _, folder := range m.folders {
+		for _, name := range slices.Sorted(maps.Keys(folder.names)) {
+			files = append(files, folder.names[name])
+			total += folder.names[name].syncedLen()
+		}
 	}
 	for try := 0; try < 1000 && total > 0; try++ {
 		i, at := 0, m.rand.IntN(total)
@@ -112,11 +140,20 @@ func (m *Mem) Rot() bool {
 }
 
 // Clone returns an unmounted copy of the disk as it is now, page cache included, that draws from r.
-func (m *Mem) Clone(r *rand.Rand) *Mem {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	c := NewMem(r)
-	c.capacity, c.syncTime, c.index = m.capacity, m.syncTime, m.index
+func (m *Mem) Clone(r *rand.Rand) *Mem { return m.copyWith(r, (*Mem).cloneTo) }
+
+func (d *device) copyWith(r *rand.Rand, copyFolder func(from, to *Mem)) *Mem {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c := &device{rand: r, capacity: d.capacity, syncTime: d.syncTime}
+	for i, folder := range d.folders {
+		copyFolder(folder, c.folder(i))
+	}
+	return c.folder(0)
+}
+
+func (m *Mem) cloneTo(c *Mem) {
+	c.index = m.index
 	for name, n := range m.names {
 		c.names[name] = n.clone()
 	}
@@ -126,21 +163,17 @@ func (m *Mem) Clone(r *rand.Rand) *Mem {
 			c.syncedNames[name] = n.clone()
 		}
 	}
-	return c
 }
 
 // Synced is Clone with only what is certainly on the device: the worst that a power loss could leave.
-func (m *Mem) Synced(r *rand.Rand) *Mem {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	c := NewMem(r)
-	c.capacity, c.syncTime = m.capacity, m.syncTime
+func (m *Mem) Synced(r *rand.Rand) *Mem { return m.copyWith(r, (*Mem).copySyncedTo) }
+
+func (m *Mem) copySyncedTo(c *Mem) {
 	c.index = memIndexState{m.index.flushed, m.index.flushed, m.index.flushed}
 	for name, n := range m.syncedNames {
 		c.names[name] = &inode{cached: slices.Clone(n.synced), synced: slices.Clone(n.synced)}
 	}
 	c.syncedNames = maps.Clone(c.names)
-	return c
 }
 
 func (m *Mem) locked(f func()) {
@@ -149,10 +182,23 @@ func (m *Mem) locked(f func()) {
 	f()
 }
 
-func (m *Mem) free() int64 {
-	free := m.capacity
+// FolderSize returns the bytes that this folder's files take.
+func (m *Mem) FolderSize() (size int64) {
+	m.locked(func() { size = m.size() })
+	return size
+}
+
+func (m *Mem) size() (size int64) {
 	for _, n := range m.names {
-		free -= n.used()
+		size += n.used()
+	}
+	return size
+}
+
+func (d *device) free() int64 {
+	free := d.capacity
+	for _, folder := range d.folders {
+		free -= folder.size()
 	}
 	return max(free, 0)
 }

@@ -156,10 +156,17 @@ func (s *Store) DropGroup(g record.GroupID) *Ticket {
 // SetValue durably replaces the group's value. A crash or a rollback that keeps it also keeps every change to the group
 // that had succeeded before the call. The group counts as held from then on, even with no pieces.
 func (s *Store) SetValue(g record.GroupID, value []byte) error {
+	return s.QueueValue(g, value).Wait()
+}
+
+// QueueValue is a SetValue that does not block. It takes effect before any change that is asked for after it has returned.
+func (s *Store) QueueValue(g record.GroupID, value []byte) *Ticket {
 	if len(value) > MaxValueSize {
-		return fmt.Errorf("%w: a value of %d bytes", ErrInvalid, len(value))
+		t := newTicket(s.options.Runtime, 1)
+		t.finish(fmt.Errorf("%w: a value of %d bytes", ErrInvalid, len(value)))
+		return t
 	}
-	return s.submit(&change{op: op{Kind: opSetValue, ID: firstID(g), Value: slices.Clone(value)}}).Wait()
+	return s.submit(&change{op: op{Kind: opSetValue, ID: firstID(g), Value: slices.Clone(value)}})
 }
 
 func (s *Store) submit(changes ...*change) *Ticket {

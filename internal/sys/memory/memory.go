@@ -37,6 +37,8 @@ type Plan struct {
 	Bodies     int64 // of uploads, and again of downloads
 	PeerQueue  int64 // frames waiting for one connection to another server
 	PeerCalls  int64 // other servers' requests in progress, with the bytes that they fetch
+	PieceQueue int64 // pieces on their way to all the disks together
+	Repair     int64 // pieces that repair is fetching; the ids of recent drops take a fifth as much again
 	// HeapFloor is an untouched block that counts as live, so that a small heap is not collected many times a second.
 	HeapFloor int64
 	// Connections is how many clients there may be.
@@ -57,6 +59,8 @@ func PlanFor(limit int64) Plan {
 		Bodies:      limit / 16,
 		PeerQueue:   max(limit/128, 8<<20),
 		PeerCalls:   max(limit/16, 32<<20),
+		PieceQueue:  max(limit/64, 8<<20),
+		Repair:      max(limit/128, 4<<20),
 		HeapFloor:   limit / 128 * 5,
 		Connections: min(limit/2/connectionBytes, 16384),
 	}

@@ -1,0 +1,168 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/env"
+)
+
+// configWait is how long a request waits for a config that its sender has.
+const configWait = 250 * time.Millisecond
+
+var (
+	errBehind   = errors.New("this server has not heard of the epoch")
+	errOldEpoch = errors.New("the group has a later epoch")
+	errNoSlot   = errors.New("this server has no slot in the group")
+	errDropped  = errors.New("the blob has been dropped")
+)
+
+// replyTo returns the answer that stands for an outcome.
+func replyTo(err error) *wire.Reply {
+	status := wire.Failed
+	switch {
+	case err == nil:
+		return &wire.Reply{}
+	case errors.Is(err, errOldEpoch):
+		status = wire.Redirect
+	case errors.Is(err, errBehind), errors.Is(err, pieces.ErrBusy), errors.Is(err, pieces.ErrDiskFailed), errors.Is(err, pieces.ErrClosed):
+		status = wire.NotReady
+	case errors.Is(err, pieces.ErrFull):
+		status = wire.Full
+	case errors.Is(err, pieces.ErrNotFound), errors.Is(err, pieces.ErrCorrupt), errors.Is(err, errDropped):
+		status = wire.Absent
+	}
+	return &wire.Reply{Status: status, Problem: err.Error()}
+}
+
+// enter catches up with an epoch, and returns the group if that epoch is the latest that this server knows.
+func (h *Holder) enter(id record.GroupID, epoch config.Epoch) (*config.Group, error) {
+	h.Peers.Feed.Await(config.Version(epoch), configWait)
+	return h.under(id, epoch)
+}
+
+// under takes mu, so that any decision to drop the group under an earlier config has reached the store by its return.
+func (h *Holder) under(id record.GroupID, epoch config.Epoch) (*config.Group, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	g := h.Peers.Feed.Current().Group(id)
+	switch {
+	case g == nil || g.Epoch < epoch:
+		return nil, errBehind
+	case g.Epoch > epoch:
+		return nil, errOldEpoch
+	}
+	return g, nil
+}
+
+// within runs a step of an answer that counts only under an epoch.
+//
+// The check after the step is the one that safety needs. The store shows a piece once it is synced, so a copy that passes it
+// is shown to every comparison of a later epoch. And a group whose disk was lost starts again only in a later epoch, so
+// an answer that passes it does not come from the empty disk.
+func (h *Holder) within(id record.GroupID, epoch config.Epoch, step func(*config.Group) error) error {
+	g, err := h.enter(id, epoch)
+	if err != nil {
+		return err
+	}
+	outcome := step(g)
+	if _, err := h.under(id, epoch); err != nil {
+		return err
+	}
+	return outcome
+}
+
+// putCopy is the holder's half of rule B1.
+func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
+	reply := replyTo(h.within(put.Blob.Group(), put.Epoch, func(g *config.Group) error {
+		if !g.HasHolder(h.Peers.Self) {
+			return errNoSlot
+		}
+		return h.store(pieces.Piece{ID: put.Blob, Key: put.Key, Sums: put.Sums, Data: data})
+	}))
+	reply.Room = h.Pieces.DiskOf(put.Blob.Group()).Room
+	return reply
+}
+
+// store returns once the piece is synced. Attempts at one piece take turns, so that it is written once.
+func (h *Holder) store(p pieces.Piece) error {
+	end := h.lockPiece(p.ID)
+	defer end()
+	if h.wasDropped(p.ID) {
+		return errDropped
+	}
+	if err := h.Pieces.Put(p); err != nil {
+		return err
+	}
+	h.noteArrival(p.ID.Group())
+	return nil
+}
+
+// lockPiece waits until nobody else is storing the piece, and keeps others from doing so until end is called.
+func (h *Holder) lockPiece(id record.BlobID) (end func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for earlier := h.storing[id]; earlier != nil; earlier = h.storing[id] {
+		h.mu.Unlock()
+		earlier.Wait(h.Runtime, env.Forever)
+		h.mu.Lock()
+	}
+	return h.claim(h.storing, id)
+}
+
+// claim enters a piece in storing or fetching. The caller holds mu, and does not when it calls end.
+func (h *Holder) claim(claims map[record.BlobID]*env.Latch, id record.BlobID) (end func()) {
+	ended := &env.Latch{}
+	claims[id] = ended
+	return func() {
+		h.mu.Lock()
+		delete(claims, id)
+		h.mu.Unlock()
+		ended.Open()
+	}
+}
+
+// getCopy needs no epoch, since a piece never changes and a missing one proves nothing (rule B3).
+func (h *Holder) getCopy(get *wire.GetCopy) *wire.Reply {
+	if get.From < 0 || get.From >= min(get.To, record.MaxBlobSize) {
+		return wire.Fail(fmt.Errorf("bytes %d to %d are no part of a blob", get.From, get.To))
+	}
+	blocks, err := h.Pieces.Read(get.Blob, int(get.From), int(min(get.To, record.MaxBlobSize)-get.From))
+	if err != nil {
+		return replyTo(err)
+	}
+	return &wire.Reply{Sums: blocks.Sums, Payload: blocks.Data}
+}
+
+func (h *Holder) compare(c *wire.Compare) *wire.Reply {
+	var page pieces.Arrivals
+	err := h.within(c.Group, c.Epoch, func(*config.Group) (err error) {
+		page, err = h.Pieces.Since(c.Group, c.After, h.Page)
+		if errors.Is(err, pieces.ErrVoid) {
+			page, err = h.Pieces.Since(c.Group, record.Position{}, h.Page)
+		}
+		return err
+	})
+	if err != nil {
+		return replyTo(err)
+	}
+	info, _ := h.Pieces.Group(c.Group) // the count only sets the order of repairs
+	return &wire.Reply{Arrivals: &wire.Arrivals{Blobs: page.IDs, Next: page.Next, More: page.More, Pieces: info.Pieces}}
+}
+
+func (h *Holder) fetchPiece(f *wire.FetchPiece) *wire.Reply {
+	var p pieces.Piece
+	err := h.within(f.Blob.Group(), f.Epoch, func(*config.Group) (err error) {
+		p, err = h.Pieces.Get(f.Blob)
+		return err
+	})
+	if err != nil {
+		return replyTo(err)
+	}
+	return &wire.Reply{Key: &p.Key, Sums: p.Sums, Payload: p.Data}
+}

@@ -1,0 +1,98 @@
+package holder
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/pieces"
+)
+
+// saveEvery is how far the cursors on the disk may lag. A restart lists what arrived in that time again.
+const saveEvery = 5 * time.Second
+
+var errNotSaved = errors.New("the group's cursors cannot be saved now")
+
+// storedCursor is an entry of the group's value in the piece store, in big-endian order. That value is lost or rolled back
+// with the group's pieces, so it never claims more than the disk has.
+type storedCursor struct {
+	Member     uint64
+	Epoch, Seq uint64
+}
+
+const storedCursorSize = 24
+
+// storedCursor returns zero, which is always safe, if there is none.
+func (h *Holder) storedCursor(id record.GroupID, member config.ServerID) record.Position {
+	info, _ := h.Pieces.Group(id) // a failed disk has no value
+	stored := make([]storedCursor, len(info.Value)/storedCursorSize)
+	if _, err := binary.Decode(info.Value, binary.BigEndian, stored); err != nil {
+		return record.Position{}
+	}
+	for _, c := range stored {
+		if c.Member == uint64(member) {
+			return record.Position{Epoch: record.Epoch(c.Epoch), Seq: record.Seq(c.Seq)}
+		}
+	}
+	return record.Position{}
+}
+
+// save returns once the cursors are synced.
+//
+// It joins the store's queue under mu. Otherwise it could land after the group was dropped or given a new home,
+// and leave cursors without their pieces.
+func (h *Holder) save(g *group) error {
+	h.mu.Lock()
+	if g.ended || g.lost != 0 {
+		h.mu.Unlock()
+		return errNotSaved
+	}
+	var stored []storedCursor
+	for _, s := range g.sources[:min(len(g.sources), pieces.MaxValueSize/storedCursorSize)] {
+		stored = append(stored, storedCursor{uint64(s.member), uint64(s.cursor.Epoch), uint64(s.cursor.Seq)})
+	}
+	value, _ := binary.Append(nil, binary.BigEndian, stored) // its type has a fixed size
+	saved := h.Pieces.QueueValue(g.id, value)
+	g.unsaved, g.savedAt = false, h.Runtime.Elapsed()
+	h.mu.Unlock()
+
+	err := saved.Wait()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	g.unsaved = g.unsaved || err != nil
+	return err
+}
+
+// maintain starts the groups' periodic work: saving cursors, and replacing pieces that were found damaged.
+func (h *Holder) maintain() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, g := range h.groups {
+		if len(g.sources) == 0 {
+			continue
+		}
+		if g.unsaved && h.Runtime.Elapsed()-g.savedAt >= saveEvery {
+			h.runAlone(&g.saving, func() { _ = h.save(g) }) // a failure leaves them unsaved
+		}
+		if info, _ := h.Pieces.Group(g.id); info.Lost > 0 {
+			h.runAlone(&g.mending, func() { h.mend(g) })
+		}
+		h.checkFinished(g)
+	}
+}
+
+// runAlone starts a task unless the last that was given this flag still runs. The caller holds mu.
+func (h *Holder) runAlone(running *bool, task func()) {
+	if *running {
+		return
+	}
+	*running = true
+	h.Tasks.Go(func() {
+		task()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		*running = false
+	})
+}

@@ -1,0 +1,55 @@
+package holder
+
+import (
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+// drop is the member's half of rule B4. It may have overtaken a copy or a fetch of one of its blobs, so it refuses
+// those from now on, and waits for any that has reached the store.
+func (h *Holder) drop(d *wire.Drop) *wire.Reply {
+	var overtaken []*env.Latch
+	h.mu.Lock()
+	for _, id := range d.Blobs {
+		h.dropped.add(id)
+		if storing := h.storing[id]; storing != nil {
+			overtaken = append(overtaken, storing)
+		}
+	}
+	h.mu.Unlock()
+	for _, storing := range overtaken {
+		storing.Wait(h.Runtime, env.Forever)
+	}
+	reply := replyTo(h.Pieces.Drop(d.Blobs...).Wait())
+	for _, disk := range h.Pieces.Disks() {
+		reply.Room = max(reply.Room, disk.Room)
+	}
+	return reply
+}
+
+func (h *Holder) wasDropped(id record.BlobID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.dropped.has(id)
+}
+
+// recentDrops has at least the last limit blobs that were dropped, and at most twice as many.
+// Nothing but space depends on it: a dead blob that comes back is garbage, which the sweep finds.
+type recentDrops struct {
+	limit        int
+	newer, older map[record.BlobID]struct{}
+}
+
+func (r *recentDrops) add(id record.BlobID) {
+	if r.newer == nil || len(r.newer) >= r.limit {
+		r.older, r.newer = r.newer, map[record.BlobID]struct{}{}
+	}
+	r.newer[id] = struct{}{}
+}
+
+func (r *recentDrops) has(id record.BlobID) bool {
+	_, newer := r.newer[id]
+	_, older := r.older[id]
+	return newer || older
+}

@@ -1,0 +1,141 @@
+// Package holder is a server's part in the groups that keep blobs. It stores, serves and drops pieces (rules B1, B3
+// and B4), fetches those that it lacks (B6), finishes epochs (B7), and drops groups that no longer need it (B9).
+//
+// Each holder follows the order in which pieces arrived at every other member, with a cursor. One invariant makes that
+// a comparison: a piece that a member had at the cursor, and still has, is synced here, or is dead, or is in the piece
+// store's list of lost pieces. docs/repair.md has the design.
+package holder
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// tick is how often a holder announces new pieces and looks at its disks.
+	tick = 500 * time.Millisecond
+
+	// maxPage bounds the work of one comparison, which a failure repeats.
+	maxPage = 512
+
+	defaultMemory = 64 << 20
+	// memoryPerDrop makes the ids of recent drops take about a fifth as much as Options.Memory.
+	memoryPerDrop = 512
+)
+
+// Options are the parts of a booted server that a Holder needs.
+type Options struct {
+	Runtime env.Runtime
+	Tasks   *env.Group
+	Peers   *peers.Peers
+	Pieces  *pieces.Store
+	Log     *slog.Logger
+	// Progressed is told of news that the controller waits for. It must not block.
+	Progressed func()
+	// Diskless is told, at every tick, that no disk works. Only a restart can bring one back.
+	Diskless func(error)
+	// Memory bounds the bytes of the pieces that are being fetched, and Page the blobs in one answer to a comparison.
+	// Zero is the default.
+	Memory int64
+	Page   int
+}
+
+// Holder is safe for concurrent use.
+type Holder struct {
+	Options
+	wake    env.Signal
+	fetches *gate
+
+	fetchedPieces, fetchedBytes atomic.Int64
+
+	// mu puts dropping a group in one order with the answers that depend on the config.
+	mu sync.Mutex
+	// applied is the config that groups reflects.
+	applied *config.Config
+	groups  []*group // those of which this server is a member, in order of id
+	// storing and fetching have a latch for each piece that is on its way. It opens when the attempt ends.
+	storing, fetching map[record.BlobID]*env.Latch
+	dropped           recentDrops
+	audiences         []*audience
+}
+
+// New returns a holder that answers requests, and does no work of its own until Start.
+func New(o Options) *Holder {
+	o.Memory = cmp.Or(o.Memory, defaultMemory)
+	o.Page = min(cmp.Or(o.Page, maxPage), maxPage)
+	return &Holder{
+		Options: o, wake: o.Tasks.NewSignal(), fetches: newGate(o.Runtime, max(int(o.Memory/record.MaxBlobSize), 1)),
+		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
+		dropped: recentDrops{limit: int(o.Memory / memoryPerDrop)},
+	}
+}
+
+// Start begins the background work, which ends with Options.Tasks.
+func (h *Holder) Start() { h.Tasks.Go(h.run) }
+
+// ConfigChanged does not block.
+func (h *Holder) ConfigChanged() { h.wake.Notify() }
+
+func (h *Holder) run() {
+	for nextTick := h.Runtime.Elapsed(); !h.Tasks.Stopped(); h.wake.Wait(nextTick - h.Runtime.Elapsed()) {
+		h.mu.Lock()
+		h.reconcile()
+		h.mu.Unlock()
+		if now := h.Runtime.Elapsed(); now >= nextTick {
+			nextTick = now + tick
+			h.announce()
+			h.maintain()
+			h.checkDisks()
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, g := range h.groups {
+		g.end()
+	}
+}
+
+func (h *Holder) checkDisks() {
+	var failures []error
+	for _, d := range h.Pieces.Disks() {
+		if d.Err == nil {
+			return
+		}
+		failures = append(failures, d.Err)
+	}
+	h.Diskless(errors.Join(failures...))
+}
+
+// Handle returns nil for a request that is not a holder's to answer.
+func (h *Holder) Handle(req *wire.Request) *wire.Reply {
+	switch {
+	case req.PutCopy != nil:
+		return h.putCopy(req.PutCopy, req.Payload)
+	case req.GetCopy != nil:
+		return h.getCopy(req.GetCopy)
+	case req.Drop != nil:
+		return h.drop(req.Drop)
+	case req.Compare != nil:
+		return h.compare(req.Compare)
+	case req.FetchPiece != nil:
+		return h.fetchPiece(req.FetchPiece)
+	case req.Arrived != nil:
+		return h.arrived(req.From.Server, req.Arrived)
+	case req.HasPieces != nil:
+		return h.hasPieces(req.HasPieces)
+	case req.CatchUp != nil:
+		return h.catchUp(req.CatchUp)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package holder
+
+import (
+	"baton.example/baton/internal/proto/wire"
+)
+
+// noticeable is the part of itself by which a count must change to be reported again.
+const noticeable = 64
+
+// Progress returns the groups that have changed noticeably since it last returned them, or all of them.
+func (h *Holder) Progress(all bool) (news []wire.GroupProgress) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.reconcile()
+	for _, g := range h.groups {
+		now, was := h.progress(g), g.reported
+		if all || was.Group == 0 || now.Finished != was.Finished || now.Lost != was.Lost ||
+			differs(now.Pieces, was.Pieces) || differs(now.Bytes, was.Bytes) || differs(now.Missing, was.Missing) {
+			g.reported = now
+			news = append(news, now)
+		}
+	}
+	return news
+}
+
+func differs(a, b int64) bool { return max(a-b, b-a) > min(a, b)/noticeable }
+
+// progress needs mu.
+func (h *Holder) progress(g *group) wire.GroupProgress {
+	info, _ := h.Pieces.Group(g.id) // a failed disk holds nothing
+	p := wire.GroupProgress{Group: g.id, Finished: g.finished, Lost: g.lost, Pieces: info.Pieces, Bytes: info.Bytes}
+	for _, s := range g.sources {
+		p.Missing = max(p.Missing, info.Lost, s.missing)
+		// A comparison knows only its own page. While that lacks something, the totals say more.
+		if s.missing > 0 {
+			p.Missing = max(p.Missing, s.held-info.Pieces)
+		}
+	}
+	return p
+}
+
+// Disks describes every disk that the server was given. It does not block.
+func (h *Holder) Disks() []wire.DiskState {
+	var all []wire.DiskState
+	for _, d := range h.Pieces.Disks() {
+		state := wire.DiskState{Dir: d.Name, Capacity: d.Capacity, Used: d.Used, Room: d.Room}
+		if d.Err != nil {
+			state.Problem = d.Err.Error()
+		}
+		all = append(all, state)
+	}
+	return all
+}
+
+// Stats are totals over a server's groups.
+type Stats struct {
+	Pieces, Bytes, Missing int64
+	// Unfinished counts the groups in which it has a slot, and has not finished the latest epoch.
+	Unfinished int64
+	// FetchedPieces and FetchedBytes are what repair has stored since the start.
+	FetchedPieces, FetchedBytes int64
+}
+
+// Stats does not block.
+func (h *Holder) Stats() Stats {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	total := Stats{FetchedPieces: h.fetchedPieces.Load(), FetchedBytes: h.fetchedBytes.Load()}
+	for _, g := range h.groups {
+		p := h.progress(g)
+		total.Pieces += p.Pieces
+		total.Bytes += p.Bytes
+		total.Missing += p.Missing
+		if g.config.HasHolder(h.Peers.Self) && g.finished != g.config.Epoch {
+			total.Unfinished++
+		}
+	}
+	return total
+}

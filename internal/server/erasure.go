@@ -1,0 +1,23 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+)
+
+// Erasure tells a store how soon to erase what it drops. The stores open before the server, which has the setting.
+type Erasure struct{ server atomic.Pointer[Server] }
+
+// Follow takes the setting from a server's config from now on.
+func (e *Erasure) Follow(s *Server) { e.server.Store(s) }
+
+// Within returns a store's share of erase-within. Until there is a config, that is the default's. It does not block.
+func (e *Erasure) Within() time.Duration {
+	s := e.server.Load()
+	if s == nil || s.loadErr != nil {
+		return config.Settings{}.StoreDeadline()
+	}
+	return s.follower.feed.Current().Settings.StoreDeadline()
+}
