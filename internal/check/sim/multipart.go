@@ -218,7 +218,7 @@ func (p *prober) sweepUploads() {
 				for _, o := range open {
 					if slices.ContainsFunc(p.uploads, func(u *upload) bool { return u.Upload == o.Upload && u.aborted }) {
 						p.failf(Uploads, "an aborted upload to %s is listed", o.File)
-					} else if o.ID.Created().After(p.Now()) {
+					} else if o.ID.Created().After(p.Now()) || p.renewedAhead(bucket, o.Upload) {
 						p.on(n, func(co *coord.Coordinator) { _ = co.Abort(bucket, o.Upload) }) // if it fails, tidy does
 					}
 				}
@@ -228,6 +228,18 @@ func (p *prober) sweepUploads() {
 		}, func() {})
 	}
 	p.finish()
+}
+
+// renewedAhead reports whether a coordinator whose own clock had jumped has dated an upload's renewal in the future.
+func (s *sim) renewedAhead(bucket string, u record.Upload) bool {
+	b := s.config.BucketNamed(bucket)
+	return s.ownClocks && b != nil && slices.ContainsFunc(s.nodes, func(n *node) bool {
+		if n.store == nil {
+			return false
+		}
+		state := s.recordOf(n.store, record.Key{Bucket: b.ID, Name: u.Name()})
+		return state.Live && !u.ID.Abandoned(&state, s.Now(), time.Nanosecond)
+	})
 }
 
 // lostPart reports whether some part of a file has its bytes on no server that a read would ask, but for one.
