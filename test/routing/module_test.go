@@ -1,10 +1,13 @@
 package routing
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -26,7 +29,10 @@ func goIn(t *testing.T, dir string, args ...string) string {
 func TestTheClientModulePassesItsOwnChecks(t *testing.T) {
 	t.Parallel()
 	goIn(t, "../../client", "vet", "./...")
-	goIn(t, "../../client", "test", "-count=1", "./...")
+	goIn(t, "../../client", "mod", "tidy", "-diff")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	goIn(t, "../../client", "test", "-count=1", fmt.Sprint("-race=", race), "./...")
 }
 
 const application = `package main

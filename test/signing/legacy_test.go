@@ -1,4 +1,4 @@
-package sigv4
+package signing
 
 import (
 	"errors"
@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"baton.example/baton/client/shared/sigv4"
 )
 
 // boto3 1.43 made these URLs, with its default settings and its clock at signedAt.
@@ -18,7 +20,7 @@ func TestLegacyURLs(t *testing.T) {
 		png     = "Content-Type: image/png"
 		wrong   = "SignatureDoesNotMatch"
 	)
-	signedAt, keyring := time.Unix(1800000000, 0), NewKeyring(Credentials{"access", "secret"})
+	signedAt, keyring := time.Unix(1800000000, 0), sigv4.NewKeyring(sigv4.Credentials{AccessKey: "access", SecretKey: "secret"})
 	for _, c := range []struct {
 		request, header, hostBucket string
 		later                       time.Duration
@@ -47,12 +49,12 @@ func TestLegacyURLs(t *testing.T) {
 		if name, value, ok := strings.Cut(c.header, ": "); ok {
 			r.Header.Set(name, value)
 		}
-		query, err := ParseQuery(r.URL.RawQuery)
-		if err != nil || !IsLegacyURL(r.Header, query) {
+		query, err := sigv4.ParseQuery(r.URL.RawQuery)
+		if err != nil || !sigv4.IsLegacyURL(r.Header, query) {
 			t.Fatalf("%s: %v", c.request, err)
 		}
 		rest, err := keyring.VerifyLegacyURL(r, query, c.hostBucket, signedAt.Add(c.later))
-		if e, _ := errors.AsType[*Error](err); e == nil && c.code != "" || e != nil && e.Code != c.code || len(rest) != c.left {
+		if e, _ := errors.AsType[*sigv4.Error](err); e == nil && c.code != "" || e != nil && e.Code != c.code || len(rest) != c.left {
 			t.Errorf("%+v: %v, leaving %v", c, err, rest)
 		}
 	}

@@ -1,4 +1,5 @@
-package sigv4
+// Package signing tests and fuzzes client/shared/sigv4 from outside, against the signer of the AWS SDK.
+package signing
 
 import (
 	"bufio"
@@ -14,11 +15,26 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"baton.example/baton/client/shared/sigv4"
+)
+
+// These are as AWS documents them.
+const (
+	algorithm             = "AWS4-HMAC-SHA256"
+	payloadHeader         = "X-Amz-Content-Sha256"
+	emptyHash             = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+	unsignedPayload       = "UNSIGNED-PAYLOAD"
+	unsignedChunksTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+	signedChunks          = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
+	signedChunksTrailer   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
 )
 
 func signingTime() time.Time { return time.Date(2026, 3, 14, 23, 59, 30, 0, time.UTC) }
 
-func testKeyring() *Keyring { return NewKeyring(Credentials{"access", "secret"}) }
+func testKeyring() *sigv4.Keyring {
+	return sigv4.NewKeyring(sigv4.Credentials{AccessKey: "access", SecretKey: "secret"})
+}
 
 func sdkCredentials() aws.Credentials {
 	return aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"}
@@ -48,13 +64,13 @@ func newRequest(key, param, meta string) *http.Request {
 
 func sdkSigned(t testing.TB, r *http.Request, payload string) *http.Request {
 	r.Header.Set(payloadHeader, payload)
-	must(t, sdkSigner().SignHTTP(context.Background(), sdkCredentials(), r, payload, "s3", Region, signingTime()))
+	must(t, sdkSigner().SignHTTP(context.Background(), sdkCredentials(), r, payload, "s3", sigv4.Region, signingTime()))
 	return r
 }
 
 func sdkPresigned(t testing.TB, r *http.Request, expires string) *http.Request {
 	r.URL.RawQuery += "&X-Amz-Expires=" + expires
-	signed, header, err := sdkSigner().PresignHTTP(context.Background(), sdkCredentials(), r, unsignedPayload, "s3", Region, signingTime())
+	signed, header, err := sdkSigner().PresignHTTP(context.Background(), sdkCredentials(), r, unsignedPayload, "s3", sigv4.Region, signingTime())
 	must(t, err)
 	r.URL, err = url.Parse(signed)
 	must(t, err)
@@ -69,21 +85,21 @@ func serialize(t testing.TB, r *http.Request) []byte {
 }
 
 // verify checks a request as a server would receive it.
-func verify(wire []byte, now time.Time) (*http.Request, Payload, error) {
+func verify(wire []byte, now time.Time) (*http.Request, sigv4.Payload, error) {
 	r, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(wire)))
 	if err != nil {
-		return nil, Payload{}, &Error{"NotHTTP", err.Error()}
+		return nil, sigv4.Payload{}, &sigv4.Error{Code: "NotHTTP", Message: err.Error()}
 	}
-	query, err := ParseQuery(r.URL.RawQuery)
+	query, err := sigv4.ParseQuery(r.URL.RawQuery)
 	if err != nil {
-		return nil, Payload{}, err
+		return nil, sigv4.Payload{}, err
 	}
 	p, err := testKeyring().Verify(r, query, now)
 	return r, p, err
 }
 
 func codeOf(err error) string {
-	if e, ok := errors.AsType[*Error](err); ok {
+	if e, ok := errors.AsType[*sigv4.Error](err); ok {
 		return e.Code
 	} else if err != nil {
 		return err.Error()
@@ -136,7 +152,7 @@ func TestRefusals(t *testing.T) {
 		{"an x-amz header swapped", header, "X-Amz-Meta-Note: m\r\nX-Amz-Meta-Note", "X-Amz-Acl", 0, "AccessDenied"},
 		{"host not signed", header, "=host;", "=", 0, "AccessDenied"},
 		{"a header signed twice", header, "=host;", "=host;host;", 0, "AuthorizationHeaderMalformed"},
-		{"another region", header, Region, "eu-west-1", 0, "AuthorizationHeaderMalformed"},
+		{"another region", header, sigv4.Region, "eu-west-1", 0, "AuthorizationHeaderMalformed"},
 		{"another access key", header, "=access/", "=other/", 0, "InvalidAccessKeyId"},
 		{"version 2", header, algorithm, "AWS", 0, "InvalidRequest"},
 		{"unsigned", header, "Authorization", "Other", 0, "AccessDenied"},
@@ -161,7 +177,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add(serialize(f, sdkPresigned(f, newRequest("key", "p", "m"), "60")))
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		r, _, err := verify(wire, signingTime())
-		if _, ok := errors.AsType[*Error](err); ok {
+		if _, ok := errors.AsType[*sigv4.Error](err); ok {
 			return
 		}
 		must(t, err)

@@ -1,4 +1,4 @@
-package sigv4
+package signing
 
 import (
 	"context"
@@ -13,9 +13,12 @@ import (
 	"testing/iotest"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"baton.example/baton/client/shared/sigv4"
 )
 
 const (
+	maxLine     = 4096 // the longest header of a chunk that is accepted
 	content     = "a body of several chunks\r\n0\r\n, one of which looks like the end"
 	trailerLine = "x-amz-checksum-crc32:AAAAAA=="
 )
@@ -25,13 +28,13 @@ func chunkedForms() []string {
 }
 
 // encodeChunks signs chunks with the SDK's event stream signer, which signs the same string when an event has no headers.
-func encodeChunks(t testing.TB, form string) (string, Payload) {
+func encodeChunks(t testing.TB, form string) (string, sigv4.Payload) {
 	r := sdkSigned(t, newRequest("key", "", ""), form)
 	_, payload, err := verify(serialize(t, r), signingTime())
 	must(t, err)
 	previous, err := v4.GetSignedRequestSignature(r)
 	must(t, err)
-	signer := v4.NewStreamSigner(sdkCredentials(), "s3", Region, previous)
+	signer := v4.NewStreamSigner(sdkCredentials(), "s3", sigv4.Region, previous)
 	var b strings.Builder
 	for _, chunk := range append(slices.Collect(slices.Chunk([]byte(content), 26)), nil) {
 		fmt.Fprintf(&b, "%x", len(chunk))
@@ -50,7 +53,7 @@ func encodeChunks(t testing.TB, form string) (string, Payload) {
 	}
 	if form == signedChunksTrailer {
 		key := []byte("AWS4secret")
-		for _, text := range []string{"20260314", Region, "s3", "aws4_request", fmt.Sprintf(
+		for _, text := range []string{"20260314", sigv4.Region, "s3", "aws4_request", fmt.Sprintf(
 			"AWS4-HMAC-SHA256-TRAILER\n20260314T235930Z\n20260314/us-east-1/s3/aws4_request\n%x\n%x", previous, sha256.Sum256([]byte(trailerLine+"\n")))} {
 			mac := hmac.New(sha256.New, key)
 			mac.Write([]byte(text))
@@ -61,8 +64,8 @@ func encodeChunks(t testing.TB, form string) (string, Payload) {
 	return b.String() + "\r\n", payload
 }
 
-func decodeChunks(encoded string, p Payload) (body, trailer string, err error) {
-	c := NewChunkReader(iotest.HalfReader(strings.NewReader(encoded)), p)
+func decodeChunks(encoded string, p sigv4.Payload) (body, trailer string, err error) {
+	c := sigv4.NewChunkReader(iotest.HalfReader(strings.NewReader(encoded)), p)
 	decoded, err := io.ReadAll(c)
 	name, value := c.Trailer()
 	return string(decoded), name + ":" + value, err
@@ -109,7 +112,7 @@ func TestMalformedChunksFail(t *testing.T) {
 }
 
 // checkDecoding requires that signed chunks yield what was signed or an error, and that no form invents bytes.
-func checkDecoding(t *testing.T, form, encoded string, p Payload) {
+func checkDecoding(t *testing.T, form, encoded string, p sigv4.Payload) {
 	body, trailer, err := decodeChunks(encoded, p)
 	forged := form != unsignedChunksTrailer && body != content || form == signedChunksTrailer && trailer != trailerLine
 	if len(body) > len(encoded) || err == nil && forged {
@@ -130,7 +133,7 @@ func TestAlteredChunksFail(t *testing.T) {
 
 func FuzzChunkReader(f *testing.F) {
 	forms := chunkedForms()
-	payloads := make([]Payload, len(forms))
+	payloads := make([]sigv4.Payload, len(forms))
 	for i, form := range forms {
 		var encoded string
 		encoded, payloads[i] = encodeChunks(f, form)
