@@ -125,7 +125,7 @@ func (s *sim) endUpload(u *upload, within time.Duration) {
 	}
 }
 
-// assemble holds the store to every part that it acknowledged, and to the one that was sent last.
+// assemble checks that the store still has every part that it acknowledged, and of each number the one that was sent last.
 func (s *sim) assemble(u *upload, stored []coord.Part) (parts []record.Part, err error) {
 	if len(stored) != len(u.parts) {
 		s.failf(Uploads, "%v has %d of its %d parts", u, len(stored), len(u.parts))
@@ -194,7 +194,8 @@ func (s *sim) abort(n *node, u *upload) {
 	})
 }
 
-// checkUploads holds each upload to one winner. It also tells the history that no Complete of an aborted one may show.
+// checkUploads checks that each upload was completed or aborted, and never both. It also tells the history that no Complete of
+// an aborted one may show.
 func (s *sim) checkUploads() error {
 	for _, u := range s.uploads {
 		if u.aborted && u.completed {

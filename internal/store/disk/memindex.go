@@ -16,7 +16,7 @@ type memRows struct {
 
 type memIndexState struct {
 	current memRows
-	// survivor is what a crash would leave, drawn evenly from the versions since the last flush.
+	// survivor is the version that a crash would leave. It is drawn uniformly from those since the last flush.
 	survivor memRows
 	flushed  memRows
 }
