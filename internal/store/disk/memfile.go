@@ -15,14 +15,33 @@ const sector = 64
 type inode struct {
 	cached []byte // what a process reads
 	synced []byte // what the device holds
-	dirty  []extent
+	dirty  []write
+	writes int          // how many there have been
 	holes  map[int]bool // the pages that have been punched, and take no space
 }
 
 type extent struct{ from, to int }
 
+// write is a change that no sync has covered.
+type write struct {
+	extent
+	number int
+	// replaced is what it overwrote, if that was not synced either. The kernel may have written that back in between.
+	replaced []byte
+}
+
+// noteWrite comes before the change itself.
+func (n *inode) noteWrite(e extent) {
+	n.writes++
+	w := write{extent: e, number: n.writes}
+	if to := min(e.to, n.syncedLen()); e.from < to && !bytes.Equal(n.cached[e.from:to], n.synced[e.from:to]) {
+		w.replaced = slices.Clone(n.cached[e.from:to])
+	}
+	n.dirty = append(n.dirty, w)
+}
+
 func (n *inode) clone() *inode {
-	return &inode{slices.Clone(n.cached), slices.Clone(n.synced), slices.Clone(n.dirty), maps.Clone(n.holes)}
+	return &inode{slices.Clone(n.cached), slices.Clone(n.synced), slices.Clone(n.dirty), n.writes, maps.Clone(n.holes)}
 }
 
 // used returns the bytes that the file takes of its disk.
@@ -67,6 +86,9 @@ func (n *inode) losePower(r *rand.Rand) {
 		n.synced = resized(n.synced, len(n.cached))
 	}
 	for _, e := range n.dirty {
+		if e.replaced != nil && e.from < len(n.synced) && r.IntN(2) == 0 {
+			copy(n.synced[e.from:], e.replaced)
+		}
 		kept := r.IntN(3) // in halves: none, some or all of the sectors
 		for at := e.from / sector * sector; at < e.to; at += sector {
 			if r.IntN(2) < kept {
@@ -109,10 +131,10 @@ func (f memFile) WriteAt(off int64, buffers ...[]byte) error {
 		for _, page := range holes {
 			delete(f.inode.holes, page)
 		}
+		f.inode.noteWrite(e)
 		for _, b := range buffers {
 			off += int64(copy(f.inode.cached[off:], b))
 		}
-		f.inode.dirty = append(f.inode.dirty, e)
 		return nil
 	})
 }
@@ -135,8 +157,8 @@ func (f memFile) Punch(off, length int64) error {
 	return f.mount.do(func(*Mem) error {
 		n := f.inode
 		e := extent{min(int(off), len(n.cached)), min(int(off+length), len(n.cached))}
+		n.noteWrite(e)
 		clear(n.cached[e.from:e.to])
-		n.dirty = append(n.dirty, e)
 		if n.holes == nil {
 			n.holes = map[int]bool{}
 		}
@@ -149,7 +171,7 @@ func (f memFile) Punch(off, length int64) error {
 
 func (f memFile) Truncate(size int64) error {
 	return f.mount.do(func(*Mem) error {
-		f.inode.dirty = append(f.inode.dirty, extent{int(size), len(f.inode.cached)})
+		f.inode.noteWrite(extent{int(size), len(f.inode.cached)})
 		f.inode.cached = resized(f.inode.cached, int(size))
 		f.inode.forgetFalseHoles()
 		return nil
@@ -164,16 +186,20 @@ func (f memFile) Size() (size int64, err error) {
 	return size, err
 }
 
+// Sync covers the writes that came before it began, and not those that come while it waits.
 func (f memFile) Sync() error {
+	n := f.inode
+	var covered int
+	f.mount.disk.locked(func() { covered = n.writes })
 	return f.mount.sync(func(m *Mem) error {
-		n, dirty := f.inode, f.inode.dirty
-		if n.dirty = nil; m.failSync {
-			m.failSync = false
+		if m.failSync {
+			m.failSync, n.dirty = false, nil
 			return ErrIO
 		}
 		n.synced = resized(n.synced, len(n.cached))
-		for _, e := range dirty {
-			n.store(e)
+		for len(n.dirty) > 0 && n.dirty[0].number <= covered {
+			n.store(n.dirty[0].extent)
+			n.dirty = n.dirty[1:]
 		}
 		return nil
 	})
