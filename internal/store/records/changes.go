@@ -1,7 +1,6 @@
 package records
 
 import (
-	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -18,8 +17,7 @@ func tickOf(clock time.Duration) uint64 { return uint64(max(clock, 0)/tickLength
 
 // Head returns the end of the change log. Every change up to it is visible.
 func (s *Store) Head() record.Position {
-	epochs := s.view.Load().epochs
-	return record.Position{Epoch: epochs[len(epochs)-1].Epoch, Seq: record.Seq(s.head.Load())}
+	return record.Position{Epoch: s.view.Load().epochs.Current(), Seq: record.Seq(s.head.Load())}
 }
 
 // Changed returns a place in the log after which no entry has changed in this epoch. Named values move only Head.
@@ -28,15 +26,7 @@ func (s *Store) Changed() record.Seq { return record.Seq(s.changed.Load()) }
 // Continues reports whether this log provably holds the whole history up to p, which Head once returned.
 // It is false for a position from another disk, or from after the moment to which this disk was rolled back.
 func (s *Store) Continues(p record.Position) bool {
-	if head := s.Head(); p.Epoch == head.Epoch {
-		return p.Seq <= head.Seq
-	}
-	for _, e := range slices.Backward(s.view.Load().epochs) {
-		if e.Epoch == p.Epoch {
-			return p.Seq <= e.End
-		}
-	}
-	return false
+	return s.view.Load().epochs.Continues(p, record.Seq(s.head.Load()))
 }
 
 // Trimmed returns the place up to which the change log has been discarded.
@@ -100,10 +90,7 @@ func (t *txn) markTime(clock time.Duration) {
 
 func (t *txn) beginEpoch(e record.Epoch) {
 	v := t.editView()
-	if n := len(v.epochs); n > 0 {
-		v.epochs[n-1].End = t.s.state.Head
-	}
-	v.epochs = append(v.epochs[max(0, len(v.epochs)+1-keptEpochs):], epochEnd{Epoch: e})
+	v.epochs = v.epochs.Begin(e, t.s.state.Head, keptEpochs)
 	t.put(epochs.start(), &v.epochs)
 }
 

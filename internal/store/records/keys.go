@@ -18,7 +18,7 @@ const (
 	entries  table = 'e' // file key: entryRow
 	formats  table = 'f' // the format, as one byte
 	segments table = 'g' // lane, number: segmentRow
-	epochs   table = 'h' // epochsRow
+	epochs   table = 'h' // record.Epochs
 	chunks   table = 'k' // file key, blob id, index: place
 	loose    table = 'l' // file key, blob id: a copy of the blobRow
 	marks    table = 'm' // tick: markRow

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow epochEnd entryRow place blobRow changeRow markRow litterRow
+//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow entryRow place blobRow changeRow markRow litterRow
 //msgp:vartuple wantRow segmentRow voidRow sizeRow
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
 
@@ -88,14 +88,6 @@ type stateRow struct {
 	Clock   time.Duration // that of the last batch
 	Tick    uint64        // that of the last mark
 	Changes uint64        // how many there have ever been
-}
-
-// epochsRow lists the last epochs, oldest first. The End of the current one is not set.
-type epochsRow []epochEnd
-
-type epochEnd struct {
-	Epoch record.Epoch
-	End   record.Seq
 }
 
 type entryRow struct {

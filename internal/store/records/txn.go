@@ -2,7 +2,6 @@ package records
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -76,7 +75,7 @@ func (s *Store) transact(f func(t *txn)) error {
 // editView returns the view that the transaction will publish.
 func (t *txn) editView() *view {
 	if !t.ownView {
-		t.view = &view{t.view.voids.Copy(), t.view.trimmed, slices.Clone(t.view.epochs)}
+		t.view = &view{t.view.voids.Copy(), t.view.trimmed, t.view.epochs}
 		t.ownView = true
 	}
 	return t.view

@@ -16,7 +16,7 @@ import (
 type view struct {
 	voids   *btree.Map[record.BucketID, []void]
 	trimmed record.Seq
-	epochs  epochsRow
+	epochs  record.Epochs
 }
 
 // void is a voidRow and its key in the table.
