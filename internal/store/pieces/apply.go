@@ -74,7 +74,7 @@ func (t *txn) publish() {
 			v.groups[g] = *row
 		}
 	}
-	if len(t.freed) > 0 {
+	if v.space.started && len(t.freed) > 0 {
 		v.space.pinned = append(v.space.pinned, pinnedExtents{t.freed, v.rt.Elapsed(), v.calls.last})
 	}
 }

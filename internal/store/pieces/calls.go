@@ -109,8 +109,7 @@ func (v *volume) checked(indexErr error) error {
 		return nil
 	}
 	v.fail(fmt.Errorf("reading the index: %w", indexErr))
-	// The cause is left out, since ErrCorrupt would tell the caller that one piece was discarded.
-	return fmt.Errorf("%w: %s: its index cannot be read", ErrDiskFailed, v.disk.name())
+	return v.failure()
 }
 
 func (v *volume) runWatchdog() {

@@ -68,8 +68,16 @@ type realDisk struct {
 func (d *realDisk) name() string { return d.dir }
 
 func (d *realDisk) openFiles() (_ disk.FS, err error) {
-	d.files, err = disk.OpenDir(filepath.Join(d.dir, piecesDir))
-	return d.files, err
+	if err := d.checkMounted(); err != nil {
+		return nil, err
+	}
+	if d.files, err = disk.OpenDir(filepath.Join(d.dir, piecesDir)); err != nil {
+		return nil, err
+	}
+	if err := d.rememberMounts(); err != nil {
+		return nil, errors.Join(err, d.files.Close())
+	}
+	return d.files, nil
 }
 
 func (d *realDisk) openIndex(discard bool, log *slog.Logger, fail func(error)) (disk.Index, error) {

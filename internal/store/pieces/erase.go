@@ -17,7 +17,7 @@ func (v *volume) runEraser() error {
 		return err
 	}
 	for !v.tasks.Stopped() {
-		if err := errors.Join(v.measure(), v.punchExcess()); err != nil {
+		if err := errors.Join(v.measure(), v.punchWhile(func() bool { return v.space.hasExcess(v.state.Used) })); err != nil {
 			return err
 		}
 		within := v.eraseWithin()
@@ -44,23 +44,7 @@ func (v *volume) beginPass(age time.Duration) bool {
 // erase punches every page that stays in a set throughout the pass, and syncs. The others have been overwritten.
 func (v *volume) erase(set *extentSet) error {
 	for n := range v.data.files {
-		var left extent
-		err := v.watched(func() (err error) {
-			left, err = v.data.written(n)
-			return err
-		})
-		for more := true; more && err == nil; {
-			more, err = v.punch(set, func() (extent, bool) {
-				e, ok := set.next(left.Start)
-				if !ok || e.Start >= left.end() {
-					return e, false
-				}
-				e.Pages = min(e.Pages, left.end()-e.Start, punchPages)
-				left = extent{e.end(), left.end() - e.end()}
-				return e, true
-			})
-		}
-		if err != nil {
+		if err := v.eraseFile(set, n); err != nil {
 			return err
 		}
 	}
@@ -70,42 +54,66 @@ func (v *volume) erase(set *extentSet) error {
 	return v.submit(&change{op: op{Kind: opSync}}).Wait()
 }
 
-// punchExcess takes the largest extents first, which gives the most back for each call.
-func (v *volume) punchExcess() (err error) {
-	for more := true; more && err == nil; {
-		more, err = v.punch(v.space.warm, func() (extent, bool) {
-			e, _ := v.space.warm.bySize.Max()
-			e.Pages = min(e.Pages, punchPages)
-			return e, v.space.hasExcess(v.state.Used)
-		})
+func (v *volume) eraseFile(set *extentSet, n int) error {
+	var all extent
+	err := v.watched(func() (err error) {
+		all, err = v.data.written(n)
+		return err
+	})
+	for from := all.Start; err == nil || errors.Is(err, disk.ErrNoSpace); {
+		v.mu.Lock()
+		e, found := set.next(from)
+		if !found || e.Start >= all.end() {
+			v.mu.Unlock()
+			return nil
+		}
+		e.Pages = min(e.Pages, all.end()-e.Start, punchPages)
+		from, err = e.end(), v.punchAndUnlock(set, e)
 	}
 	return err
 }
 
-// punch moves the extent that pick chooses, under mu, from a set to the cold pages. It reports whether there was one.
-func (v *volume) punch(set *extentSet, pick func() (extent, bool)) (bool, error) {
-	v.mu.Lock()
-	e, ok := pick()
-	if ok {
-		set.remove(e)
+// punchWhile punches warm extents while wanted, which runs under mu, returns true.
+// It takes the largest first, which gives the most back for each call.
+func (v *volume) punchWhile(wanted func() bool) error {
+	for {
+		v.mu.Lock()
+		if !wanted() || v.space.warm.pages == 0 {
+			v.mu.Unlock()
+			return nil
+		}
+		e, _ := v.space.warm.bySize.Max()
+		e.Pages = min(e.Pages, punchPages)
+		if err := v.punchAndUnlock(v.space.warm, e); errors.Is(err, disk.ErrNoSpace) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	if ok && set == v.space.warm {
-		v.space.punching = e.Pages
+}
+
+// punchAndUnlock moves an extent from a set to the cold pages. The caller holds mu, under which it chose the extent.
+// A hole can cost the file system a block of its own. If it has none, the extent is left warm, for the next pass.
+func (v *volume) punchAndUnlock(set *extentSet, e extent) error {
+	var warm page
+	if set == v.space.warm {
+		warm = e.Pages
 	}
+	set.remove(e)
+	v.space.punching += warm
 	v.mu.Unlock()
-	if !ok {
-		return false, nil
+
+	err := v.watched(func() error { return v.data.punch(e) })
+	if err == nil {
+		err = v.measure()
 	}
-	punch := func() error { return v.data.punch(e) }
-	err := v.watched(punch)
-	// A hole can cost the file system a block, to split an extent of its own.
-	for errors.Is(err, disk.ErrNoSpace) && v.tasks.Sleep(tick) {
-		err = v.watched(punch)
-	}
-	err = errors.Join(err, v.measure())
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.space.punching = 0
-	v.space.cold.add(e)
-	return true, err
+	v.space.punching -= warm
+	if err != nil {
+		v.space.release([]extent{e}, 0)
+	} else {
+		v.space.cold.add(e)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package pieces
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidwall/btree"
 )
@@ -115,4 +116,11 @@ func (s *extentSet) take(pages page, limit int) (taken []extent) {
 		s.add(e)
 	}
 	return nil
+}
+
+func (s *extentSet) hasAll(extents []extent) bool {
+	return !slices.ContainsFunc(extents, func(e extent) bool {
+		_, has := s.around(e)
+		return !has
+	})
 }

@@ -89,7 +89,23 @@ func (d *dataFiles) read(extents []extent, skip, count page) ([]byte, error) {
 	return buffer, nil
 }
 
-func (d *dataFiles) readExtent(e extent) ([]byte, error) { return d.read([]extent{e}, 0, e.Pages) }
+// readAround reads an extent, with zeros in place of the pages that the device cannot read.
+func (d *dataFiles) readAround(e extent) ([]byte, error) {
+	b, err := d.read([]extent{e}, 0, e.Pages)
+	if !errors.Is(err, disk.ErrIO) {
+		return b, err
+	}
+	half := e.Pages / 2
+	if half == 0 {
+		return make([]byte, pageSize), nil
+	}
+	lower, lowerErr := d.readAround(extent{e.Start, half})
+	upper, upperErr := d.readAround(extent{e.Start + half, e.Pages - half})
+	return append(lower, upper...), errors.Join(lowerErr, upperErr)
+}
+
+// lacks reports whether the extent's file is gone.
+func (d *dataFiles) lacks(e extent) bool { return int(e.Start/d.FilePages) >= len(d.files) }
 
 // write fills the extents with the buffers, which must be exactly as long.
 func (d *dataFiles) write(extents []extent, buffers ...[]byte) error {

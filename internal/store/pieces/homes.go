@@ -118,6 +118,8 @@ func (s *Store) findHomes() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// Nothing has been answered yet, so a disk that has failed meanwhile is like one that never opened.
+	maps.DeleteFunc(homes, func(_ record.GroupID, v *volume) bool { return v.failure() != nil })
 	s.homes, s.open = homes, true
 }
 

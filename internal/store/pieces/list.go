@@ -121,9 +121,6 @@ func (v *volume) view(g record.GroupID) groupView {
 }
 
 func (g groupView) idsAfter(t table, after record.BlobID) (from, to []byte) {
-	if after == (record.BlobID{}) {
-		return t.of(g.Born), t.of(g.Born + 1)
-	}
 	return successor(t.piece(g.Born, after)), t.of(g.Born + 1)
 }
 

@@ -22,7 +22,7 @@ func (d *dataFiles) writeFrame(f frame) error {
 
 // readLog returns the sound frames, oldest first.
 func (d *dataFiles) readLog() (frames []frame, err error) {
-	ring, err := d.readExtent(extent{logStart, d.LogPages})
+	ring, err := d.readAround(extent{logStart, d.LogPages})
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (d *dataFiles) readLog() (frames []frame, err error) {
 	return frames, nil
 }
 
-// rewrite writes pages again as they read, which gives a hole its blocks, and makes the next sync cover them.
+// rewrite writes pages again as they read, so that the next sync covers them.
 func (d *dataFiles) rewrite(extents ...extent) error {
 	b, err := d.read(extents, 0, totalPages(extents))
 	if err != nil {

@@ -70,11 +70,12 @@ func (v *volume) settleLog() (frames []frame, _ error) {
 		}
 		if len(frames) == 0 {
 			// Writing the whole ring now means that a full device never refuses a drop.
-			return errors.Join(v.data.rewrite(extent{logStart, v.data.LogPages}), v.data.sync(v.rt))
+			zeros := make([]byte, v.data.LogPages.bytes())
+			return errors.Join(v.data.write([]extent{{logStart, v.data.LogPages}}, zeros), v.data.sync(v.rt))
 		}
 		last := frames[len(frames)-1]
 		for _, o := range last.Ops {
-			if o.Kind != opPut {
+			if o.Kind != opPut || slices.ContainsFunc(o.Row.Extents, v.data.lacks) {
 				continue
 			}
 			// Either error means that the piece is not there to be kept, as its check will find.
@@ -89,7 +90,7 @@ func (v *volume) settleLog() (frames []frame, _ error) {
 
 // recover brings the index up to the end of the log, and returns ops that discard the pieces that a crash tore.
 // It fails with ErrCorrupt if the index must be rebuilt.
-func (v *volume) recover(frames []frame) (torn []op, _ error) {
+func (v *volume) recover(frames []frame) ([]op, error) {
 	if err := v.watched(v.load); err != nil {
 		return nil, err
 	}
@@ -104,7 +105,11 @@ func (v *volume) recover(frames []frame) (torn []op, _ error) {
 	if len(frames) == 0 || frames[len(frames)-1].Number != v.state.Applied {
 		return nil, fmt.Errorf("%w: the index has applied frame %d, and the log does not lead on from there", ErrCorrupt, v.state.Applied)
 	}
-	for _, o := range frames[len(frames)-1].Ops {
+	return v.tornPieces(frames[len(frames)-1])
+}
+
+func (v *volume) tornPieces(last frame) (torn []op, _ error) {
+	for _, o := range last.Ops {
 		g, held := v.groups[o.ID.Group()]
 		if o.Kind != opPut || !held {
 			continue
@@ -174,8 +179,8 @@ func (v *volume) onIndexFailure(err error) {
 	}
 }
 
-// begin commits the first frame of this run. The torn pieces go in it, since a later start checks only the last frame.
-// They fit, because they came from one frame and their ops are shorter than puts.
+// begin commits the first frames of this run. The torn pieces go in the very first, since a later start checks only the
+// last frame. They fit, because they came from one frame and their ops are shorter than puts.
 func (v *volume) begin(torn []op) error {
 	start := op{Kind: opStart, Epoch: record.Epoch(v.rt.Uint64() | 1), Files: len(v.data.files)}
 	for _, ops := range [][]op{torn, {start}} {
@@ -191,7 +196,7 @@ func (v *volume) begin(torn []op) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.space.pinned, v.space.warm = nil, newExtentSet()
+	v.space.started = true
 	v.free.byStart.Scan(func(e extent) bool {
 		v.space.cold.insert(e)
 		return true

@@ -41,7 +41,7 @@ func (s *Store) Has(id record.BlobID) (bool, error) {
 
 // isGone reports whether a read has failed because of its piece, and not of the disk.
 func isGone(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrDiskFailed)
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt)
 }
 
 // content is what was read of a piece.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/store/disk"
 )
 
 const (
@@ -69,10 +68,8 @@ func (v *volume) emptyIndex(state stateRow) (err error) {
 
 // adopt adds the sound pieces that begin within some pages.
 func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
-	b, err := v.data.readExtent(within)
-	if errors.Is(err, disk.ErrIO) {
-		return v.adoptHalves(within)
-	} else if err != nil {
+	b, err := v.data.readAround(within)
+	if err != nil {
 		return nil, err
 	}
 	err = v.transact(func(t *txn) {
@@ -96,25 +93,4 @@ func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
 		}
 	})
 	return displaced, err
-}
-
-// adoptHalves narrows a failed read down to the bad pages, and passes over those.
-func (v *volume) adoptHalves(within extent) ([]Piece, error) {
-	half := within.Pages / 2
-	if half == 0 {
-		return nil, nil
-	}
-	lower, lowerErr := v.adopt(extent{within.Start, half})
-	upper, upperErr := v.adopt(extent{within.Start + half, within.Pages - half})
-	return append(lower, upper...), errors.Join(lowerErr, upperErr)
-}
-
-// lacks reports whether the extent's file is gone.
-func (d *dataFiles) lacks(e extent) bool { return int(e.Start/d.FilePages) >= len(d.files) }
-
-func (s *extentSet) hasAll(extents []extent) bool {
-	return !slices.ContainsFunc(extents, func(e extent) bool {
-		_, has := s.around(e)
-		return !has
-	})
 }

@@ -40,7 +40,7 @@ func newRig(t testing.TB, seed uint64, disks int) *rig {
 // started returns a rig whose store is open until the test ends.
 func started(t *testing.T, disks int, tune ...func(*rig)) *rig {
 	r := newRig(t, 1, disks)
-	t.Cleanup(r.kill)
+	t.Cleanup(r.world.Close)
 	for _, f := range tune {
 		f(r)
 	}

@@ -6,18 +6,20 @@ import (
 )
 
 // maxExtents is the most extents that one piece takes. Each may cost a reader a seek.
-const maxExtents = 4
+const maxExtents = 2
 
 // space says which pages may be written. A page that no piece has is in exactly one of these places, or with the
 // writer or the eraser. It moves from pinned to warm, and from there to a new piece or, once punched, to cold.
 type space struct {
+	// started is false during recovery, whose replay may free a page and take it again. All that it leaves free is cold.
+	started bool
 	// pinned were freed by durable drops, oldest first, and may still have readers.
 	pinned []pinnedExtents
 	// warm pages still have their blocks and old bytes. Overwriting them is the cheapest write.
 	warm *extentSet
 	// cold pages are holes, or lie beyond the end of a file.
 	cold *extentSet
-	// punching counts the warm pages that the eraser has.
+	// punching counts the warm pages that are being punched.
 	punching page
 
 	// unerased is true if pages have turned warm since the eraser's last pass began. The first were freed at warmSince.
@@ -40,7 +42,7 @@ func (s *space) room() int64 {
 	return max(s.free+(s.warm.pages+s.punching).bytes()-s.reserve, 0)
 }
 
-// allocate returns nil if the disk is full.
+// allocate returns nil if the disk is full, or if its room is all in warm pages that are too scattered.
 func (s *space) allocate(pages page) []extent {
 	if pages.bytes() > s.room() {
 		return nil
@@ -48,7 +50,7 @@ func (s *space) allocate(pages page) []extent {
 	if extents := s.warm.take(pages, maxExtents); extents != nil {
 		return extents
 	}
-	if s.free+s.punching.bytes()-pages.bytes() < s.reserve/2 {
+	if s.free+s.punching.bytes()-pages.bytes() < s.reserve {
 		return nil
 	}
 	extents := s.cold.take(pages, maxExtents)

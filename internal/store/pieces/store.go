@@ -95,12 +95,13 @@ func (s *Store) awaitVolumes() error {
 	for _, v := range s.volumes {
 		v.opened.Wait(v.rt, env.Forever)
 		err := v.failure()
-		if errors.Is(err, ErrFormat) {
-			return err
+		if err == nil {
+			continue
 		}
-		if err != nil {
-			failures = append(failures, err)
+		if errors.Is(v.cause, ErrFormat) {
+			return fmt.Errorf("%s: %w", v.disk.name(), v.cause)
 		}
+		failures = append(failures, err)
 	}
 	if len(failures) == len(s.volumes) {
 		return errors.Join(append([]error{errors.New("no disk can hold pieces")}, failures...)...)
@@ -111,7 +112,7 @@ func (s *Store) awaitVolumes() error {
 // Close fails the changes that are still queued. It does not wait long for a disk that hangs.
 func (s *Store) Close() (err error) {
 	for _, v := range s.volumes {
-		v.stop(ErrClosed)
+		v.stop(ErrClosed, nil)
 	}
 	for _, v := range s.volumes {
 		if v.closed.Wait(v.rt, stalledTicks*tick) {
@@ -131,6 +132,9 @@ func (s *Store) Put(p Piece) error {
 }
 
 func putChange(p Piece) (*change, error) {
+	if p.ID == (record.BlobID{}) {
+		return nil, fmt.Errorf("%w: the zero id, which no listing could show", ErrInvalid)
+	}
 	if len(p.Data) == 0 || len(p.Data) > record.MaxBlobSize || len(p.Key.Name) > MaxNameSize {
 		return nil, fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, len(p.Data), len(p.Key.Name))
 	}

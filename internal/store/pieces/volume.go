@@ -38,8 +38,9 @@ type volume struct {
 	free *extentSet
 
 	// mu is never held during a call to the disk or the index, which may hang.
-	mu  sync.Mutex
-	err error // why the volume has stopped
+	mu sync.Mutex
+	// err is what every call returns once the volume has stopped. Neither it nor its cause changes after that.
+	err, cause error
 	// state, epochs and groups are as in the index.
 	state   stateRow
 	epochs  record.Epochs
@@ -76,7 +77,8 @@ func (v *volume) run(task func() error) {
 
 // fail takes the disk out of use. Nothing is tried again: after a failed sync, a second one could succeed and store nothing.
 func (v *volume) fail(cause error) {
-	if !v.stop(fmt.Errorf("%w: %s: %w", ErrDiskFailed, v.disk.name(), cause)) {
+	// The cause is only quoted, since ErrCorrupt would tell a reader that one piece was discarded.
+	if !v.stop(fmt.Errorf("%w: %s: %s", ErrDiskFailed, v.disk.name(), cause.Error()), cause) {
 		return
 	}
 	v.onFailure(v)
@@ -84,13 +86,13 @@ func (v *volume) fail(cause error) {
 }
 
 // stop fails every change that is queued and every later call, and reports whether it was the first to do so.
-func (v *volume) stop(err error) bool {
+func (v *volume) stop(err, cause error) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.err != nil {
 		return false
 	}
-	v.err = err
+	v.err, v.cause = err, cause
 	for _, c := range v.queue.changes {
 		c.ticket.finish(err)
 	}
@@ -113,11 +115,11 @@ func (v *volume) closeOnceStopped() {
 	if v.dir == nil {
 		return
 	}
-	if errors.Is(v.failure(), ErrCorrupt) {
+	if errors.Is(v.cause, ErrCorrupt) {
 		v.closeErr = createFile(v.dir, rebuildName, nil)
 	}
 	if v.index != nil {
-		if errors.Is(v.failure(), ErrClosed) && len(v.epochs) > 0 {
+		if v.cause == nil && len(v.epochs) > 0 {
 			v.closeErr = v.index.Flush()
 		}
 		v.closeErr = errors.Join(v.closeErr, v.index.Close())

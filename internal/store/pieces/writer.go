@@ -41,15 +41,13 @@ func (v *volume) writePiece(c *change) error {
 	}
 	h := header{ID: p.ID, Key: p.Key, Size: len(p.Data), Sums: p.Sums}
 	pages := pagesFor(headerRoom(h) + len(p.Data))
-	v.mu.Lock()
-	h.Extents = v.space.allocate(pages)
-	v.mu.Unlock()
-	if h.Extents == nil {
+	var err error
+	if h.Extents, err = v.allocate(pages); h.Extents == nil {
 		c.settled, c.err = true, ErrFull
-		return nil
+		return err
 	}
 	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
-	err := v.data.write(h.Extents, sealed, p.Data, make([]byte, int(pages.bytes())-len(sealed)-len(p.Data)))
+	err = v.data.write(h.Extents, sealed, p.Data, make([]byte, int(pages.bytes())-len(sealed)-len(p.Data)))
 	if errors.Is(err, disk.ErrNoSpace) {
 		c.settled, c.err = true, ErrFull
 		v.mu.Lock()
@@ -59,6 +57,15 @@ func (v *volume) writePiece(c *change) error {
 	}
 	c.op.Row = h.row(len(sealed))
 	return err
+}
+
+// allocate returns nil if the disk is full. Punching scattered pages lets the file system put them to use elsewhere.
+func (v *volume) allocate(pages page) (extents []extent, _ error) {
+	err := v.punchWhile(func() bool {
+		extents = v.space.allocate(pages)
+		return extents == nil && pages.bytes() <= v.space.room()
+	})
+	return extents, err
 }
 
 // headerRoom returns the most that a header can take once it has its extents.

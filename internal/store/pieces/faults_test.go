@@ -1,0 +1,251 @@
+package pieces
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/env"
+)
+
+// faults stands between the store and a disk, to count its reads and to delay or fail them.
+type faults struct {
+	Disk
+	rig         *rig
+	rows, reads int
+	readTime    time.Duration
+	badPage     page // cannot be read, unless it is 0
+	indexErr    error
+}
+
+func (f *faults) wrap(r *rig, which int) func(int, Disk) Disk {
+	return func(i int, d Disk) Disk {
+		if i != which {
+			return d
+		}
+		f.Disk, f.rig = d, r
+		return f
+	}
+}
+
+func (f *faults) openFiles() (disk.FS, error) {
+	dir, err := f.Disk.openFiles()
+	return faultyDir{dir, f}, err
+}
+
+func (f *faults) openIndex(discard bool, log *slog.Logger, fail func(error)) (disk.Index, error) {
+	index, err := f.Disk.openIndex(discard, log, fail)
+	return faultyIndex{index, f}, err
+}
+
+type faultyDir struct {
+	disk.FS
+	faults *faults
+}
+
+func (d faultyDir) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	return faultyFile{f, d.faults}, err
+}
+
+type faultyFile struct {
+	disk.File
+	faults *faults
+}
+
+func (f faultyFile) ReadAt(b []byte, off int64) (int, error) {
+	f.faults.reads++
+	if d := f.faults.readTime; d > 0 {
+		env.Sleep(f.faults.rig.process, d)
+	}
+	if bad := f.faults.badPage.bytes(); bad > 0 && off <= bad && bad < off+int64(len(b)) {
+		return 0, disk.ErrIO
+	}
+	return f.File.ReadAt(b, off)
+}
+
+type faultyIndex struct {
+	disk.Index
+	faults *faults
+}
+
+func (x faultyIndex) Get(key []byte, use func([]byte)) error {
+	x.faults.rows++
+	return errors.Join(x.faults.indexErr, x.Index.Get(key, use))
+}
+
+func (x faultyIndex) Range(from, to []byte) disk.Range {
+	return func(yield func(key, value []byte) bool) error {
+		return x.Index.Range(from, to)(func(key, value []byte) bool {
+			x.faults.rows++
+			return yield(key, value)
+		})
+	}
+}
+
+// withFaults restarts the store with faults on its first disk.
+func (r *rig) withFaults() *faults {
+	f := &faults{}
+	r.wrap = f.wrap(r, 0)
+	must(r.t, r.boot())
+	return f
+}
+
+func (r *rig) firstPage(p Piece) (at page) {
+	r.must(func() error {
+		row, err := r.home(p.ID.Group()).find(p.ID)
+		at = row.Extents[0].Start
+		return err
+	})
+	return at
+}
+
+func (r *rig) lost(g record.GroupID, want ...record.BlobID) {
+	r.t.Helper()
+	r.must(func() error {
+		ids, err := r.Lost(g, record.BlobID{}, 9)
+		if info, _ := r.Group(g); !slices.Equal(ids, want) || info.Lost != int64(len(want)) {
+			r.t.Errorf("lost %x, counted as %d, want %x", ids, info.Lost, want)
+		}
+		return err
+	})
+}
+
+func TestAnExtentWaitsForItsReaders(t *testing.T) {
+	r, old := started(t, 1, func(r *rig) { r.within = 10 * time.Millisecond }), piece(1, 1, 50_000)
+	f := r.withFaults()
+	r.put(old)
+	f.readTime = time.Second
+	result := errors.New("the read has not ended")
+	r.process.Go(func() { result = holds(r.Store, old) })
+	r.world.Run(time.Millisecond)
+	r.must(func() error { return r.Drop(old.ID).Wait() })
+	r.put(piece(1, 2, 50_000))
+	r.world.Run(2 * time.Second)
+	must(t, result)
+	f.readTime = 0
+	r.must(r.volumes[0].audit)
+}
+
+func TestADamagedPieceIsDiscardedAndRememberedAsLost(t *testing.T) {
+	r := started(t, 1)
+	read, unreadable, scrubbed, sound := piece(1, 3, 9000), piece(1, 6, 9000), piece(1, 9, 9000), piece(1, 12, 9000)
+	r.put(read, unreadable, scrubbed, sound)
+	f := r.withFaults()
+	f.badPage = r.firstPage(unreadable)
+	for _, at := range []page{r.firstPage(read), r.firstPage(scrubbed) + 1} {
+		must(t, r.volumes[0].data.files[0].WriteAt(at.bytes()+30, []byte("rot")))
+	}
+	r.getFails(ErrCorrupt, read)
+	r.getFails(ErrNotFound, read)
+	r.lost(1, read.ID)
+	r.world.Run(2 * scrubDelay)
+	r.mems[0].PowerLoss()
+	r.withFaults()
+	r.lost(1, read.ID, unreadable.ID, scrubbed.ID)
+	r.put(read)
+	r.must(func() error { return r.Drop(scrubbed.ID).Wait() })
+	r.lost(1, unreadable.ID)
+	r.holds(read, sound)
+}
+
+func TestTheScrubberIsPacedAndGoesOnAfterARestart(t *testing.T) {
+	r := started(t, 1, func(r *rig) { r.tuning.Scrub = time.Second })
+	for n := range uint64(2 * pageRows) {
+		r.put(piece(1, n, 10))
+	}
+	f := r.withFaults()
+	began := r.world.Elapsed()
+	r.world.RunUntil(time.Minute, func() bool { return f.reads > pageRows+20 })
+	if took := r.world.Elapsed() - began; took < time.Second {
+		t.Fatalf("%d reads took only %v", f.reads, took)
+	}
+	f = r.withFaults()
+	r.world.RunUntil(time.Minute, func() bool { return len(r.volumes[0].state.Scrubbed) == 0 })
+	if f.reads < pageRows || f.reads > pageRows+20 {
+		t.Fatalf("the rest of the pass took %d reads", f.reads)
+	}
+}
+
+func TestAFailedDiskCostsOnlyItsGroups(t *testing.T) {
+	for name, breakDisk := range map[string]func(*rig, *faults){
+		"failed sync":   func(r *rig, _ *faults) { r.mems[0].FailSync() },
+		"hung sync":     func(r *rig, _ *faults) { r.mems[0].SetSyncTime(1000 * time.Hour) },
+		"damaged index": func(_ *rig, f *faults) { f.indexErr = ErrCorrupt },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := started(t, 2)
+			f := r.withFaults()
+			old, other, fresh := piece(1, 1, 9000), piece(2, 2, 9000), piece(1, 3, 20_000)
+			r.put(old, other)
+			before, _ := r.Head(1)
+			breakDisk(r, f)
+			r.fails(ErrDiskFailed, func() error { return r.Put(piece(1, 4, 9)) })
+			if !slices.Equal(slices.Concat(r.losses...), []record.GroupID{1}) || !slices.Equal(r.LostGroups(), []record.GroupID{1}) {
+				t.Fatalf("told of %v, and lists %v", r.losses, r.LostGroups())
+			}
+			r.getFails(ErrDiskFailed, old)
+			r.fails(ErrDiskFailed, func() error { return r.Put(fresh) })
+			r.fails(ErrDiskFailed, func() error { return r.DropGroup(1).Wait() })
+			r.holds(other)
+			r.Rehome(1)
+			r.put(fresh)
+			r.getFails(ErrNotFound, old)
+			if r.Continues(1, before) || r.Disks()[0].Err == nil || r.DiskOf(1).Name != "disk1" {
+				t.Fatalf("%+v", r.Disks())
+			}
+
+			r.world.Run(time.Second)
+			r.mems[0].SetSyncTime(time.Millisecond)
+			r.withFaults()
+			r.holds(old, other, fresh)
+			if groups := r.volumes[0].groupIDs(); len(groups) != 0 {
+				t.Fatalf("the disk that came back still has %v", groups)
+			}
+		})
+	}
+}
+
+func TestAStalledDiskRefusesAtOnceAndComesBack(t *testing.T) {
+	r, slow, other := started(t, 2), piece(1, 1, 9), piece(2, 2, 9)
+	f := r.withFaults()
+	r.put(slow, other)
+	f.readTime = 20 * time.Second
+	r.getFails(ErrBusy, slow)
+	r.world.Run(2 * tick)
+	began := r.world.Elapsed()
+	r.getFails(ErrBusy, slow)
+	r.fails(ErrBusy, func() error { return r.Put(piece(1, 3, 9)) })
+	r.put(piece(2, 4, 9), piece(3, 5, 9))
+	r.holds(other)
+	if took := r.world.Elapsed() - began; took > tick/10 || !r.Disks()[0].Stalled {
+		t.Fatalf("took %v: %+v", took, r.Disks())
+	}
+	f.readTime = 0
+	r.world.Run(20 * time.Second)
+	r.holds(slow)
+}
+
+func TestADiskThatHangsAtOpenIsLeftOut(t *testing.T) {
+	r := started(t, 2, func(r *rig) { r.mems[0].SetSyncTime(1000 * time.Hour) })
+	r.put(piece(1, 1, 9))
+	r.must(r.Close)
+	r.mems[1].FailSync()
+	if err := r.boot(); !errors.Is(err, ErrDiskFailed) {
+		t.Fatalf("with no disk: %v", err)
+	}
+}
+
+func TestGroupsSpreadByRoom(t *testing.T) {
+	r := started(t, 2, func(r *rig) { r.mems[0].SetCapacity(1 << 38) })
+	for g := range record.GroupID(50) {
+		r.put(piece(g, 1, 9))
+	}
+	if small := len(r.volumes[0].groupIDs()); small < 9 || small > 11 {
+		t.Fatalf("a disk with a fifth of the room has %d of 50 groups", small)
+	}
+}
