@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
@@ -58,7 +59,7 @@ func showMoved(w io.Writer, m *admin.Moved) {
 		subject += " halves " + routeCount(m.Splits) + " and"
 	}
 	if m.End.IsZero() {
-		fmt.Fprintf(w, "%s moves %s at %s, copying about %s.\n", subject, routeCount(m.Routes), timeText(m.Start), byteCount(m.Bytes))
+		fmt.Fprintf(w, "%s moves %s at %s, copying about %s.\n", subject, routesAndSlots(m.Routes, m.Slots), timeText(m.Start), byteCount(m.Bytes))
 	} else {
 		fmt.Fprintf(w, "%s lends %s from %s until %s.\n", subject, routeCount(m.Routes), timeText(m.Start), timeText(m.End))
 	}
@@ -66,6 +67,15 @@ func showMoved(w io.Writer, m *admin.Moved) {
 		fmt.Fprintf(w, "It leaves out %s that the --to server owns already.\n", routeCount(m.Skipped))
 	}
 }
+
+func routesAndSlots(routes, slots int) string {
+	if slots == 0 {
+		return routeCount(routes)
+	}
+	return routeCount(routes) + " and " + plural(slots, "slot")
+}
+
+func plural(n int, noun string) string { return english.Plural(n, noun, "") }
 
 func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -78,11 +88,11 @@ func cancelCommand() *cobra.Command {
 }
 
 func showCancelled(w io.Writer, c *admin.Cancelled) {
-	if c.Unplanned > 0 || c.HandedBack == 0 {
-		fmt.Fprintf(w, "Plan %s is cancelled: %s will stay unchanged.\n", c.Plan, routeCount(c.Unplanned))
+	if c.Unplanned+c.SlotsUnplanned > 0 || c.Outcome == admin.Unplanned {
+		fmt.Fprintf(w, "Plan %s is cancelled: %s will stay unchanged.\n", c.Plan, routesAndSlots(c.Unplanned, c.SlotsUnplanned))
 	}
-	if c.HandedBack > 0 {
-		fmt.Fprintf(w, "Plan %s was already fixed: %s will be handed back at %s.\n", c.Plan, routeCount(c.HandedBack), timeText(c.Start))
+	if c.Outcome == admin.HandedBack {
+		fmt.Fprintf(w, "Plan %s was already fixed: %s will be handed back at %s.\n", c.Plan, routesAndSlots(c.HandedBack, c.SlotsHandedBack), timeText(c.Start))
 	}
 }
 

@@ -104,7 +104,7 @@ func drainCommand() *cobra.Command {
 func rebalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "rebalance",
-		Short:   "Even out the servers' bytes and requests, by weight",
+		Short:   "Even out the servers' bytes and requests, by disk size and weight",
 		Example: "  baton rebalance --dry-run\n  baton rebalance --in 10m",
 		Args:    cobra.NoArgs,
 	}

@@ -13,8 +13,8 @@ import (
 func salvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "salvage [SERVER...]",
-		Short: "Give up on servers, so that routes which have lost two owners serve what is left",
-		Long: `Give up on servers, so that routes which have lost two owners serve what is left.
+		Short: "Give up on servers, so that routes and groups which have lost two serve what is left",
+		Long: `Give up on servers, so that routes and groups which have lost two serve what is left.
 
 Name the servers that are gone for good. One that came back with an empty disk need not be named.
 Without --accept-data-loss it only says what may be lost. If a server can be started with its disk, do that instead.`,
@@ -45,12 +45,28 @@ func showSalvaged(w io.Writer, s *admin.Salvaged) {
 	if len(s.Routes) > 0 {
 		fmt.Fprintln(w, "\nA lost write leaves the key's older value, and a lost deletion brings a file back.")
 	}
+	showLostGroups(w, s.Groups)
 	switch {
 	case !s.Done && len(s.Routes)+len(s.Servers) > 0:
 		fmt.Fprintln(w, "Nothing has changed. To go ahead, make sure that the lost servers are switched off, and add --accept-data-loss.")
 	case len(s.Servers) > 0:
-		fmt.Fprintf(w, "Given up for good: %s. Salvaged: %s.\n", strings.Join(s.Servers, " "), routeCount(len(s.Routes)))
+		fmt.Fprintf(w, "Given up for good: %s. Salvaged: %s and %s.\n", strings.Join(s.Servers, " "), routeCount(len(s.Routes)), plural(len(s.Groups), "group"))
 	case len(s.Routes) > 0:
 		fmt.Fprintf(w, "Salvaged: %s.\n", routeCount(len(s.Routes)))
 	}
+}
+
+func showLostGroups(w io.Writer, groups []admin.LostGroup) {
+	if len(groups) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nGROUP\tSIZE\tWHAT IS AT STAKE")
+	for _, g := range groups {
+		stake := "every blob"
+		if len(g.Survivors) > 0 {
+			stake = "blobs that had not reached " + strings.Join(g.Survivors, " or ")
+		}
+		fmt.Fprintf(w, "%d\t%s\t%s\n", g.Group, byteCount(g.Bytes), stake)
+	}
+	fmt.Fprintln(w, "\nA file that has lost a blob is still listed, and reading it fails.")
 }

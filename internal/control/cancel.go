@@ -18,7 +18,7 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 		return nil, err
 	case plan.Cancelled != nil:
 		return describeCancelled(plan), nil
-	case plan.Server != 0 && d.health[plan.Server] != place.Up && len(d.term.servers[plan.Server].routes) == 0:
+	case plan.Server != 0 && d.health[plan.Server] != place.Up && !d.term.needs(plan.Server):
 		return nil, fmt.Errorf("plan %v has drained %s, which is now down: start it first", plan.ID, d.config.Server(plan.Server).Name)
 	}
 	outcome := config.Cancellation{Start: d.now + config.Time(fixAhead)}
@@ -30,15 +30,17 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 			d.undo(r, plan, h, gone, &outcome)
 		}
 	}
+	groupsBack := d.undoSlots(plan, gone, &outcome)
 	if plan.Bucket != 0 {
 		outcome.Unplanned = plan.Splits
 	}
+	undone := outcome.Unplanned + outcome.HandedBack + outcome.SlotsUnplanned + outcome.SlotsHandedBack
 	switch id := plan.ID; {
-	case later != 0 && outcome.Unplanned+outcome.HandedBack == 0:
+	case later != 0 && undone == 0:
 		return nil, fmt.Errorf("plan %v drains %s too: cancel that first", later, d.config.Server(plan.Server).Name)
 	case plan.Server != 0:
 		d.delta.Leave = append(d.delta.Leave, config.Leaving{Server: plan.Server, At: leaves})
-	case outcome.Unplanned+outcome.HandedBack > 0:
+	case undone > 0:
 	case plan.Kind == config.Split:
 		return nil, fmt.Errorf("plan %v has split its routes, which cannot be merged again", id)
 	default:
@@ -46,6 +48,7 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 	}
 	cancelled := *plan
 	cancelled.Handovers, cancelled.Bucket, cancelled.Cancelled = nil, 0, &outcome
+	cancelled.Groups, cancelled.GroupsPending = groupsBack, len(groupsBack) > 0
 	d.delta.PutPlans = append(d.delta.PutPlans, cancelled)
 	return describeCancelled(&cancelled), nil
 }
@@ -58,7 +61,7 @@ func (d *draft) otherDrains(plan *config.Plan) (leaves config.Time, later config
 	}
 	for p := range d.config.Plans() {
 		// An earlier one that has run may have been undone since.
-		if p.Server != plan.Server || p.Cancelled != nil || p.ID == plan.ID || p.ID < plan.ID && d.term.pending[p.ID] == 0 {
+		if p.Server != plan.Server || p.Cancelled != nil || p.ID == plan.ID || p.ID < plan.ID && !d.isPending(p) {
 			continue
 		}
 		leaves = min(cmp.Or(leaves, p.Start), p.Start)
@@ -109,7 +112,8 @@ func handBack(owners config.Owners, h config.Handover) config.Owners {
 
 func describeCancelled(p *config.Plan) *admin.Cancelled {
 	c := &admin.Cancelled{Plan: p.ID.String(), Outcome: admin.Unplanned, Unplanned: p.Cancelled.Unplanned, HandedBack: p.Cancelled.HandedBack}
-	if c.HandedBack > 0 {
+	c.SlotsUnplanned, c.SlotsHandedBack = p.Cancelled.SlotsUnplanned, p.Cancelled.SlotsHandedBack
+	if c.HandedBack+c.SlotsHandedBack > 0 {
 		c.Outcome, c.Start = admin.HandedBack, p.Cancelled.Start.Std()
 	}
 	return c

@@ -15,7 +15,7 @@ func (t *term) raiseFormat() {
 	health := *t.health.Load()
 	for s := range t.config.Servers() {
 		// The config keeps for ever the servers that have been drained and switched off.
-		gone := s.Leaves != 0 && len(t.servers[s.ID].routes) == 0 && int(s.ID) < len(health) && health[s.ID] == place.Down
+		gone := s.Leaves != 0 && int(s.ID) < len(health) && health[s.ID] == place.Down && !t.needs(s.ID)
 		if s.Formats.Newest < next && !gone {
 			return
 		}

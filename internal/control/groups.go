@@ -56,9 +56,35 @@ func (d *draft) maintainGroups() {
 	}
 	t.groupsMaintained = d.elapsed
 	groups := d.newGroupDraft()
-	if d.elapsed-t.serversChanged >= joinsSettleAfter {
+	groups.noteServers()
+	if !groups.measured() {
+		return
+	}
+	groups.newSlotMover().moveSlots()
+	if len(d.claimedGroups) == 0 && d.elapsed-t.serversChanged >= joinsSettleAfter {
 		groups.openGroups()
 	}
+}
+
+// noteServers brings up to date which servers the groups need, and when each last had room.
+func (d *groupDraft) noteServers() {
+	servers := d.term.servers
+	for id := range servers {
+		servers[id].isMember = false
+		if !d.space[id].full() || servers[id].hadRoom == 0 {
+			servers[id].hadRoom = d.elapsed
+		}
+	}
+	for _, g := range d.groups {
+		for _, id := range g.Members() {
+			servers[id].isMember = true
+		}
+	}
+}
+
+// measured reports whether a new controller has heard the groups' sizes, or has waited long enough for them.
+func (d *groupDraft) measured() bool {
+	return d.elapsed-d.term.began >= measuredAfter || !slices.ContainsFunc(d.groups, func(g group) bool { return len(g.holdings) == 0 })
 }
 
 // openGroups keeps each server in its share of the open groups. It copies no bytes: it opens, closes and creates groups,
@@ -73,13 +99,12 @@ func (d *groupDraft) openGroups() {
 	var spare []group // empty, and on servers that are no longer a copyset
 	for _, g := range d.groups {
 		holders := place.Sorted(g.copyHolders())
-		_, claimed := d.claimedGroups[g.ID]
 		switch {
 		case slices.ContainsFunc(g.Holders, d.leaving):
 			d.setClosed(g, true)
 		case !mix.AllUsable(holders):
 			// Writers pass it over, but for when they have no better one.
-		case !claimed && !mix.IsCopyset(holders) && d.term.triples[holders] == 0 && d.movesForFree(g):
+		case !mix.IsCopyset(holders) && d.term.triples[holders] == 0 && d.movesForFree(g):
 			spare = append(spare, g)
 		case !mix.Separated(holders):
 			d.setClosed(g, true)
@@ -110,7 +135,10 @@ func (d *groupDraft) openGroups() {
 // usableServers says, by server id, which servers new groups may be on. It is nil if there are too few.
 func (d *groupDraft) usableServers() []bool {
 	_, dead := d.departures()
-	lasting := func(id config.ServerID) bool { return !dead[id] && !d.space[id].full() }
+	lasting := func(id config.ServerID) bool {
+		replaced := d.health[id] == place.Down && !d.term.servers[id].isMember
+		return !dead[id] && !replaced && !d.space[id].full()
+	}
 	working := func(id config.ServerID) bool {
 		return lasting(id) && (d.health[id] != place.Down || d.elapsed-d.term.servers[id].downSince < avoidAfter)
 	}

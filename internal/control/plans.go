@@ -40,7 +40,7 @@ func (d *draft) makePlan(o admin.Order, fill func(*config.Plan) error) (*admin.M
 	plan := config.Plan{ID: d.config.LastPlan + 1, Token: o.Token, Start: start}
 	err = fill(&plan)
 	if err == nil && !o.DryRun {
-		err = d.makeRoomForPlan(len(plan.Handovers))
+		err = d.makeRoomForPlan(len(plan.Handovers) + len(plan.Groups))
 	}
 	if err != nil || o.DryRun {
 		d.placer = nil // it has counted choices that will not be made
@@ -98,7 +98,7 @@ func (d *draft) schedule(r *config.Route, plan *config.Plan, h config.Handover) 
 }
 
 func describe(p *config.Plan) *admin.Moved {
-	moved := &admin.Moved{Kind: p.Kind, Routes: p.Routes, Bytes: p.Bytes, Splits: p.Splits, Start: p.Start.Std(), Skipped: p.Skipped}
+	moved := &admin.Moved{Kind: p.Kind, Routes: p.Routes, Slots: p.Slots, Bytes: p.Bytes, Splits: p.Splits, Start: p.Start.Std(), Skipped: p.Skipped}
 	if p.ID != 0 {
 		moved.Plan = p.ID.String()
 	}
@@ -123,13 +123,13 @@ func (d *draft) startOf(o admin.Order) (config.Time, error) {
 func (d *draft) makeRoomForPlan(routes int) error {
 	plans, handovers := 1, routes
 	for p := range d.config.Plans() {
-		plans, handovers = plans+1, handovers+len(p.Handovers)
+		plans, handovers = plans+1, handovers+len(p.Handovers)+len(p.Groups)
 	}
 	fits := func() bool { return plans <= maxPlans && handovers <= maxHandovers }
 	var forget []config.PlanID
 	for p := range d.config.Plans() {
-		if !fits() && d.term.pending[p.ID] == 0 && p.Bucket == 0 && !d.stillDrains(p) {
-			forget, plans, handovers = append(forget, p.ID), plans-1, handovers-len(p.Handovers)
+		if !fits() && !d.isPending(p) && p.Bucket == 0 && !d.stillDrains(p) {
+			forget, plans, handovers = append(forget, p.ID), plans-1, handovers-len(p.Handovers)-len(p.Groups)
 		}
 	}
 	if !fits() {
@@ -141,5 +141,11 @@ func (d *draft) makeRoomForPlan(routes int) error {
 
 // stillDrains reports whether someone may be waiting on the plan for its server to be empty.
 func (d *draft) stillDrains(p *config.Plan) bool {
-	return p.Server != 0 && d.leaving(p.Server) && len(d.term.servers[p.Server].routes) > 0
+	return p.Server != 0 && d.leaving(p.Server) && d.term.needs(p.Server)
 }
+
+// isPending reports whether any of a plan's handovers has yet to begin.
+func (d *draft) isPending(p *config.Plan) bool { return d.term.pending[p.ID] > 0 || p.GroupsPending }
+
+// needs reports whether a server is named by a route, or is a member of a group.
+func (t *term) needs(id config.ServerID) bool { return len(t.servers[id].routes) > 0 }

@@ -9,30 +9,30 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-// massOutage is the fewest servers whose loss can be a mass outage. They must also be a third of those with routes.
+// massOutage is the fewest servers whose loss can be a mass outage. They must also be a third of those that hold anything.
 const massOutage = 3
 
 // inMassOutage reports whether so many servers are down that a zone or the network has failed, and not their disks.
 // Copying all that they hold would fill the others, and would most likely be in vain.
-func inMassOutage(withRoutes, down int) bool { return down >= massOutage && 3*down >= withRoutes }
+func inMassOutage(inUse, down int) bool { return down >= massOutage && 3*down >= inUse }
 
-// departures says, by server id, who is to lose its routes now: those whose drain has begun, and the dead.
+// departures says, by server id, who is to lose its routes and slots now: those whose drain has begun, and the dead.
 func (d *draft) departures() (drained, dead []bool) {
 	drained, dead = make([]bool, len(d.health)), make([]bool, len(d.health))
-	withRoutes, missing := 0, 0
+	inUse, missing := 0, 0
 	for s := range d.config.Servers() {
 		state := &d.term.servers[s.ID]
 		drained[s.ID] = s.Leaves != 0 && s.Leaves <= d.now
-		if len(state.routes) == 0 || drained[s.ID] {
+		if len(state.routes) == 0 && !state.isMember || drained[s.ID] {
 			continue
 		}
-		withRoutes++
+		inUse++
 		if d.health[s.ID] == place.Down && !d.resting(s.ID) {
 			missing++
 			dead[s.ID] = d.elapsed-state.downSince >= d.config.Settings.ReplaceAfter
 		}
 	}
-	if inMassOutage(withRoutes, missing) {
+	if inMassOutage(inUse, missing) {
 		clear(dead)
 	}
 	return drained, dead

@@ -33,8 +33,11 @@ func (d *draft) rebalance(order *admin.Rebalance) (*admin.Moved, error) {
 				d.handOver(plan, p.Route, d.placement().Align(old, place.KeepSlots(old, p.Owners)))
 			}
 		}
+		if err := d.rebalanceSlots(plan); err != nil {
+			return err
+		}
 		stuck := slices.IndexFunc(p.Servers, func(id config.ServerID) bool { return d.disks()[id].Full() && p.Count[id] > 0 })
-		if plan.Routes == 0 && stuck >= 0 {
+		if plan.Routes+plan.Slots == 0 && stuck >= 0 {
 			return fmt.Errorf("the disk of %s is full, and no route can leave it: add a server with room to its zone, split large buckets, or delete files",
 				d.config.Server(p.Servers[stuck]).Name)
 		}
@@ -78,7 +81,7 @@ func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
 			layout.Assign(p, slot, to)
 			d.handOver(plan, p.Route, p.Owners)
 		}
-		return nil
+		return d.drainSlots(plan)
 	})
 	if err == nil && len(d.delta.PutPlans) > 0 {
 		// A second drain can bring the first forward, and cannot put it off.
@@ -91,13 +94,7 @@ func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
 
 // noSuccessor explains why no other server can take a slot of a route.
 func (d *draft) noSuccessor(p *place.Item) error {
-	placer := d.placement()
-	var roomiest config.ServerID
-	for _, id := range placer.Servers {
-		if placer.Health[id] == place.Up && !p.Owners.Has(id) && (roomiest == 0 || placer.Room[id] > placer.Room[roomiest]) {
-			roomiest = id
-		}
-	}
+	roomiest := d.placement().Roomiest(p)
 	if roomiest == 0 {
 		return errors.New("too few other servers are up to take its routes")
 	}
@@ -118,7 +115,7 @@ func (d *draft) undrain(order *admin.Undrain) (*admin.Undrain, error) {
 		return nil, fmt.Errorf("there is no server %q", order.Server)
 	}
 	for p := range d.config.Plans() {
-		if p.Server == s.ID && d.term.pending[p.ID] > 0 && p.Cancelled == nil {
+		if p.Server == s.ID && d.isPending(p) && p.Cancelled == nil {
 			return nil, fmt.Errorf("plan %v is still to drain %s: cancel that", p.ID, s.Name)
 		}
 	}
@@ -134,7 +131,7 @@ func awaits(r *config.Route, plan *config.Plan) bool {
 		slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Plan == plan.ID })
 }
 
-// planProgress says how much of a plan is left. A drain is over once no route names its server, however that came about.
+// planProgress says how much of a plan is left. A drain is over once nothing needs its server, however that came about.
 func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin.Progress, error) {
 	plan, err := planNamed(c, query.Plan)
 	if err != nil {
@@ -163,6 +160,10 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 				}
 			}
 		}
+	}
+	for _, g := range t.groupsLeft(c, plan) {
+		progress.GroupsLeft++
+		progress.BytesLeft += g.bytes
 	}
 	reported := t.member.heartbeats.disks(c.ServerCount())
 	for s := range c.Servers() {

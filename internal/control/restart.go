@@ -36,7 +36,7 @@ func (d *draft) register(req *wire.Register) *wire.Reply {
 	case s == nil && req.Previous == 0, s != nil && req.Previous == s.Boot:
 		d.delta.Boots = append(d.delta.Boots, boot)
 		// A drained server that comes back with another disk is a new machine under an old name.
-		if s != nil && s.Leaves != 0 && !boot.Intact && len(d.term.servers[s.ID].routes) == 0 {
+		if s != nil && s.Leaves != 0 && !boot.Intact && !d.term.needs(s.ID) {
 			d.delta.Leave = append(d.delta.Leave, config.Leaving{Server: s.ID})
 		}
 		return &wire.Reply{}

@@ -45,8 +45,20 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 		}
 		items, result.Routes = append(items, p), append(result.Routes, lost)
 	}
+	groups := d.newGroupDraft().newSlotMover()
+	salvaged, err := groups.planSalvage(delta.GiveUp)
+	if err != nil {
+		return nil, err
+	}
+	result.Groups = groups.describeSalvage(salvaged)
 	if !order.Confirm {
 		return result, nil
+	}
+	for _, s := range salvaged {
+		d.moveGroup(s.group, s.holders)
+		for _, id := range s.lost {
+			d.giveUp(s.group, id)
+		}
 	}
 	d.delta.GiveUp, d.delta.Leave, d.delta.WriteOff = delta.GiveUp, delta.Leave, delta.WriteOff
 	for _, p := range items {
@@ -82,4 +94,50 @@ func (d *draft) writeOff(r *config.Route, kept func(config.ServerID) bool, delta
 		lost.Everything = lost.Everything || n == r.AllPulled && w.Votes(voters) == 0
 	}
 	return lost
+}
+
+// salvagedGroup is a group that must do without more than one member.
+type salvagedGroup struct {
+	group
+	lost    []config.ServerID // the members to give up
+	holders config.Owners     // without them
+}
+
+// planSalvage returns the groups in which giving up on the servers is not the only fault.
+// The controller gives up on them in the other groups by itself.
+func (m *slotMover) planSalvage(named []config.ServerID) (salvaged []salvagedGroup, err error) {
+	for _, g := range m.groups {
+		lost := slices.DeleteFunc(m.unheard(g), func(id config.ServerID) bool { return !slices.Contains(named, id) })
+		if len(lost) == 0 || len(lost)+len(g.GivenUp)+len(g.wipedBut(lost[0])) == 1 {
+			continue
+		}
+		item := groupItem(g, g.copyHolders())
+		for slot, id := range item.Owners {
+			if !slices.Contains(lost, id) {
+				continue
+			}
+			to := m.groupLayout().Emptiest(item, slot)
+			if to == 0 {
+				return nil, fmt.Errorf("no server can take the slot of %s in group %d: add some with room, or start the lost ones with empty disks and name none",
+					m.config.Server(id).Name, g.ID)
+			}
+			m.layout.Assign(item, slot, to)
+		}
+		salvaged = append(salvaged, salvagedGroup{g, lost, item.Owners})
+	}
+	return salvaged, nil
+}
+
+func (m *slotMover) describeSalvage(salvaged []salvagedGroup) []admin.LostGroup {
+	described := []admin.LostGroup{}
+	for _, s := range salvaged {
+		lost, faulty := admin.LostGroup{Group: s.ID, Bytes: s.bytes, Survivors: []string{}}, slices.Concat(s.lost, s.GivenUp, s.wipedBut(0))
+		for _, id := range s.Members() {
+			if !slices.Contains(faulty, id) {
+				lost.Survivors = append(lost.Survivors, m.config.Server(id).Name)
+			}
+		}
+		described = append(described, lost)
+	}
+	return described
 }

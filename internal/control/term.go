@@ -64,6 +64,9 @@ type serverState struct {
 	downSince time.Duration
 	routes    routeSet // those that name it in any window, fixed or planned
 	load      int      // how many routes it will own once every plan has run
+	// These are brought up to date when the groups are maintained.
+	isMember bool          // of any group
+	hadRoom  time.Duration // when it last had room for pieces
 }
 
 type routeState struct {

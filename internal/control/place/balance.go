@@ -29,7 +29,9 @@ type balancer struct {
 // Balance changes the owners of some of the items, which are in the layout. Every server that holds anything is up.
 func (s *Layout) Balance(items []*Item) {
 	b := balancer{s, s.fairShares()}
-	b.separateZones(items)
+	for _, p := range items {
+		s.SeparateZones(p)
+	}
 	b.shedTraffic(items)
 	b.level(items)
 	if b.relieve(items) {
@@ -93,7 +95,7 @@ func (b balancer) pass(items []*Item, newPeers int, above, below float64, fits f
 			for _, to := range takers {
 				clashes, peers := b.change(p, slot, to)
 				if clashes <= 0 && peers <= newPeers && !p.Owners.Has(to) && (best == 0 || b.excess(to, 0) < b.excess(best, 0)) &&
-					b.Room.Fits(to, p.Need) && fits(p, from, to) {
+					b.Room.Fits(to, p.Need) && fits(p, from, to) && (newPeers > 0 || !b.addsTriple(p, slot, to)) {
 					best = to
 				}
 			}
@@ -108,19 +110,6 @@ func (b balancer) pass(items []*Item, newPeers int, above, below float64, fits f
 		}
 	}
 	return moved
-}
-
-// separateZones undoes what was placed while a zone had no server to spare.
-func (b balancer) separateZones(items []*Item) {
-	for _, p := range items {
-		for slot := 0; slot < len(p.Owners) && b.Clashes(p.Owners) > 0; slot++ {
-			if to := b.Emptiest(p, slot); to != 0 {
-				if clashes, _ := b.change(p, slot, to); clashes < 0 {
-					b.Assign(p, slot, to)
-				}
-			}
-		}
-	}
 }
 
 // shedTraffic relieves hot servers of the routes that have most requests for their size.

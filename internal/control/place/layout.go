@@ -10,6 +10,9 @@ import (
 // peerPenalty is how much fuller a server may be, for each new peer that choosing it spares, and still be chosen.
 const peerPenalty = 0.01
 
+// triplePenalty is the same for a triple that is not preferred.
+const triplePenalty = 0.1
+
 // Load is what a route costs each of its owners.
 type Load struct{ Bytes, Ops float64 }
 
@@ -25,8 +28,9 @@ type Item struct {
 // The slices are indexed by server id.
 type Layout struct {
 	*Placer
-	Held   []Load
-	shared [][]int32 // how many routes two servers have in common
+	Held      []Load
+	shared    [][]int32              // how many routes two servers have in common
+	preferred map[config.Owners]bool // sorted triples; nil if there is no preference
 }
 
 // NewLayout returns a layout in which no server holds anything.
@@ -36,6 +40,21 @@ func NewLayout(p *Placer) *Layout {
 		s.shared[id] = make([]int32, len(p.zone))
 	}
 	return s
+}
+
+// Prefer notes that three servers hold something together, so that giving them more adds no way to lose data.
+func (s *Layout) Prefer(servers config.Owners) {
+	if s.preferred == nil {
+		s.preferred = map[config.Owners]bool{}
+	}
+	s.preferred[Sorted(servers)] = true
+}
+
+// addsTriple reports whether giving a slot to another server would leave the preferred triples.
+func (s *Layout) addsTriple(p *Item, slot int, to config.ServerID) bool {
+	next := p.Owners
+	next[slot] = to
+	return s.preferred != nil && !s.preferred[Sorted(next)]
 }
 
 // LargestFirst orders items by size.
@@ -59,6 +78,9 @@ func (s *Layout) Assign(p *Item, slot int, to config.ServerID) {
 	s.Room[to] -= p.Need.CostTo(to)
 	p.Owners[slot] = to
 	s.Put(p, +1)
+	if s.preferred != nil {
+		s.Prefer(p.Owners)
+	}
 }
 
 // change is what giving one of an item's slots to another server would add, in clashes and in peers of that server.
@@ -86,6 +108,9 @@ func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float
 		}
 		clashes, peers := s.change(p, slot, id)
 		cost := burden(id) / s.weight[id] * (1 + peerPenalty*float64(peers))
+		if s.addsTriple(p, slot, id) {
+			cost *= 1 + triplePenalty
+		}
 		if best == 0 || cmp.Or(cmp.Compare(clashes, fewest), cmp.Compare(cost, lowest)) < 0 {
 			best, fewest, lowest = id, clashes, cost
 		}
@@ -96,6 +121,27 @@ func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float
 // Emptiest is the successor that will be least full.
 func (s *Layout) Emptiest(p *Item, slot int) config.ServerID {
 	return s.Successor(p, slot, func(id config.ServerID) float64 { return s.Held[id].Bytes + p.Bytes })
+}
+
+// Roomiest returns the server with most room among those that are up and do not have the item, or 0.
+func (p *Placer) Roomiest(item *Item) (best config.ServerID) {
+	for _, id := range p.Servers {
+		if p.Health[id] == Up && !item.Owners.Has(id) && (best == 0 || p.Room[id] > p.Room[best]) {
+			best = id
+		}
+	}
+	return best
+}
+
+// SeparateZones undoes what was placed while a zone had no server to spare.
+func (s *Layout) SeparateZones(p *Item) {
+	for slot := 0; slot < len(p.Owners) && s.Clashes(p.Owners) > 0; slot++ {
+		if to := s.Emptiest(p, slot); to != 0 {
+			if clashes, _ := s.change(p, slot, to); clashes < 0 {
+				s.Assign(p, slot, to)
+			}
+		}
+	}
 }
 
 // Spread gives each slot of an item to a server that would have less of its bucket than the present owner has.

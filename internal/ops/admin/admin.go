@@ -70,6 +70,7 @@ type Moved struct {
 	Plan   string      `json:"plan"` // empty after a dry run
 	Kind   config.Kind `json:"kind"`
 	Routes int         `json:"routes"`           // that change hands
+	Slots  int         `json:"slots,omitempty"`  // of groups, that change hands
 	Bytes  int64       `json:"bytes"`            // about how many are copied
 	Splits int         `json:"splits,omitempty"` // routes that are halved
 	Start  time.Time   `json:"start"`
@@ -99,6 +100,9 @@ type Cancelled struct {
 	Unplanned  int       `json:"unplanned"`      // routes whose window was removed before it was fixed
 	HandedBack int       `json:"handed_back"`    // routes that get one more window
 	Start      time.Time `json:"start,omitzero"` // of those windows
+	// The slots of groups that will not move, and those that go back.
+	SlotsUnplanned  int `json:"slots_unplanned,omitempty"`
+	SlotsHandedBack int `json:"slots_handed_back,omitempty"`
 }
 
 // State is how far a window has come.

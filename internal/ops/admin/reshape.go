@@ -66,10 +66,11 @@ type ProgressQuery struct {
 	Plan string `json:"plan"`
 }
 
-// Progress is what remains of a plan: the routes whose handover is not complete, and their size.
+// Progress is what remains of a plan: the routes and groups whose handover is not complete, and their size.
 type Progress struct {
 	Moved
 	RoutesLeft int      `json:"routes_left"`
+	GroupsLeft int      `json:"groups_left"`
 	BytesLeft  int64    `json:"bytes_left"`
 	Cancelled  bool     `json:"cancelled"`
 	Down       []string `json:"down,omitempty"` // servers that may be holding it up

@@ -1,6 +1,10 @@
 package admin
 
-import "time"
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+)
 
 // Salvage gives up on servers for good, and makes the routes that have lost two owners serve what is left.
 // A server that came back with an empty disk need not be named.
@@ -13,6 +17,7 @@ type Salvage struct {
 type Salvaged struct {
 	Servers []string    `json:"servers"`
 	Routes  []LostRoute `json:"routes"`
+	Groups  []LostGroup `json:"groups"`
 	Done    bool        `json:"done"`
 }
 
@@ -27,6 +32,13 @@ type LostRoute struct {
 	Survivor string    `json:"survivor,omitempty"`
 	// Everything means that no server is known to have what was written before Since either.
 	Everything bool `json:"everything"`
+}
+
+// LostGroup is a group with more than one fault. It loses the blobs that none of its Survivors has.
+type LostGroup struct {
+	Group     record.GroupID `json:"group"`
+	Bytes     int64          `json:"bytes"` // as last reported to this controller
+	Survivors []string       `json:"survivors"`
 }
 
 // Salvage asks what would be lost, or goes ahead.

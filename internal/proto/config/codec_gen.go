@@ -828,11 +828,11 @@ func (z *CORSRule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Cancellation) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Cancellation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Unplanned"
-	o = append(o, 0x83, 0xa9, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+	o = append(o, 0x85, 0xa9, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
 	o = msgp.AppendInt(o, z.Unplanned)
 	// string "HandedBack"
 	o = append(o, 0xaa, 0x48, 0x61, 0x6e, 0x64, 0x65, 0x64, 0x42, 0x61, 0x63, 0x6b)
@@ -840,6 +840,12 @@ func (z Cancellation) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Start"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
 	o = msgp.AppendInt64(o, int64(z.Start))
+	// string "SlotsUnplanned"
+	o = append(o, 0xae, 0x53, 0x6c, 0x6f, 0x74, 0x73, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.SlotsUnplanned)
+	// string "SlotsHandedBack"
+	o = append(o, 0xaf, 0x53, 0x6c, 0x6f, 0x74, 0x73, 0x48, 0x61, 0x6e, 0x64, 0x65, 0x64, 0x42, 0x61, 0x63, 0x6b)
+	o = msgp.AppendInt(o, z.SlotsHandedBack)
 	return
 }
 
@@ -887,6 +893,18 @@ func (z *Cancellation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Start = Time(zb0002)
 			}
+		case "SlotsUnplanned":
+			z.SlotsUnplanned, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlotsUnplanned")
+				return
+			}
+		case "SlotsHandedBack":
+			z.SlotsHandedBack, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlotsHandedBack")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -900,8 +918,8 @@ func (z *Cancellation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Cancellation) Msgsize() (s int) {
-	s = 1 + 10 + msgp.IntSize + 11 + msgp.IntSize + 6 + msgp.Int64Size
+func (z *Cancellation) Msgsize() (s int) {
+	s = 1 + 10 + msgp.IntSize + 11 + msgp.IntSize + 6 + msgp.Int64Size + 15 + msgp.IntSize + 16 + msgp.IntSize
 	return
 }
 
@@ -909,8 +927,8 @@ func (z Cancellation) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -944,93 +962,97 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.RenewGroups == nil {
+	if z.GiveUpMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.CloseGroups == nil {
+	if z.RenewGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.WriteOff == nil {
+	if z.CloseGroups == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x800
 	}
-	if z.Split == nil {
+	if z.WriteOff == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.CreateBuckets == nil {
+	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CreateKeys == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.RevokeKeys == nil {
+	if z.CreateKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Quotas == nil {
+	if z.RevokeKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CORS == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Settle == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.AllPulled == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Complete == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.ForgetPlans == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.PutPlans == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Unplan == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Plan == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Fix == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Open == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Vouch == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Redeploy == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Audits == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Audits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1142,33 +1164,51 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "GiveUpMembers"
+			o = append(o, 0xad, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.GiveUpMembers)))
+			for za0009 := range z.GiveUpMembers {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.GiveUpMembers[za0009].Group.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "GiveUpMembers", za0009, "Group")
+					return
+				}
+				// string "Server"
+				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+				o = msgp.AppendUint32(o, uint32(z.GiveUpMembers[za0009].Server))
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "RenewGroups"
 			o = append(o, 0xab, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RenewGroups)))
-			for za0009 := range z.RenewGroups {
-				o, err = z.RenewGroups[za0009].MarshalMsg(o)
+			for za0010 := range z.RenewGroups {
+				o, err = z.RenewGroups[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RenewGroups", za0009)
+					err = msgp.WrapError(err, "RenewGroups", za0010)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "CloseGroups"
 			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
-			for za0010 := range z.CloseGroups {
+			for za0011 := range z.CloseGroups {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.CloseGroups[za0010].Group.MarshalMsg(o)
+				o, err = z.CloseGroups[za0011].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0010, "Group")
+					err = msgp.WrapError(err, "CloseGroups", za0011, "Group")
 					return
 				}
 				// string "Closed"
 				o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
-				o = msgp.AppendBool(o, z.CloseGroups[za0010].Closed)
+				o = msgp.AppendBool(o, z.CloseGroups[za0011].Closed)
 			}
 		}
 		// string "OpenEra"
@@ -1178,245 +1218,245 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OpenEra")
 			return
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "WriteOff"
 			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
-			for za0011 := range z.WriteOff {
+			for za0012 := range z.WriteOff {
 				// map header, size 2
 				// string "Route"
 				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0011].Route))
+				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0012].Route))
 				// string "Window"
 				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
-				o, err = z.WriteOff[za0011].Window.MarshalMsg(o)
+				o, err = z.WriteOff[za0012].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0011, "Window")
+					err = msgp.WrapError(err, "WriteOff", za0012, "Window")
 					return
 				}
-			}
-		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Split"
-			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
-			for za0012 := range z.Split {
-				o = msgp.AppendUint64(o, uint64(z.Split[za0012]))
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "CreateBuckets"
-			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
-			for za0013 := range z.CreateBuckets {
-				o, err = z.CreateBuckets[za0013].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0013)
-					return
-				}
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
+			for za0013 := range z.Split {
+				o = msgp.AppendUint64(o, uint64(z.Split[za0013]))
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "CreateKeys"
-			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
-			for za0014 := range z.CreateKeys {
-				o, err = z.CreateKeys[za0014].MarshalMsg(o)
+			// string "CreateBuckets"
+			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
+			for za0014 := range z.CreateBuckets {
+				o, err = z.CreateBuckets[za0014].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0014)
+					err = msgp.WrapError(err, "CreateBuckets", za0014)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
-			// string "RevokeKeys"
-			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
-			for za0015 := range z.RevokeKeys {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0015].Born))
-				o = msgp.AppendUint64(o, z.RevokeKeys[za0015].Token)
+			// string "CreateKeys"
+			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
+			for za0015 := range z.CreateKeys {
+				o, err = z.CreateKeys[za0015].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateKeys", za0015)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "RevokeKeys"
+			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
+			for za0016 := range z.RevokeKeys {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0016].Born))
+				o = msgp.AppendUint64(o, z.RevokeKeys[za0016].Token)
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Quotas"
 			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0016 := range z.Quotas {
-				o, err = z.Quotas[za0016].MarshalMsg(o)
+			for za0017 := range z.Quotas {
+				o, err = z.Quotas[za0017].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0016)
+					err = msgp.WrapError(err, "Quotas", za0017)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0017 := range z.CORS {
+			for za0018 := range z.CORS {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.CORS[za0017].Bucket.MarshalMsg(o)
+				o, err = z.CORS[za0018].Bucket.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0017, "Bucket")
+					err = msgp.WrapError(err, "CORS", za0018, "Bucket")
 					return
 				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0017].Rules)))
-				for za0018 := range z.CORS[za0017].Rules {
-					o, err = z.CORS[za0017].Rules[za0018].MarshalMsg(o)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0018].Rules)))
+				for za0019 := range z.CORS[za0018].Rules {
+					o, err = z.CORS[za0018].Rules[za0019].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0017, "Rules", za0018)
+						err = msgp.WrapError(err, "CORS", za0018, "Rules", za0019)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Settle"
 			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0019 := range z.Settle {
+			for za0020 := range z.Settle {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0019].Route))
-				o, err = z.Settle[za0019].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0020].Route))
+				o, err = z.Settle[za0020].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0019, "Window")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0020 := range z.AllPulled {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0020].Route))
-				o, err = z.AllPulled[za0020].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0020, "Window")
+					err = msgp.WrapError(err, "Settle", za0020, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0021 := range z.Complete {
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0021 := range z.AllPulled {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0021].Route))
-				o, err = z.Complete[za0021].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0021].Route))
+				o, err = z.AllPulled[za0021].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0021, "Window")
+					err = msgp.WrapError(err, "AllPulled", za0021, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0022 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0022]))
-			}
-		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0023 := range z.PutPlans {
-				o, err = z.PutPlans[za0023].MarshalMsg(o)
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0022 := range z.Complete {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0022].Route))
+				o, err = z.Complete[za0022].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0023)
+					err = msgp.WrapError(err, "Complete", za0022, "Window")
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0023 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0023]))
+			}
+		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0024 := range z.Unplan {
-				o, err = z.Unplan[za0024].MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0024 := range z.PutPlans {
+				o, err = z.PutPlans[za0024].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0024)
+					err = msgp.WrapError(err, "PutPlans", za0024)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0025 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0025].Route))
-				o, err = z.Plan[za0025].Planned.MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0025 := range z.Unplan {
+				o, err = z.Unplan[za0025].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0025, "Planned")
+					err = msgp.WrapError(err, "Unplan", za0025)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0026 := range z.Fix {
-				o, err = z.Fix[za0026].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0026 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0026].Route))
+				o, err = z.Plan[za0026].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0026)
+					err = msgp.WrapError(err, "Plan", za0026, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0027 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0027].Route))
-				o, err = z.Open[za0027].Window.MarshalMsg(o)
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0027 := range z.Fix {
+				o, err = z.Fix[za0027].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0027, "Window")
+					err = msgp.WrapError(err, "Fix", za0027)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0028 := range z.Vouch {
-				o, err = z.Vouch[za0028].MarshalMsg(o)
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0028 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0028].Route))
+				o, err = z.Open[za0028].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0028)
+					err = msgp.WrapError(err, "Open", za0028, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0029 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0029].MarshalMsg(o)
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0029 := range z.Vouch {
+				o, err = z.Vouch[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0029)
+					err = msgp.WrapError(err, "Vouch", za0029)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0030 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0030].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0030)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1429,14 +1469,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
-			for za0030 := range z.Audits {
-				o, err = z.Audits[za0030].MarshalMsg(o)
+			for za0031 := range z.Audits {
+				o, err = z.Audits[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0030)
+					err = msgp.WrapError(err, "Audits", za0031)
 					return
 				}
 			}
@@ -1744,80 +1784,140 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "RenewGroups":
+		case "GiveUpMembers":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RenewGroups")
+				err = msgp.WrapError(err, "GiveUpMembers")
 				return
 			}
 			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RenewGroups) >= int(zb0016) {
-				z.RenewGroups = (z.RenewGroups)[:zb0016]
+			if cap(z.GiveUpMembers) >= int(zb0016) {
+				z.GiveUpMembers = (z.GiveUpMembers)[:zb0016]
 			} else {
-				z.RenewGroups = make([]record.GroupID, zb0016)
+				z.GiveUpMembers = make([]GroupMember, zb0016)
 			}
-			for za0009 := range z.RenewGroups {
-				bts, err = z.RenewGroups[za0009].UnmarshalMsg(bts)
+			for za0009 := range z.GiveUpMembers {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RenewGroups", za0009)
+					err = msgp.WrapError(err, "GiveUpMembers", za0009)
 					return
 				}
-			}
-		case "CloseGroups":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CloseGroups")
-				return
-			}
-			if zb0017 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CloseGroups) >= int(zb0017) {
-				z.CloseGroups = (z.CloseGroups)[:zb0017]
-			} else {
-				z.CloseGroups = make([]GroupClosing, zb0017)
-			}
-			for za0010 := range z.CloseGroups {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0010)
-					return
-				}
-				if zb0018 > zf88ce922limitMaps {
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CloseGroups", za0010)
+						err = msgp.WrapError(err, "GiveUpMembers", za0009)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.CloseGroups[za0010].Group.UnmarshalMsg(bts)
+						bts, err = z.GiveUpMembers[za0009].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0010, "Group")
+							err = msgp.WrapError(err, "GiveUpMembers", za0009, "Group")
+							return
+						}
+					case "Server":
+						{
+							var zb0018 uint32
+							zb0018, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "GiveUpMembers", za0009, "Server")
+								return
+							}
+							z.GiveUpMembers[za0009].Server = ServerID(zb0018)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "GiveUpMembers", za0009)
+							return
+						}
+					}
+				}
+			}
+		case "RenewGroups":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RenewGroups")
+				return
+			}
+			if zb0019 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RenewGroups) >= int(zb0019) {
+				z.RenewGroups = (z.RenewGroups)[:zb0019]
+			} else {
+				z.RenewGroups = make([]record.GroupID, zb0019)
+			}
+			for za0010 := range z.RenewGroups {
+				bts, err = z.RenewGroups[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RenewGroups", za0010)
+					return
+				}
+			}
+		case "CloseGroups":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CloseGroups")
+				return
+			}
+			if zb0020 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CloseGroups) >= int(zb0020) {
+				z.CloseGroups = (z.CloseGroups)[:zb0020]
+			} else {
+				z.CloseGroups = make([]GroupClosing, zb0020)
+			}
+			for za0011 := range z.CloseGroups {
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CloseGroups", za0011)
+					return
+				}
+				if zb0021 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0021 > 0 {
+					zb0021--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CloseGroups", za0011)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.CloseGroups[za0011].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CloseGroups", za0011, "Group")
 							return
 						}
 					case "Closed":
-						z.CloseGroups[za0010].Closed, bts, err = msgp.ReadBoolBytes(bts)
+						z.CloseGroups[za0011].Closed, bts, err = msgp.ReadBoolBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0010, "Closed")
+							err = msgp.WrapError(err, "CloseGroups", za0011, "Closed")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0010)
+							err = msgp.WrapError(err, "CloseGroups", za0011)
 							return
 						}
 					}
@@ -1830,183 +1930,183 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WriteOff":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WriteOff")
-				return
-			}
-			if zb0019 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.WriteOff) >= int(zb0019) {
-				z.WriteOff = (z.WriteOff)[:zb0019]
-			} else {
-				z.WriteOff = make([]WriteOff, zb0019)
-			}
-			for za0011 := range z.WriteOff {
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0011)
-					return
-				}
-				if zb0020 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0020 > 0 {
-					zb0020--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "WriteOff", za0011)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Route":
-						{
-							var zb0021 uint64
-							zb0021, bts, err = msgp.ReadUint64Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "WriteOff", za0011, "Route")
-								return
-							}
-							z.WriteOff[za0011].Route = RouteID(zb0021)
-						}
-					case "Window":
-						bts, err = z.WriteOff[za0011].Window.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0011, "Window")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0011)
-							return
-						}
-					}
-				}
-			}
-		case "Split":
 			var zb0022 uint32
 			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Split")
+				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
 			if zb0022 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Split) >= int(zb0022) {
-				z.Split = (z.Split)[:zb0022]
+			if cap(z.WriteOff) >= int(zb0022) {
+				z.WriteOff = (z.WriteOff)[:zb0022]
 			} else {
-				z.Split = make([]RouteID, zb0022)
+				z.WriteOff = make([]WriteOff, zb0022)
 			}
-			for za0012 := range z.Split {
-				{
-					var zb0023 uint64
-					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Split", za0012)
-						return
-					}
-					z.Split[za0012] = RouteID(zb0023)
-				}
-			}
-		case "CreateBuckets":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
-				return
-			}
-			if zb0024 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateBuckets) >= int(zb0024) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0024]
-			} else {
-				z.CreateBuckets = make([]NewBucket, zb0024)
-			}
-			for za0013 := range z.CreateBuckets {
-				bts, err = z.CreateBuckets[za0013].UnmarshalMsg(bts)
+			for za0012 := range z.WriteOff {
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0013)
+					err = msgp.WrapError(err, "WriteOff", za0012)
 					return
 				}
+				if zb0023 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0023 > 0 {
+					zb0023--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "WriteOff", za0012)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Route":
+						{
+							var zb0024 uint64
+							zb0024, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "WriteOff", za0012, "Route")
+								return
+							}
+							z.WriteOff[za0012].Route = RouteID(zb0024)
+						}
+					case "Window":
+						bts, err = z.WriteOff[za0012].Window.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WriteOff", za0012, "Window")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WriteOff", za0012)
+							return
+						}
+					}
+				}
 			}
-		case "CreateKeys":
+		case "Split":
 			var zb0025 uint32
 			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CreateKeys")
+				err = msgp.WrapError(err, "Split")
 				return
 			}
 			if zb0025 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateKeys) >= int(zb0025) {
-				z.CreateKeys = (z.CreateKeys)[:zb0025]
+			if cap(z.Split) >= int(zb0025) {
+				z.Split = (z.Split)[:zb0025]
 			} else {
-				z.CreateKeys = make([]Key, zb0025)
+				z.Split = make([]RouteID, zb0025)
 			}
-			for za0014 := range z.CreateKeys {
-				bts, err = z.CreateKeys[za0014].UnmarshalMsg(bts)
+			for za0013 := range z.Split {
+				{
+					var zb0026 uint64
+					zb0026, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Split", za0013)
+						return
+					}
+					z.Split[za0013] = RouteID(zb0026)
+				}
+			}
+		case "CreateBuckets":
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateBuckets")
+				return
+			}
+			if zb0027 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateBuckets) >= int(zb0027) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0027]
+			} else {
+				z.CreateBuckets = make([]NewBucket, zb0027)
+			}
+			for za0014 := range z.CreateBuckets {
+				bts, err = z.CreateBuckets[za0014].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0014)
+					err = msgp.WrapError(err, "CreateBuckets", za0014)
+					return
+				}
+			}
+		case "CreateKeys":
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateKeys")
+				return
+			}
+			if zb0028 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateKeys) >= int(zb0028) {
+				z.CreateKeys = (z.CreateKeys)[:zb0028]
+			} else {
+				z.CreateKeys = make([]Key, zb0028)
+			}
+			for za0015 := range z.CreateKeys {
+				bts, err = z.CreateKeys[za0015].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateKeys", za0015)
 					return
 				}
 			}
 		case "RevokeKeys":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokeKeys")
 				return
 			}
-			if zb0026 > zf88ce922limitArrays {
+			if zb0029 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0026) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0026]
+			if cap(z.RevokeKeys) >= int(zb0029) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0029]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0026)
+				z.RevokeKeys = make([]KeyID, zb0029)
 			}
-			for za0015 := range z.RevokeKeys {
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0016 := range z.RevokeKeys {
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokeKeys", za0015)
+					err = msgp.WrapError(err, "RevokeKeys", za0016)
 					return
 				}
-				for zb0027 > 0 {
+				for zb0030 > 0 {
 					{
-						var zb0028 uint64
-						zb0028, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0031 uint64
+						zb0031, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RevokeKeys", za0015, "Born")
+							err = msgp.WrapError(err, "RevokeKeys", za0016, "Born")
 							return
 						}
-						z.RevokeKeys[za0015].Born = Version(zb0028)
+						z.RevokeKeys[za0016].Born = Version(zb0031)
 					}
-					if zb0027--; zb0027 == 0 {
+					if zb0030--; zb0030 == 0 {
 						break
 					}
-					z.RevokeKeys[za0015].Token, bts, err = msgp.ReadUint64Bytes(bts)
+					z.RevokeKeys[za0016].Token, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RevokeKeys", za0015, "Token")
+						err = msgp.WrapError(err, "RevokeKeys", za0016, "Token")
 						return
 					}
-					if zb0027--; zb0027 == 0 {
+					if zb0030--; zb0030 == 0 {
 						break
 					}
-					for ; zb0027 > 0; zb0027-- {
+					for ; zb0030 > 0; zb0030-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2016,134 +2116,81 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0029 > zf88ce922limitArrays {
+			if zb0032 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0029) {
-				z.Quotas = (z.Quotas)[:zb0029]
+			if cap(z.Quotas) >= int(zb0032) {
+				z.Quotas = (z.Quotas)[:zb0032]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0029)
+				z.Quotas = make([]QuotaChange, zb0032)
 			}
-			for za0016 := range z.Quotas {
-				bts, err = z.Quotas[za0016].UnmarshalMsg(bts)
+			for za0017 := range z.Quotas {
+				bts, err = z.Quotas[za0017].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0016)
+					err = msgp.WrapError(err, "Quotas", za0017)
 					return
 				}
 			}
 		case "CORS":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CORS")
-				return
-			}
-			if zb0030 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CORS) >= int(zb0030) {
-				z.CORS = (z.CORS)[:zb0030]
-			} else {
-				z.CORS = make([]CORSChange, zb0030)
-			}
-			for za0017 := range z.CORS {
-				var zb0031 uint32
-				zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0017)
-					return
-				}
-				for zb0031 > 0 {
-					bts, err = z.CORS[za0017].Bucket.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0017, "Bucket")
-						return
-					}
-					if zb0031--; zb0031 == 0 {
-						break
-					}
-					var zb0032 uint32
-					zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0017, "Rules")
-						return
-					}
-					if zb0032 > zf88ce922limitArrays {
-						err = msgp.ErrLimitExceeded
-						return
-					}
-					if cap(z.CORS[za0017].Rules) >= int(zb0032) {
-						z.CORS[za0017].Rules = (z.CORS[za0017].Rules)[:zb0032]
-					} else {
-						z.CORS[za0017].Rules = make([]CORSRule, zb0032)
-					}
-					for za0018 := range z.CORS[za0017].Rules {
-						bts, err = z.CORS[za0017].Rules[za0018].UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0017, "Rules", za0018)
-							return
-						}
-					}
-					if zb0031--; zb0031 == 0 {
-						break
-					}
-					for ; zb0031 > 0; zb0031-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "Settle":
 			var zb0033 uint32
 			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settle")
+				err = msgp.WrapError(err, "CORS")
 				return
 			}
 			if zb0033 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0033) {
-				z.Settle = (z.Settle)[:zb0033]
+			if cap(z.CORS) >= int(zb0033) {
+				z.CORS = (z.CORS)[:zb0033]
 			} else {
-				z.Settle = make([]Progress, zb0033)
+				z.CORS = make([]CORSChange, zb0033)
 			}
-			for za0019 := range z.Settle {
+			for za0018 := range z.CORS {
 				var zb0034 uint32
 				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0019)
+					err = msgp.WrapError(err, "CORS", za0018)
 					return
 				}
 				for zb0034 > 0 {
-					{
-						var zb0035 uint64
-						zb0035, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0019, "Route")
-							return
-						}
-						z.Settle[za0019].Route = RouteID(zb0035)
+					bts, err = z.CORS[za0018].Bucket.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0018, "Bucket")
+						return
 					}
 					if zb0034--; zb0034 == 0 {
 						break
 					}
-					bts, err = z.Settle[za0019].Window.UnmarshalMsg(bts)
+					var zb0035 uint32
+					zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0019, "Window")
+						err = msgp.WrapError(err, "CORS", za0018, "Rules")
 						return
+					}
+					if zb0035 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.CORS[za0018].Rules) >= int(zb0035) {
+						z.CORS[za0018].Rules = (z.CORS[za0018].Rules)[:zb0035]
+					} else {
+						z.CORS[za0018].Rules = make([]CORSRule, zb0035)
+					}
+					for za0019 := range z.CORS[za0018].Rules {
+						bts, err = z.CORS[za0018].Rules[za0019].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CORS", za0018, "Rules", za0019)
+							return
+						}
 					}
 					if zb0034--; zb0034 == 0 {
 						break
@@ -2157,27 +2204,27 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "AllPulled":
+		case "Settle":
 			var zb0036 uint32
 			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AllPulled")
+				err = msgp.WrapError(err, "Settle")
 				return
 			}
 			if zb0036 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0036) {
-				z.AllPulled = (z.AllPulled)[:zb0036]
+			if cap(z.Settle) >= int(zb0036) {
+				z.Settle = (z.Settle)[:zb0036]
 			} else {
-				z.AllPulled = make([]Progress, zb0036)
+				z.Settle = make([]Progress, zb0036)
 			}
-			for za0020 := range z.AllPulled {
+			for za0020 := range z.Settle {
 				var zb0037 uint32
 				zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0020)
+					err = msgp.WrapError(err, "Settle", za0020)
 					return
 				}
 				for zb0037 > 0 {
@@ -2185,17 +2232,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0038 uint64
 						zb0038, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0020, "Route")
+							err = msgp.WrapError(err, "Settle", za0020, "Route")
 							return
 						}
-						z.AllPulled[za0020].Route = RouteID(zb0038)
+						z.Settle[za0020].Route = RouteID(zb0038)
 					}
 					if zb0037--; zb0037 == 0 {
 						break
 					}
-					bts, err = z.AllPulled[za0020].Window.UnmarshalMsg(bts)
+					bts, err = z.Settle[za0020].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0020, "Window")
+						err = msgp.WrapError(err, "Settle", za0020, "Window")
 						return
 					}
 					if zb0037--; zb0037 == 0 {
@@ -2210,27 +2257,27 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Complete":
+		case "AllPulled":
 			var zb0039 uint32
 			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Complete")
+				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
 			if zb0039 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0039) {
-				z.Complete = (z.Complete)[:zb0039]
+			if cap(z.AllPulled) >= int(zb0039) {
+				z.AllPulled = (z.AllPulled)[:zb0039]
 			} else {
-				z.Complete = make([]Progress, zb0039)
+				z.AllPulled = make([]Progress, zb0039)
 			}
-			for za0021 := range z.Complete {
+			for za0021 := range z.AllPulled {
 				var zb0040 uint32
 				zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0021)
+					err = msgp.WrapError(err, "AllPulled", za0021)
 					return
 				}
 				for zb0040 > 0 {
@@ -2238,17 +2285,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0041 uint64
 						zb0041, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0021, "Route")
+							err = msgp.WrapError(err, "AllPulled", za0021, "Route")
 							return
 						}
-						z.Complete[za0021].Route = RouteID(zb0041)
+						z.AllPulled[za0021].Route = RouteID(zb0041)
 					}
 					if zb0040--; zb0040 == 0 {
 						break
 					}
-					bts, err = z.Complete[za0021].Window.UnmarshalMsg(bts)
+					bts, err = z.AllPulled[za0021].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0021, "Window")
+						err = msgp.WrapError(err, "AllPulled", za0021, "Window")
 						return
 					}
 					if zb0040--; zb0040 == 0 {
@@ -2263,124 +2310,177 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "ForgetPlans":
+		case "Complete":
 			var zb0042 uint32
 			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
+				err = msgp.WrapError(err, "Complete")
 				return
 			}
 			if zb0042 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0042) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0042]
+			if cap(z.Complete) >= int(zb0042) {
+				z.Complete = (z.Complete)[:zb0042]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0042)
+				z.Complete = make([]Progress, zb0042)
 			}
-			for za0022 := range z.ForgetPlans {
-				{
-					var zb0043 uint64
-					zb0043, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0022)
-						return
-					}
-					z.ForgetPlans[za0022] = PlanID(zb0043)
-				}
-			}
-		case "PutPlans":
-			var zb0044 uint32
-			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
-				return
-			}
-			if zb0044 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.PutPlans) >= int(zb0044) {
-				z.PutPlans = (z.PutPlans)[:zb0044]
-			} else {
-				z.PutPlans = make([]Plan, zb0044)
-			}
-			for za0023 := range z.PutPlans {
-				bts, err = z.PutPlans[za0023].UnmarshalMsg(bts)
+			for za0022 := range z.Complete {
+				var zb0043 uint32
+				zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0023)
+					err = msgp.WrapError(err, "Complete", za0022)
 					return
 				}
+				for zb0043 > 0 {
+					{
+						var zb0044 uint64
+						zb0044, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Complete", za0022, "Route")
+							return
+						}
+						z.Complete[za0022].Route = RouteID(zb0044)
+					}
+					if zb0043--; zb0043 == 0 {
+						break
+					}
+					bts, err = z.Complete[za0022].Window.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Complete", za0022, "Window")
+						return
+					}
+					if zb0043--; zb0043 == 0 {
+						break
+					}
+					for ; zb0043 > 0; zb0043-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
 			}
-		case "Unplan":
+		case "ForgetPlans":
 			var zb0045 uint32
 			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0045 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0045) {
-				z.Unplan = (z.Unplan)[:zb0045]
+			if cap(z.ForgetPlans) >= int(zb0045) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0045]
 			} else {
-				z.Unplan = make([]Unplanning, zb0045)
+				z.ForgetPlans = make([]PlanID, zb0045)
 			}
-			for za0024 := range z.Unplan {
-				bts, err = z.Unplan[za0024].UnmarshalMsg(bts)
+			for za0023 := range z.ForgetPlans {
+				{
+					var zb0046 uint64
+					zb0046, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0023)
+						return
+					}
+					z.ForgetPlans[za0023] = PlanID(zb0046)
+				}
+			}
+		case "PutPlans":
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0047 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0047) {
+				z.PutPlans = (z.PutPlans)[:zb0047]
+			} else {
+				z.PutPlans = make([]Plan, zb0047)
+			}
+			for za0024 := range z.PutPlans {
+				bts, err = z.PutPlans[za0024].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0024)
+					err = msgp.WrapError(err, "PutPlans", za0024)
+					return
+				}
+			}
+		case "Unplan":
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplan")
+				return
+			}
+			if zb0048 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unplan) >= int(zb0048) {
+				z.Unplan = (z.Unplan)[:zb0048]
+			} else {
+				z.Unplan = make([]Unplanning, zb0048)
+			}
+			for za0025 := range z.Unplan {
+				bts, err = z.Unplan[za0025].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0025)
 					return
 				}
 			}
 		case "Plan":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Plan")
 				return
 			}
-			if zb0046 > zf88ce922limitArrays {
+			if zb0049 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0046) {
-				z.Plan = (z.Plan)[:zb0046]
+			if cap(z.Plan) >= int(zb0049) {
+				z.Plan = (z.Plan)[:zb0049]
 			} else {
-				z.Plan = make([]Planning, zb0046)
+				z.Plan = make([]Planning, zb0049)
 			}
-			for za0025 := range z.Plan {
-				var zb0047 uint32
-				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0026 := range z.Plan {
+				var zb0050 uint32
+				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0025)
+					err = msgp.WrapError(err, "Plan", za0026)
 					return
 				}
-				for zb0047 > 0 {
+				for zb0050 > 0 {
 					{
-						var zb0048 uint64
-						zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0051 uint64
+						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0025, "Route")
+							err = msgp.WrapError(err, "Plan", za0026, "Route")
 							return
 						}
-						z.Plan[za0025].Route = RouteID(zb0048)
+						z.Plan[za0026].Route = RouteID(zb0051)
 					}
-					if zb0047--; zb0047 == 0 {
+					if zb0050--; zb0050 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0025].Planned.UnmarshalMsg(bts)
+					bts, err = z.Plan[za0026].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0025, "Planned")
+						err = msgp.WrapError(err, "Plan", za0026, "Planned")
 						return
 					}
-					if zb0047--; zb0047 == 0 {
+					if zb0050--; zb0050 == 0 {
 						break
 					}
-					for ; zb0047 > 0; zb0047-- {
+					for ; zb0050 > 0; zb0050-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2390,73 +2490,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0049 > zf88ce922limitArrays {
+			if zb0052 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0049) {
-				z.Fix = (z.Fix)[:zb0049]
+			if cap(z.Fix) >= int(zb0052) {
+				z.Fix = (z.Fix)[:zb0052]
 			} else {
-				z.Fix = make([]Fix, zb0049)
+				z.Fix = make([]Fix, zb0052)
 			}
-			for za0026 := range z.Fix {
-				bts, err = z.Fix[za0026].UnmarshalMsg(bts)
+			for za0027 := range z.Fix {
+				bts, err = z.Fix[za0027].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0026)
+					err = msgp.WrapError(err, "Fix", za0027)
 					return
 				}
 			}
 		case "Open":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0050 > zf88ce922limitArrays {
+			if zb0053 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0050) {
-				z.Open = (z.Open)[:zb0050]
+			if cap(z.Open) >= int(zb0053) {
+				z.Open = (z.Open)[:zb0053]
 			} else {
-				z.Open = make([]Progress, zb0050)
+				z.Open = make([]Progress, zb0053)
 			}
-			for za0027 := range z.Open {
-				var zb0051 uint32
-				zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0028 := range z.Open {
+				var zb0054 uint32
+				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0027)
+					err = msgp.WrapError(err, "Open", za0028)
 					return
 				}
-				for zb0051 > 0 {
+				for zb0054 > 0 {
 					{
-						var zb0052 uint64
-						zb0052, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0055 uint64
+						zb0055, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0027, "Route")
+							err = msgp.WrapError(err, "Open", za0028, "Route")
 							return
 						}
-						z.Open[za0027].Route = RouteID(zb0052)
+						z.Open[za0028].Route = RouteID(zb0055)
 					}
-					if zb0051--; zb0051 == 0 {
+					if zb0054--; zb0054 == 0 {
 						break
 					}
-					bts, err = z.Open[za0027].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0028].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0027, "Window")
+						err = msgp.WrapError(err, "Open", za0028, "Window")
 						return
 					}
-					if zb0051--; zb0051 == 0 {
+					if zb0054--; zb0054 == 0 {
 						break
 					}
-					for ; zb0051 > 0; zb0051-- {
+					for ; zb0054 > 0; zb0054-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2466,48 +2566,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0053 > zf88ce922limitArrays {
+			if zb0056 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0053) {
-				z.Vouch = (z.Vouch)[:zb0053]
+			if cap(z.Vouch) >= int(zb0056) {
+				z.Vouch = (z.Vouch)[:zb0056]
 			} else {
-				z.Vouch = make([]Vouching, zb0053)
+				z.Vouch = make([]Vouching, zb0056)
 			}
-			for za0028 := range z.Vouch {
-				bts, err = z.Vouch[za0028].UnmarshalMsg(bts)
+			for za0029 := range z.Vouch {
+				bts, err = z.Vouch[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0028)
+					err = msgp.WrapError(err, "Vouch", za0029)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0054 uint32
-			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0054 > zf88ce922limitArrays {
+			if zb0057 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0054) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0054]
+			if cap(z.DeleteBuckets) >= int(zb0057) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0057]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0054)
+				z.DeleteBuckets = make([]record.BucketID, zb0057)
 			}
-			for za0029 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0029].UnmarshalMsg(bts)
+			for za0030 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0029)
+					err = msgp.WrapError(err, "DeleteBuckets", za0030)
 					return
 				}
 			}
@@ -2529,25 +2629,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Audits")
 				return
 			}
-			if zb0055 > zf88ce922limitArrays {
+			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Audits) >= int(zb0055) {
-				z.Audits = (z.Audits)[:zb0055]
+			if cap(z.Audits) >= int(zb0058) {
+				z.Audits = (z.Audits)[:zb0058]
 			} else {
-				z.Audits = make([]Audit, zb0055)
+				z.Audits = make([]Audit, zb0058)
 			}
-			for za0030 := range z.Audits {
-				bts, err = z.Audits[za0030].UnmarshalMsg(bts)
+			for za0031 := range z.Audits {
+				bts, err = z.Audits[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0030)
+					err = msgp.WrapError(err, "Audits", za0031)
 					return
 				}
 			}
@@ -2591,76 +2691,80 @@ func (z *Delta) Msgsize() (s int) {
 	for za0008 := range z.MoveSlots {
 		s += z.MoveSlots[za0008].Msgsize()
 	}
-	s += 12 + msgp.ArrayHeaderSize
-	for za0009 := range z.RenewGroups {
-		s += z.RenewGroups[za0009].Msgsize()
+	s += 14 + msgp.ArrayHeaderSize
+	for za0009 := range z.GiveUpMembers {
+		s += 1 + 6 + z.GiveUpMembers[za0009].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0010 := range z.CloseGroups {
-		s += 1 + 6 + z.CloseGroups[za0010].Group.Msgsize() + 7 + msgp.BoolSize
+	for za0010 := range z.RenewGroups {
+		s += z.RenewGroups[za0010].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0011 := range z.CloseGroups {
+		s += 1 + 6 + z.CloseGroups[za0011].Group.Msgsize() + 7 + msgp.BoolSize
 	}
 	s += 8 + z.OpenEra.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0011 := range z.WriteOff {
-		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0011].Window.Msgsize()
+	for za0012 := range z.WriteOff {
+		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0012].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Split) * (msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
-	for za0013 := range z.CreateBuckets {
-		s += z.CreateBuckets[za0013].Msgsize()
+	for za0014 := range z.CreateBuckets {
+		s += z.CreateBuckets[za0014].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0014 := range z.CreateKeys {
-		s += z.CreateKeys[za0014].Msgsize()
+	for za0015 := range z.CreateKeys {
+		s += z.CreateKeys[za0015].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0016 := range z.Quotas {
-		s += z.Quotas[za0016].Msgsize()
+	for za0017 := range z.Quotas {
+		s += z.Quotas[za0017].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0017 := range z.CORS {
-		s += 1 + z.CORS[za0017].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0018 := range z.CORS[za0017].Rules {
-			s += z.CORS[za0017].Rules[za0018].Msgsize()
+	for za0018 := range z.CORS {
+		s += 1 + z.CORS[za0018].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0019 := range z.CORS[za0018].Rules {
+			s += z.CORS[za0018].Rules[za0019].Msgsize()
 		}
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0019 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0019].Window.Msgsize()
+	for za0020 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0020].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0020 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0020].Window.Msgsize()
+	for za0021 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0021].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0021 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0021].Window.Msgsize()
+	for za0022 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0022].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0023 := range z.PutPlans {
-		s += z.PutPlans[za0023].Msgsize()
+	for za0024 := range z.PutPlans {
+		s += z.PutPlans[za0024].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0024 := range z.Unplan {
-		s += z.Unplan[za0024].Msgsize()
+	for za0025 := range z.Unplan {
+		s += z.Unplan[za0025].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0025 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0025].Planned.Msgsize()
+	for za0026 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0026].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0026 := range z.Fix {
-		s += z.Fix[za0026].Msgsize()
+	for za0027 := range z.Fix {
+		s += z.Fix[za0027].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0027 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0027].Window.Msgsize()
+	for za0028 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0028].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0028 := range z.Vouch {
-		s += z.Vouch[za0028].Msgsize()
+	for za0029 := range z.Vouch {
+		s += z.Vouch[za0029].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0029 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0029].Msgsize()
+	for za0030 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0030].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -2669,8 +2773,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0030 := range z.Audits {
-		s += z.Audits[za0030].Msgsize()
+	for za0031 := range z.Audits {
+		s += z.Audits[za0031].Msgsize()
 	}
 	return
 }
@@ -2906,8 +3010,8 @@ func (z *Grant) Msgsize() (s int) {
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Former == nil {
 		zb0001Len--
@@ -2917,9 +3021,13 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Closed == false {
+	if z.Wiped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Closed == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2962,6 +3070,14 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Wiped"
+			o = append(o, 0xa5, 0x57, 0x69, 0x70, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Wiped)))
+			for za0004 := range z.Wiped {
+				o = msgp.AppendUint32(o, uint32(z.Wiped[za0004]))
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Closed"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Closed)
@@ -3099,6 +3215,33 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.GivenUp[za0003] = ServerID(zb0009)
 				}
 			}
+		case "Wiped":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wiped")
+				return
+			}
+			if zb0010 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Wiped) >= int(zb0010) {
+				z.Wiped = (z.Wiped)[:zb0010]
+			} else {
+				z.Wiped = make([]ServerID, zb0010)
+			}
+			for za0004 := range z.Wiped {
+				{
+					var zb0011 uint32
+					zb0011, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Wiped", za0004)
+						return
+					}
+					z.Wiped[za0004] = ServerID(zb0011)
+				}
+			}
 		case "Closed":
 			z.Closed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3119,7 +3262,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 7 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize
 	return
 }
 
@@ -3262,6 +3405,183 @@ func (z *GroupEpoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupEpoch) Msgsize() (s int) {
 	s = 1 + 6 + z.Group.Msgsize() + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GroupHandover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0001 := range z.From {
+		o = msgp.AppendUint32(o, uint32(z.From[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0002 := range z.To {
+		o = msgp.AppendUint32(o, uint32(z.To[za0002]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupHandover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0002 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0002}
+			return
+		}
+		for za0001 := range z.From {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From", za0001)
+					return
+				}
+				z.From[za0001] = ServerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0004 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
+			return
+		}
+		for za0002 := range z.To {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To", za0002)
+					return
+				}
+				z.To[za0002] = ServerID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupHandover) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GroupMember) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Server"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupMember) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Server":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Server")
+					return
+				}
+				z.Server = ServerID(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupMember) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 7 + msgp.Uint32Size
 	return
 }
 
@@ -3951,65 +4271,108 @@ func (z *Owners) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
-	// string "ID"
-	o = append(o, 0x8d, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.ID))
-	// string "Kind"
-	o = append(o, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
-	o = msgp.AppendString(o, string(z.Kind))
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendUint64(o, z.Token)
-	// string "Start"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendInt64(o, int64(z.Start))
-	// string "End"
-	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
-	o = msgp.AppendInt64(o, int64(z.End))
-	// string "Routes"
-	o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt(o, z.Routes)
-	// string "Handovers"
-	o = append(o, 0xa9, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Handovers)))
-	for za0001 := range z.Handovers {
-		o, err = z.Handovers[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
+	_ = zb0001Mask
+	if z.Groups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.GroupsPending == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
+	if z.Slots == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.ID))
+		// string "Kind"
+		o = append(o, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+		o = msgp.AppendString(o, string(z.Kind))
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendUint64(o, z.Token)
+		// string "Start"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendInt64(o, int64(z.Start))
+		// string "End"
+		o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+		o = msgp.AppendInt64(o, int64(z.End))
+		// string "Routes"
+		o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt(o, z.Routes)
+		// string "Handovers"
+		o = append(o, 0xa9, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Handovers)))
+		for za0001 := range z.Handovers {
+			o, err = z.Handovers[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Handovers", za0001)
+				return
+			}
+		}
+		// string "Skipped"
+		o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
+		o = msgp.AppendInt(o, z.Skipped)
+		// string "Cancelled"
+		o = append(o, 0xa9, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x6c, 0x65, 0x64)
+		if z.Cancelled == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Cancelled.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Cancelled")
+				return
+			}
+		}
+		// string "Bytes"
+		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.Bytes)
+		// string "Server"
+		o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+		o = msgp.AppendUint32(o, uint32(z.Server))
+		// string "Bucket"
+		o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o, err = z.Bucket.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Handovers", za0001)
+			err = msgp.WrapError(err, "Bucket")
 			return
 		}
-	}
-	// string "Skipped"
-	o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
-	o = msgp.AppendInt(o, z.Skipped)
-	// string "Cancelled"
-	o = append(o, 0xa9, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x6c, 0x65, 0x64)
-	if z.Cancelled == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Cancelled.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Cancelled")
-			return
+		// string "Splits"
+		o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
+		o = msgp.AppendInt(o, z.Splits)
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Groups"
+			o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+			for za0002 := range z.Groups {
+				o, err = z.Groups[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "GroupsPending"
+			o = append(o, 0xad, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.GroupsPending)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Slots"
+			o = append(o, 0xa5, 0x53, 0x6c, 0x6f, 0x74, 0x73)
+			o = msgp.AppendInt(o, z.Slots)
 		}
 	}
-	// string "Bytes"
-	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.Bytes)
-	// string "Server"
-	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-	o = msgp.AppendUint32(o, uint32(z.Server))
-	// string "Bucket"
-	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
-	o, err = z.Bucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	// string "Splits"
-	o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
-	o = msgp.AppendInt(o, z.Splits)
 	return
 }
 
@@ -4161,6 +4524,41 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Splits")
 				return
 			}
+		case "Groups":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0008 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0008) {
+				z.Groups = (z.Groups)[:zb0008]
+			} else {
+				z.Groups = make([]GroupHandover, zb0008)
+			}
+			for za0002 := range z.Groups {
+				bts, err = z.Groups[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0002)
+					return
+				}
+			}
+		case "GroupsPending":
+			z.GroupsPending, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GroupsPending")
+				return
+			}
+		case "Slots":
+			z.Slots, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slots")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4175,7 +4573,7 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Plan) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(string(z.Kind)) + 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 4 + msgp.Int64Size + 7 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
+	s = 3 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(string(z.Kind)) + 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 4 + msgp.Int64Size + 7 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.Handovers {
 		s += z.Handovers[za0001].Msgsize()
 	}
@@ -4185,7 +4583,11 @@ func (z *Plan) Msgsize() (s int) {
 	} else {
 		s += z.Cancelled.Msgsize()
 	}
-	s += 6 + msgp.Int64Size + 7 + msgp.Uint32Size + 7 + z.Bucket.Msgsize() + 7 + msgp.IntSize
+	s += 6 + msgp.Int64Size + 7 + msgp.Uint32Size + 7 + z.Bucket.Msgsize() + 7 + msgp.IntSize + 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Groups {
+		s += z.Groups[za0002].Msgsize()
+	}
+	s += 14 + msgp.BoolSize + 6 + msgp.IntSize
 	return
 }
 

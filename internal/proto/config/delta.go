@@ -18,6 +18,7 @@ type Delta struct {
 	CompleteGroups []GroupEpoch      `msg:",omitempty"`
 	CreateGroups   []NewGroup        `msg:",omitempty"`
 	MoveSlots      []SlotMove        `msg:",omitempty"`
+	GiveUpMembers  []GroupMember     `msg:",omitempty"`
 	RenewGroups    []record.GroupID  `msg:",omitempty"`
 	CloseGroups    []GroupClosing    `msg:",omitempty"`
 	OpenEra        record.Era        `msg:",omitempty"`

@@ -18,7 +18,7 @@ type Epoch Version
 // Group is a list of slots, each given to a different server, in which blobs live. It has nothing to do with routes.
 //
 //	Complete <= Epoch
-//	GivenUp is part of Former, and both are empty if Complete == Epoch
+//	GivenUp is part of Former, and they and Wiped are empty if Complete == Epoch
 type Group struct {
 	ID record.GroupID
 	// Epoch is the latest, and Holders has the server of each slot in it.
@@ -30,6 +30,8 @@ type Group struct {
 	Former []ServerID `msg:",omitempty"`
 	// GivenUp are the members that comparisons do without.
 	GivenUp []ServerID `msg:",omitempty"`
+	// Wiped are the members that have failed the disk check since the Complete epoch began. Each is a fault.
+	Wiped []ServerID `msg:",omitempty"`
 	// Closed says that writers should choose another group. No holder checks it.
 	Closed bool `msg:",omitempty"`
 }
@@ -56,6 +58,16 @@ func (c *Config) Groups() iter.Seq[*Group] {
 	}
 }
 
+// IsMember reports whether any group needs the server. It looks at them all.
+func (c *Config) IsMember(id ServerID) bool {
+	for g := range c.Groups() {
+		if g.HasMember(id) {
+			return true
+		}
+	}
+	return false
+}
+
 // Era returns the era of a blob that is made under this config.
 func (c *Config) Era() record.Era { return record.Era(c.Version) }
 
@@ -75,6 +87,12 @@ type SlotMove struct {
 type GroupEpoch struct {
 	Group record.GroupID
 	Epoch Epoch
+}
+
+// GroupMember names a member of a group.
+type GroupMember struct {
+	Group  record.GroupID
+	Server ServerID
 }
 
 // GroupClosing closes a group to new blobs, or opens it again.
@@ -131,20 +149,36 @@ func (e *editor) renewGroup(id record.GroupID) error {
 	})
 }
 
+// giveUpMember lets comparisons do without a former holder, which begins an epoch.
+func (e *editor) giveUpMember(m GroupMember) error {
+	return e.editGroup(m.Group, func(g *Group) error {
+		g.Epoch, g.GivenUp = Epoch(e.Version), append(without(g.GivenUp, m.Server), m.Server)
+		return nil
+	})
+}
+
 // renewGroupsOf follows a server's boot.
-func (e *editor) renewGroupsOf(server ServerID) error {
-	var held []record.GroupID
+func (e *editor) renewGroupsOf(server ServerID, intact bool) error {
+	var affected []record.GroupID
 	for g := range e.Groups() {
-		if g.HasHolder(server) {
-			held = append(held, g.ID)
+		if g.HasHolder(server) || !intact && g.HasMember(server) {
+			affected = append(affected, g.ID)
 		}
 	}
-	return each(held, e.renewGroup)
+	return each(affected, func(id record.GroupID) error {
+		return e.editGroup(id, func(g *Group) error {
+			g.Epoch = Epoch(e.Version)
+			if !intact {
+				g.Wiped = append(without(g.Wiped, server), server)
+			}
+			return nil
+		})
+	})
 }
 
 func (e *editor) completeGroup(c GroupEpoch) error {
 	return e.editGroup(c.Group, func(g *Group) error {
-		g.Complete, g.Former, g.GivenUp = c.Epoch, nil, nil
+		g.Complete, g.Former, g.GivenUp, g.Wiped = c.Epoch, nil, nil, nil
 		return require(c.Epoch == g.Epoch, "only the latest epoch can complete")
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Handover
+//msgp:vartuple Handover GroupHandover
 
 // PlanID names an operator's order, which plans windows for any number of routes.
 type PlanID uint64
@@ -60,6 +60,17 @@ type Plan struct {
 	Server ServerID        // that a drain empties
 	Bucket record.BucketID // that is still to be split, or 0
 	Splits int             // how many routes a split halves
+
+	// Groups change hands a few at a time from Start on. Once it is cancelled, they are those that go back.
+	Groups        []GroupHandover `msg:",omitempty"`
+	GroupsPending bool            `msg:",omitempty"` // some of them have yet to begin
+	Slots         int             `msg:",omitempty"` // how many it moves
+}
+
+// GroupHandover is what a plan does to a group: To[i] takes the slot of From[i].
+type GroupHandover struct {
+	Group    record.GroupID
+	From, To Owners
 }
 
 // Handover is what a plan does to a route, and to any that it splits into: To[i] takes the place of From[i].
@@ -72,6 +83,8 @@ type Handover struct {
 type Cancellation struct {
 	Unplanned, HandedBack int
 	Start                 Time
+	// These count slots of groups in the same way.
+	SlotsUnplanned, SlotsHandedBack int
 }
 
 // Plan returns nil for a plan that is unknown or no longer kept.

@@ -1,0 +1,250 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
+)
+
+const (
+	// A server takes part in at most this many moves of slots at once, so that the first ones finish soon.
+	// Moves that restore a copy may go beyond the limit of the planned ones.
+	maxPlannedMoves = 4
+	maxRepairMoves  = 8
+	// A group of up to smallGroup bytes moves at once, and does not count toward those limits.
+	smallGroup = 16 << 20
+	// separateUpTo is the largest group that is spread over the zones without a rebalance.
+	separateUpTo = 1 << 30
+	// drainedGoneAfter is how long a server that is being drained may be down before it is taken to be gone.
+	drainedGoneAfter = 5 * time.Second
+)
+
+// slotMover is the part of a draft that gives slots to other servers. Its slices are indexed by server id.
+type slotMover struct {
+	*groupDraft
+	drained, dead []bool
+	moving        []int     // how many of its groups are changing hands
+	lacking       []float64 // the bytes that it has yet to fetch
+	layout        *place.Layout
+}
+
+func (d *groupDraft) newSlotMover() *slotMover {
+	m := &slotMover{groupDraft: d, moving: make([]int, len(d.health)), lacking: make([]float64, len(d.health))}
+	m.drained, m.dead = d.departures()
+	for _, g := range d.groups {
+		if g.IsComplete() {
+			continue
+		}
+		// A move that cannot finish must not keep others waiting.
+		counts := len(g.Former) > 0 && g.bytes > smallGroup && len(m.unheard(g)) == 0 &&
+			!slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return d.space[id].full() })
+		for _, id := range g.Holders {
+			m.lacking[id] += float64(g.bytes - g.on(id).Bytes)
+			if counts {
+				m.moving[id]++
+			}
+		}
+	}
+	return m
+}
+
+// unheard returns the members that are not up, and that the group's epoch cannot complete without.
+func (d *groupDraft) unheard(g group) []config.ServerID {
+	return slices.DeleteFunc(g.Members(), func(id config.ServerID) bool {
+		return d.health[id] == place.Up || slices.Contains(g.GivenUp, id)
+	})
+}
+
+// moveSlots restores copies first, then carries out plans, and then spreads small groups over the zones.
+func (m *slotMover) moveSlots() {
+	isUp := func(id config.ServerID) bool { return m.health[id] == place.Up }
+	var short []group
+	for _, g := range m.groups {
+		if slices.ContainsFunc(g.Former, m.isGone) || slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return m.needsRepair(g, id) }) {
+			short = append(short, g)
+		}
+	}
+	slices.SortStableFunc(short, func(a, b group) int { return cmp.Compare(a.countWhole(isUp), b.countWhole(isUp)) })
+	for _, g := range short {
+		if slices.ContainsFunc(g.Members(), isUp) {
+			m.repair(g)
+		}
+	}
+	planned := m.runPlans()
+	for _, g := range m.groups {
+		_, claimed := m.claimedGroups[g.ID]
+		_, isPlanned := planned[g.ID]
+		switch {
+		case claimed || isPlanned:
+		case slices.ContainsFunc(g.Holders, m.isDrained):
+			m.evict(g, m.isDrained, maxPlannedMoves)
+		case g.IsComplete() && g.bytes <= separateUpTo && !m.sets.SpansZones(g.copyHolders()):
+			m.separate(g)
+		}
+	}
+}
+
+// countWhole counts the members that pass the test, and have about all of the group's bytes.
+func (g group) countWhole(test func(config.ServerID) bool) int {
+	return countFunc(g.Members(), func(id config.ServerID) bool { return test(id) && g.on(id).Bytes >= g.bytes*9/10 })
+}
+
+func (m *slotMover) isDrained(id config.ServerID) bool { return m.drained[id] }
+
+// isGone reports whether a server that is down is no longer waited for.
+func (m *slotMover) isGone(id config.ServerID) bool {
+	if m.drained[id] {
+		return m.health[id] == place.Down && m.elapsed-m.term.servers[id].downSince >= min(drainedGoneAfter, m.config.Settings.ReplaceAfter)
+	}
+	return m.dead[id] && m.config.Settings.ReplaceRoutes > 0
+}
+
+// needsRepair reports whether a holder is gone, or has been too full for too long to store what it misses.
+func (m *slotMover) needsRepair(g group, id config.ServerID) bool {
+	s := m.config.Settings
+	return m.isGone(id) ||
+		m.space[id].full() && s.ReplaceRoutes > 0 && m.elapsed-m.term.servers[id].hadRoom >= s.ReplaceAfter && g.on(id).Missing > 0
+}
+
+// repair gives other servers the slots of holders that need it, and gives up on a member if rule B7 allows.
+// Moving a slot is always safe: its old holder stays a member, and the epoch waits for it until it is given up.
+func (m *slotMover) repair(g group) {
+	needsRepair := func(id config.ServerID) bool { return m.needsRepair(g, id) }
+	gone, back := m.toGiveUp(g)
+	holders := g.copyHolders()
+	if back == 0 {
+		holders = m.evict(g, needsRepair, maxRepairMoves)
+	} else {
+		// The server that was given up counts again only if it is given a slot.
+		holders = m.sets.With(holders, back, gone)
+		m.handOver(g, holders)
+	}
+	if gone != 0 && !holders.Has(gone) {
+		m.giveUp(g, gone)
+	}
+}
+
+// toGiveUp returns the member that a group may do without, or 0. Two holders acknowledged each blob, so one of them is
+// still compared with, provided that no other member is given up or has lost its disk.
+// If another was given up and has come back whole, it is returned too, and must count again in the same change.
+func (m *slotMover) toGiveUp(g group) (gone, back config.ServerID) {
+	unheard := m.unheard(g)
+	if len(unheard) != 1 || !m.isGone(unheard[0]) || len(g.wipedBut(unheard[0])) > 0 {
+		return 0, 0
+	}
+	switch {
+	case len(g.GivenUp) == 0:
+		return unheard[0], 0
+	case len(g.GivenUp) == 1 && m.health[g.GivenUp[0]] == place.Up:
+		return unheard[0], g.GivenUp[0]
+	}
+	return 0, 0
+}
+
+// wipedBut returns the other members that have lost a disk since the last complete epoch began.
+func (g group) wipedBut(but config.ServerID) []config.ServerID {
+	return slices.DeleteFunc(g.Members(), func(id config.ServerID) bool {
+		return id == but || !slices.Contains(g.Wiped, id) && g.on(id).Lost < g.Complete
+	})
+}
+
+func (d *draft) giveUp(g group, member config.ServerID) {
+	d.delta.GiveUpMembers = append(d.delta.GiveUpMembers, config.GroupMember{Group: g.ID, Server: member})
+	d.claimedGroups[g.ID] = struct{}{}
+}
+
+// evict gives other servers the slots of the holders that must go, unless the move has to wait. It returns the new holders.
+func (m *slotMover) evict(g group, mustGo func(config.ServerID) bool, limit int) config.Owners {
+	old := g.copyHolders()
+	// No successor helps if a holder that stays is at the limit.
+	if !slices.ContainsFunc(old[:], mustGo) || !m.mayMove(g, slices.DeleteFunc(slices.Clone(old[:]), mustGo), limit) {
+		return old
+	}
+	layout, item := m.groupLayout(), groupItem(g, old)
+	for slot, id := range old {
+		if !mustGo(id) {
+			continue
+		}
+		// What a server has yet to fetch counts far more than what it has, so that many share the copying.
+		to := layout.Successor(item, slot, func(id config.ServerID) float64 { return m.lacking[id] + item.Bytes + layout.Held[id].Bytes/10 })
+		if to != 0 && m.mayMove(g, []config.ServerID{to}, limit) {
+			layout.Assign(item, slot, to)
+		}
+	}
+	m.handOver(g, item.Owners)
+	return item.Owners
+}
+
+// separate mends a group that was opened, or moved, while a zone had no server to spare.
+func (m *slotMover) separate(g group) {
+	old := g.copyHolders()
+	if m.health.CountUp(old) < len(old) || slices.ContainsFunc(old[:], m.leaving) || !m.mayMove(g, old[:], maxPlannedMoves) {
+		return
+	}
+	item := groupItem(g, old)
+	m.groupLayout().SeparateZones(item)
+	if m.mayMove(g, item.Owners[:], maxPlannedMoves) {
+		m.handOver(g, item.Owners)
+	}
+}
+
+func (m *slotMover) mayMove(g group, servers []config.ServerID, limit int) bool {
+	return g.bytes <= smallGroup || !slices.ContainsFunc(servers, func(id config.ServerID) bool { return m.moving[id] >= limit })
+}
+
+// handOver moves a group, and counts the move against its new holders.
+func (m *slotMover) handOver(g group, holders config.Owners) {
+	if holders == g.copyHolders() {
+		return
+	}
+	m.moveGroup(g, holders)
+	for _, id := range holders {
+		if g.bytes > smallGroup {
+			m.moving[id]++
+		}
+		if !g.HasHolder(id) {
+			m.lacking[id] += float64(max(g.bytes, 1))
+		}
+	}
+}
+
+// room returns how many more bytes a server can be given.
+func (m *slotMover) room(id config.ServerID) float64 {
+	return float64(m.space[id].room) - m.lacking[id]
+}
+
+// groupLayout has every group, with its holders once every plan has run. It prefers the triples that routes use.
+func (m *slotMover) groupLayout() *place.Layout {
+	if m.layout != nil {
+		return m.layout
+	}
+	placer := place.NewPlacer(m.sets, m.placeable(), m.config.Version)
+	for s := range m.config.Servers() {
+		if m.space[s.ID].known {
+			placer.Room[s.ID] = m.room(s.ID)
+		}
+	}
+	m.layout = place.NewLayout(placer)
+	for triple := range m.term.triples {
+		m.layout.Prefer(triple)
+	}
+	future := m.futureHolders()
+	for _, g := range m.groups {
+		item := groupItem(g, cmp.Or(future[g.ID], g.copyHolders()))
+		m.layout.Put(item, +1)
+		m.layout.Prefer(item.Owners)
+		placer.Room.Take(g.copyHolders(), item.Owners, item.Need)
+	}
+	return m.layout
+}
+
+// groupItem gives even an empty group a size, so that empty groups are spread by their number.
+func groupItem(g group, holders config.Owners) *place.Item {
+	return &place.Item{
+		Owners: holders, Load: place.Load{Bytes: float64(max(g.bytes, 1))},
+		Need: place.Need{Bytes: float64(g.bytes), Keepers: g.Holders},
+	}
+}
