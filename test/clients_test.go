@@ -28,7 +28,7 @@ import (
 
 var treeScale = flag.Int("tree", 1, "how many times the short form's files TestClients gives each client")
 
-// workplace is what one client is given. Nothing in it changes a default but for the address, the key and the authority.
+// workplace is the environment of one client. It sets only the address, the key and the CA, and leaves every other default.
 type workplace struct {
 	ctx              context.Context
 	c                *cluster
@@ -132,9 +132,9 @@ func jobs() map[string]func(*workplace) error {
 	}
 }
 
-// plantTree writes files of all sizes. The large one is past every client's threshold for parts but rclone's
+// writeTree writes files of all sizes. The large one is past every client's threshold for parts but rclone's
 // 200 MiB, which takes -tree 10.
-func plantTree(t *testing.T) (root string, files map[string][]byte) {
+func writeTree(t *testing.T) (root string, files map[string][]byte) {
 	root, files = t.TempDir(), map[string][]byte{"films/final cut.mov": content(1, *treeScale*21<<20+1)}
 	for i := range 30 * *treeScale {
 		name := fmt.Sprintf("team %d/%s-%d", i%4, []string{"logo+ü.fig", "a&b=c%20.png", "<説明>;.txt"}[i%3], i)
@@ -175,7 +175,7 @@ func TestClients(t *testing.T) {
 
 func testClients(t *testing.T, secure bool) {
 	c := startCluster(t, local.Options{Servers: 7, Skew: forgetful().Skew, Settings: forgetful().Settings, TLS: secure})
-	tree, files := plantTree(t)
+	tree, files := writeTree(t)
 	var buckets []string
 	for bucket := range jobs() {
 		must(t, c.user("s1").createBucket(bucket))

@@ -20,7 +20,7 @@ import (
 // patience bounds waits that have no promised limit. It only turns a hang into a failure.
 const patience = 2 * time.Minute
 
-// room bounds the clusters that run at once, so that a stall is the store's doing and not the machine's.
+// room bounds the clusters that run at once, so that an overloaded machine is not mistaken for a stalled store.
 var room = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 
 // share lets a test run beside others.
@@ -39,7 +39,7 @@ type cluster struct {
 	redeploying sync.Map
 }
 
-// forgetful makes floors rise every few seconds, so that forgetting races with everything else.
+// forgetful makes floors rise every few seconds, so that the dropping of old records races with everything else.
 func forgetful() local.Options {
 	return local.Options{Servers: storm.Servers, Skew: storm.Skew, Settings: []string{"look-back=1s", "renew-every=3s", "grace=1s"}}
 }

@@ -39,7 +39,7 @@ func TestBenchCommand(t *testing.T) {
 	}
 }
 
-// TestStorm holds what the demo shows.
+// TestStorm checks the scenario that the demo shows.
 func TestAnInterruptedDemoLeavesNothingBehind(t *testing.T) {
 	share(t)
 	dir := t.TempDir()

@@ -56,8 +56,8 @@ func (handle direct) Send(_ string, req *wire.Request, _ time.Duration, done fun
 	go func() { done(handle(req), nil) }()
 }
 
-// startPaperFleet runs the real controller over servers that are nothing but heartbeats, and returns its operator.
-func startPaperFleet(b *testing.B, servers, routes int) *admin.Client {
+// startFakeFleet runs the real controller over servers that are nothing but heartbeats, and returns its operator.
+func startFakeFleet(b *testing.B, servers, routes int) *admin.Client {
 	settings := config.DefaultSettings()
 	boots, buckets := config.Delta{Settings: &settings}, config.Delta{}
 	for i := range servers {
@@ -88,7 +88,7 @@ func startPaperFleet(b *testing.B, servers, routes int) *admin.Client {
 
 // BenchmarkConsole has 1,000 servers and 200,000 routes, a quarter of which are about to move.
 func BenchmarkConsole(b *testing.B) {
-	operator := startPaperFleet(b, 1000, 200_000)
+	operator := startFakeFleet(b, 1000, 200_000)
 	_, err := operator.Move(admin.Move{Routes: 50_000, Replace: 3, In: time.Hour})
 	if err != nil {
 		b.Fatal(err)

@@ -68,7 +68,7 @@ func (c *cluster) awaitOldWindow(bucket string, wanted func(admin.Window) bool) 
 }
 
 func (m *midway) put(c *cluster, server, bucket, key string, size int) {
-	body := legible(bucket+"/"+key, size)
+	body := compressible(bucket+"/"+key, size)
 	must(c.t, c.user(server).put(bucket, key, body))
 	m.Files = append(m.Files, c.describeVersioned(server, bucket, key, body))
 }
@@ -77,14 +77,14 @@ func (m *midway) put(c *cluster, server, bucket, key string, size int) {
 func (m *midway) write(c *cluster, server, bucket, prefix string) {
 	t, u := c.t, c.user(server)
 	for _, key := range []string{"-replaced", "-deleted"} {
-		must(t, u.put(bucket, prefix+key, legible(staleLabel, 20_000)))
+		must(t, u.put(bucket, prefix+key, compressible(staleLabel, 20_000)))
 	}
 	must(t, u.delete(bucket, prefix+"-deleted"))
 	m.put(c, server, bucket, prefix+"-replaced", 30_000)
 	m.put(c, server, bucket, prefix+"-inline", 300)
 	m.put(c, server, bucket, prefix+"-chunked", 2<<20+777)
 
-	parts := [][]byte{legible(bucket+prefix+" first", minPart), legible(bucket+prefix+" last", 500)}
+	parts := [][]byte{compressible(bucket+prefix+" first", minPart), compressible(bucket+prefix+" last", 500)}
 	if prefix != "early" {
 		whole, err := u.sendParts(bucket, prefix+"-assembled", parts...)
 		must(t, err)

@@ -155,10 +155,10 @@ func (c *cluster) squeeze(victims ...string) (release func()) {
 	}
 }
 
-// crumbs are small files that between them take more than a small disk's reserve.
+// smallFiles are small files that between them take more than a small disk's reserve.
 const (
-	crumbs      = 2500
-	crumbBucket = "crumbs"
+	smallFiles  = 2500
+	crumbBucket = "smallFiles"
 	crumbSize   = 16 << 10
 )
 
@@ -171,7 +171,7 @@ func eachCrumb(t *testing.T, do func(i int) error) {
 	var group sync.WaitGroup
 	for w := range workers {
 		group.Go(func() {
-			for i := w; i < crumbs && errs[w] == nil; i += workers {
+			for i := w; i < smallFiles && errs[w] == nil; i += workers {
 				errs[w] = do(i)
 			}
 		})
@@ -189,8 +189,8 @@ func (c *cluster) expectCrumbs(server string) {
 		must(c.t, err)
 		listed += len(page.Contents)
 	}
-	if listed != crumbs {
-		c.t.Fatalf("%s lists %d of %d files", server, listed, crumbs)
+	if listed != smallFiles {
+		c.t.Fatalf("%s lists %d of %d files", server, listed, smallFiles)
 	}
 	eachCrumb(c.t, func(i int) error { return u.expect(bucket, crumb(i), content(i, crumbSize)) })
 }
@@ -222,7 +222,7 @@ func TestAFullOwnerIsReportedAndServesWhenAnotherCrashes(t *testing.T) {
 	release()
 	c.prints("wait --until complete", "Every route is complete")
 	c.kill("s2")
-	c.prints("locate "+bucket+" "+crumb(crumbs-1), "s1 s3")
+	c.prints("locate "+bucket+" "+crumb(smallFiles-1), "s1 s3")
 	c.expectCrumbs("s1")
 }
 

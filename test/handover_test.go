@@ -15,10 +15,10 @@ import (
 // The main job: 9 servers with 2 s of skew, 5,000 buckets, 22% writes, and uploads that trickle for 10 s. Every route
 // replaces all three owners at one instant; a server is killed at that instant and restarted later; a second move is
 // ordered before the first is complete.
-func TestStorm(t *testing.T) { weatherStorm(t, 0.25) }
+func TestStorm(t *testing.T) { runStorm(t, 0.25) }
 
-// weatherStorm runs the main job at a share of the capacity that it measures first.
-func weatherStorm(t *testing.T, load float64) {
+// runStorm runs the main job at a share of the capacity that it measures first.
+func runStorm(t *testing.T, load float64) {
 	c := startCluster(t, local.Options{Servers: 9, Skew: 2 * time.Second})
 	o := storm.Default()
 	o.Client, o.Share, o.Say = bench.Both, load, func(line string) { t.Log(line) }

@@ -61,7 +61,7 @@ func (c *cluster) startWorkload(w bench.Workload) *load {
 	return &load{c: c, bench: b, running: b.Start(c.t.Context(), bench.Pace{Rate: 250}), hot: b.Buckets()[0], grace: grace}
 }
 
-// verify stops the load, reads everything back and holds the store to its promises.
+// verify stops the load, reads everything back and checks every promise against the history.
 func (l *load) verify(maxRefusal time.Duration) *bench.Result {
 	t := l.c.t
 	t.Helper()

@@ -6,4 +6,4 @@ import "testing"
 
 const fullMatrix = true
 
-func TestStormAtSeventyPercent(t *testing.T) { weatherStorm(t, 0.7) }
+func TestStormAtSeventyPercent(t *testing.T) { runStorm(t, 0.7) }

@@ -165,7 +165,7 @@ func (c *cluster) controller() (name string) {
 	return name
 }
 
-// proveMember shows that a control member has a vote again: with another one paused, the config can still change.
+// proveMember checks that a control member has a vote again: with another one paused, the config can still change.
 func (c *cluster) proveMember(name string) {
 	other := slices.DeleteFunc(c.controls(), func(n string) bool { return n == name })[0]
 	c.eventually(func() error {

@@ -165,7 +165,7 @@ func TestCompleteAndAbortHaveOneWinner(t *testing.T) {
 	const bucket = "films"
 	c := startCluster(t, forgetful())
 	files, wins := map[string][]byte{}, map[bool]int{}
-	// The Aborts' delay hunts for the instant at which the outcome flips.
+	// The Aborts' delay is adjusted each round, towards the instant at which the other side starts to win.
 	var abortsLate time.Duration
 	c.acrossBoundaries(bucket, func(n int, users []user) {
 		key, body := fmt.Sprint("film-", n), content(n, 1+n%3*20_000)

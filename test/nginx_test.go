@@ -33,7 +33,8 @@ func behindNginx(t *testing.T, endpoints ...string) (url, dir string) {
 	for i := range 3 {
 		changes = append(changes, fmt.Sprintf("10.0.0.%d:9000", i+1), strings.TrimPrefix(endpoints[i], "http://"))
 	}
-	// One process keeps its user. But started by root, nginx looks up the user for workers, whose default may not exist.
+	// A single process never changes its user. But when root starts it, nginx still looks up the workers' user, whose default may
+	// not exist.
 	config := "user root; daemon off; master_process off; pid nginx.pid; events {} http {\naccess_log off; gzip on; gzip_types *;\n"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		config += kind + "_temp_path " + kind + ";\n"
@@ -88,7 +89,7 @@ func throughNginx(t *testing.T, method, body string, serve http.HandlerFunc) *ht
 	return send(method, oddPath, body)
 }
 
-// oddPath is what nginx would tidy up, if it were let.
+// oddPath is a path that nginx would normalize, unless its configuration prevents that.
 const oddPath = "/bucket//a/../b%2Fc%20d?x-id=a+b"
 
 func TestNginxResendsReadsAndNoWrite(t *testing.T) {

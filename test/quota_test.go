@@ -71,7 +71,7 @@ func TestQuota(t *testing.T) {
 	must(t, err)
 	c.awaitUsage("ink", 3, 100_000)
 
-	// This one never sends its body, so only a refusal ends it.
+	// This upload never sends its body, so it ends only if the server refuses it.
 	large := c.signed("s3", http.MethodPut, "ink/a", strings.NewReader("unread"))
 	large.ContentLength = 1 << 30
 	large.Header.Set("Expect", "100-continue")

@@ -80,7 +80,7 @@ func (c *cluster) writeHalf(bucket string) half {
 	must(t, u.deleteBucket(bucket+"-deleted"))
 	stored := func(bucket, key string, body []byte) { h.Files = append(h.Files, u.describe(t, bucket, key, body)) }
 	put := func(in s3.PutObjectInput, bucket, key string, size int) {
-		body := legible(fmt.Sprint(bucket, key, size), size)
+		body := compressible(fmt.Sprint(bucket, key, size), size)
 		in.Bucket, in.Key, in.Body = &bucket, &key, bytes.NewReader(body)
 		_, err := u.sdk.PutObject(u.ctx, &in)
 		must(t, err)
@@ -94,7 +94,7 @@ func (c *cluster) writeHalf(bucket string) half {
 		put(s3.PutObjectInput{}, split, fmt.Sprintf("file-%02d", i), 100+i%2*20_000)
 	}
 	for _, key := range []string{"deleted", "replaced", "swapped"} {
-		must(t, u.put(bucket, key, legible("stale", 20_000)))
+		must(t, u.put(bucket, key, compressible("stale", 20_000)))
 	}
 	must(t, u.delete(bucket, "deleted"))
 	put(s3.PutObjectInput{}, bucket, "replaced", 30_000)
@@ -107,7 +107,7 @@ func (c *cluster) writeHalf(bucket string) half {
 		ContentDisposition: aws.String("attachment"), ChecksumAlgorithm: types.ChecksumAlgorithmSha256,
 	}, bucket, "folder/naïve + odd%.png", 4000)
 
-	parts := [][]byte{legible(bucket+" first", minPart), legible(bucket+" last", 50_000)}
+	parts := [][]byte{compressible(bucket+" first", minPart), compressible(bucket+" last", 50_000)}
 	whole, err := u.sendParts(bucket, "assembled", parts...)
 	must(t, err)
 	must(t, u.complete(whole))
@@ -132,8 +132,8 @@ func (c *cluster) writeHalf(bucket string) half {
 	return h
 }
 
-// legible returns bytes that compress well, and yet differ with the label and from one block to the next.
-func legible(label string, size int) []byte {
+// compressible returns bytes that compress well, and yet differ with the label and from one block to the next.
+func compressible(label string, size int) []byte {
 	const block = 64 << 10
 	var body []byte
 	for len(body) < size {

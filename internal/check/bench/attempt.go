@@ -151,7 +151,7 @@ func neverSent(err error) bool {
 	return ok && e.Op == "dial"
 }
 
-// outcome says what an attempt's error lets the checker assume.
+// outcome maps an attempt's error to what the history checker may assume about its effect.
 func (a *attempt) outcome(err error) history.Outcome {
 	switch {
 	case err == nil:

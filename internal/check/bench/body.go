@@ -20,7 +20,7 @@ import (
 // starts, so any body can be checked with one comparison and nothing stored.
 const (
 	headerSize = 8
-	poolSize   = 8_388_593 // a prime, so that chunks that changed places never match
+	poolSize   = 8_388_593 // a prime, so that a body with two chunks swapped never matches
 	// The low bits of a value count the attempts of one call, which all have one size.
 	attemptBits = 3
 	trickledBit = 1 << attemptBits

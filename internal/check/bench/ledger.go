@@ -29,7 +29,7 @@ type ledger struct {
 	listings []history.Listing // likewise
 }
 
-// shard keeps callers from queueing for one lock.
+// shard is one part of the ledger, with a lock of its own, so that callers do not all contend for one.
 type shard struct {
 	mu   sync.Mutex
 	sent map[history.Value]sentValue

@@ -13,7 +13,7 @@ import (
 // WaitsHeading heads a table of Row.
 const WaitsHeading = "waits in ms              calls   failed       p50       p99     p99.9       max  over 1 s"
 
-// LoadBegins starts the line that tells a script so.
+// LoadBegins starts the line that is printed as the load begins. Other programs wait for it.
 const LoadBegins = "load begins"
 
 // SpanLabel labels the Row of Result.Around.

@@ -22,7 +22,8 @@ type Workload struct {
 
 	// The shares of all requests. The rest are GETs.
 	Puts, Deletes, Heads, Lists float64
-	// NewKeys is the share of puts that go to a key of their own. Nothing overwrites those, so no loss can hide.
+	// NewKeys is the share of puts that go to a key of their own. Nothing overwrites those, so the final check finds any that were
+	// lost.
 	NewKeys float64
 
 	// HotGets and HotPuts are the shares of GETs and of PUTs that go to one key, the first of the first bucket.

@@ -90,7 +90,7 @@ func (c Cancel) Audit() (string, bool) { return c.Plan, true }
 // Audit implements Audited.
 func (s Salvage) Audit() (string, bool) { return strings.Join(s.Servers, " "), true }
 
-// Audit implements Audited. The steps that merely carry a redeploy on would crowd out all else.
+// Audit implements Audited. It leaves out the steps that only advance a redeploy, which would otherwise fill the record.
 func (s RedeployStep) Audit() (string, bool) {
 	if s.Action == StepAbort {
 		return "--abort", true

@@ -62,7 +62,8 @@ type driver struct {
 type restart struct {
 	running bool
 	err     error
-	// An earlier driver began an orphan, so only a boot tells how it went. quiet is since when none has been running.
+	// orphan marks a restart that an earlier driver began. We cannot see how its command ends, so only the server's boot shows
+	// success. quiet is the last time at which such a command was known to be running.
 	orphan bool
 	quiet  time.Duration
 }
@@ -149,7 +150,7 @@ func (d *driver) claim(ctx context.Context, action StepAction) (*RedeployState, 
 
 func (d *driver) drive(ctx context.Context, state *RedeployState) (*RedeployState, error) {
 	for moved := d.rt.Elapsed(); ; {
-		next := d.tend(state)
+		next := d.nextStep(state)
 		if d.Progress != nil {
 			d.Progress(state)
 		}
@@ -193,8 +194,8 @@ func (d *driver) await(timeout time.Duration) {
 	}
 }
 
-// tend starts the restarts that have been cleared, and returns the step that reports those that are over.
-func (d *driver) tend(state *RedeployState) RedeployStep {
+// nextStep starts the restarts that have been cleared, and returns the step that reports those that are over.
+func (d *driver) nextStep(state *RedeployState) RedeployStep {
 	next := RedeployStep{Action: StepAdvance}
 	for _, t := range state.Turns {
 		r := d.restarts[t.ID]

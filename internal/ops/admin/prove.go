@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// coverTimeout keeps the gap between two steps well below the silence after which a driver can be replaced.
+	// coverTimeout is short, so that the controller hears from the driver well before it would let another take over.
 	coverTimeout = 2 * time.Second
 	coverAskers  = 64
 )
 
-// prover asks servers for the proofs that let one batch stop. For each claim it first has all the servers fence the
-// route and say where their logs end. Then it waits for two owners to have merged that much, and to have the bytes.
-// The ends are kept from one attempt to the next, or a busy route could outrun its readers for ever.
+// prover collects the proofs that a batch may stop. For each claim it first has all the servers fence the route and report the
+// ends of their logs. Then it waits until two owners have merged the logs that far, and have the bytes. The ends are kept from
+// one attempt to the next. Otherwise, on a busy route, they would move on faster than the owners reach them.
 type prover struct {
 	*Client
 	fenced map[config.RouteID]record.WindowNum
@@ -53,7 +53,7 @@ func (p *prover) attempt(state *RedeployState) bool {
 	holders, ends := p.ask(state.Addresses, claims, logs, wire.HasBytes)
 	for id, end := range ends {
 		if end.Boot != p.ends[id].Boot {
-			clear(p.fenced) // no cursor will reach the end of a log that has started a new run
+			clear(p.fenced) // the server has restarted, so no owner will reach the end that we noted
 			return false
 		}
 	}

@@ -32,7 +32,7 @@ func startChild(p Process, threads int, memory int64, died func(error)) (*child,
 	}
 	go func() {
 		_ = c.cmd.Wait() // ProcessState says it all
-		c.err = fmt.Errorf("%s ended (%s); %s", p.Name, c.cmd.ProcessState, p.lastWords())
+		c.err = fmt.Errorf("%s ended (%s); %s", p.Name, c.cmd.ProcessState, p.lastLogLine())
 		close(c.exited)
 		if !c.expected.Load() {
 			died(c.err)
@@ -58,8 +58,8 @@ func (c *child) end(with syscall.Signal) {
 	_ = c.cmd.Process.Signal(syscall.SIGCONT)
 }
 
-// lastWords returns the last line of the process's log, for an error message.
-func (p *Process) lastWords() string {
+// lastLogLine returns the last line of the process's log, for an error message.
+func (p *Process) lastLogLine() string {
 	const tailBytes = 2048
 	f, err := os.Open(p.Log)
 	if err != nil {

@@ -194,7 +194,7 @@ func (r *Running) AwaitReady(ctx context.Context, server string) error {
 		case <-c.exited:
 			return c.err
 		case <-giveUp:
-			return fmt.Errorf("%s is not serving after %s; %s; %s", server, startTimeout, p.lastWords(), r.Controls[0].lastWords())
+			return fmt.Errorf("%s is not serving after %s; %s; %s", server, startTimeout, p.lastLogLine(), r.Controls[0].lastLogLine())
 		case <-time.After(readyPoll):
 		}
 	}

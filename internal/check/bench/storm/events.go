@@ -15,8 +15,8 @@ import (
 	"baton.example/baton/internal/ops/admin"
 )
 
-// blow makes the storm's events happen, and returns once the measured span is over and every window is complete.
-func (s *storm) blow(ctx context.Context, load *bench.Load) error {
+// runEvents makes the storm's events happen, and returns once the measured span is over and every window is complete.
+func (s *storm) runEvents(ctx context.Context, load *bench.Load) error {
 	s.figures.Boundary = time.Now().Add(lead)
 	if s.Replace > 0 {
 		if err := s.order(); err != nil {

@@ -1,5 +1,5 @@
-// Package storm runs Baton's main job on a local cluster: under load, every route changes hands at one instant while a
-// server fails. `baton demo` shows it, and the end-to-end test holds it.
+// Package storm runs Baton's main job on a local cluster: under load, every route changes hands at one instant while a server
+// fails. `baton demo` shows it, and an end-to-end test checks it.
 package storm
 
 import (
@@ -130,7 +130,7 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	o.Say(fmt.Sprintf("Sending %.0f requests a second.", s.figures.Offered))
 	load := b.Start(ctx, bench.Pace{Rate: s.figures.Offered})
-	stormErr := s.blow(ctx, load)
+	stormErr := s.runEvents(ctx, load)
 	s.figures.Load = load.Stop()
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
