@@ -52,16 +52,16 @@ func scriptedMutants() []scriptedMutant {
 		{"drop-by-version", "check/sim", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ", slices.Concat(
 			one("server/reclaim/judge.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
 			one("server/reclaim/judge.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
-		{"no-barrier", "check/sim", "TestNoOwnerFinishesBeforeAllHavePulled", "floor: ", one("server/handover/duty.go", "r.AllPulled == w.Num && ", "")},
+		{"no-barrier", "check/sim", "TestNoOwnerFinishesBeforeAllHavePulled", "floor: ", one("server/handover/state.go", "r.AllPulled == open.Num && ", "")},
 		{"owner-merges-a-planned-owner", "check/sim", "TestAnOwnerTakesNothingFromAPlannedOwner", "has .*Live:true",
-			one("server/handover/duty.go", "return d.stage != pulling &&", "return false &&")},
+			one("server/handover/assignment.go", "return a.first != pulling &&", "return false &&")},
 
 		{"proof-outlives-a-boot", "check/sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/lend.go", " || bootedSince(r.config, id, w)", "")},
 		{"proof-ignores-the-logs", "check/sim", "TestAProofCoversALoneRecord", "bytes: ", one("server/handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
 		{"new-bucket-on-a-stopped-server", "control", "TestANewBucketSparesAStoppedServerAndThenSpansTheZones", "requests consult s2",
 			one("control/standin.go", "if slot < 0 {", "if true {")},
 		{"loan-ignores-its-lender", "check/sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
-			one("server/handover/duty.go", " && !d.loan", "")},
+			one("server/handover/assignment.go", " && !a.loan", "")},
 
 		{"serve-before-pull", "server/owner", "TestARestartedOwnerCountsOnlyForLaterWindowsAndPullsFirst", "got ok .*want not ready",
 			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&")},

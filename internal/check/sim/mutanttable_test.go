@@ -25,7 +25,7 @@ func one(file, from, to string) []edit { return []edit{{file, from, to}} }
 func handoverMutants() []mutant {
 	noFence := one("server/owner/admit.go", "case u.Window < v.fence():", "case false:")
 	queryNewOnly := one("server/coord/query.go", "windows := o.chain.Consulted(o.window.Num)", "windows := []config.Window{*o.window}")
-	previousOnly := one("server/handover/duty.go", "r.Consulted(w.Num)\n", "r.Windows[max(r.Settled, w.Num-1)-r.Floor():w.Num-r.Floor()+1]\n")
+	previousOnly := one("server/handover/assignment.go", "r.Consulted(w.Num)\n", "r.Windows[max(r.Settled, w.Num-1)-r.Floor():w.Num-r.Floor()+1]\n")
 	fixedSpan := one("server/owner/scan.go", "c := r.Cursor\n",
 		"c := r.Cursor\nif req.LookBack { c = wire.Cursor{Log: record.Position{Epoch: head.Epoch, Seq: lookBack}} }\n")
 	return []mutant{
@@ -40,10 +40,10 @@ func handoverMutants() []mutant {
 			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(records.Batch{Values: []records.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
 				"a.synced = o.Store.Submit(*b)")},
 		{"query-new-only", safety, usual, queryNewOnly},
-		{"pull-from-one", safety, usual, one("server/handover/duty.go", "if config.Covered(d.windows,", "if len(d.heard) > 0 || config.Covered(d.windows,")},
+		{"pull-from-one", safety, usual, one("server/handover/assignment.go", "if config.Covered(a.windows,", "if len(a.heard) > 0 || config.Covered(a.windows,")},
 		{"pull-previous-only", safety, usual, previousOnly},
-		{"continuing-skips-pull", safety, usual, one("server/handover/duty.go", "if config.Covered(d.windows,",
-			"if len(d.windows) > 1 && d.windows[len(d.windows)-2].Owners.Has(h.self) || config.Covered(d.windows,")},
+		{"continuing-skips-pull", safety, usual, one("server/handover/assignment.go", "if config.Covered(a.windows,",
+			"if len(a.windows) > 1 && a.windows[len(a.windows)-2].Owners.Has(h.self) || config.Covered(a.windows,")},
 		{"fixed-span-only", safety, usual, fixedSpan},
 		{"settle-on-one", safety, usual, one("control/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
 		{"replace-in-place", safety, usual, slices.Concat(
@@ -90,19 +90,19 @@ func forgettingMutants() []mutant {
 	return []mutant{
 		{"no-floor-check", safety, usual, one("server/owner/admit.go", "case u.Floor < v.mark():", "case false:")},
 		{"floor-refreshed", safety, usual, one("server/coord/coordinator.go", "if !o.pinned {", "if true {")},
-		{"leftovers-kept", safety, usual, one("server/owner/floor.go", "Void: []record.Span{h.Span}, ", "")},
+		{"leftovers-kept", safety, usual, one("server/owner/floor.go", "RangeDeletes: []record.Span{h.Span}, ", "")},
 		{"cursor-survives-drop", safety, usual, one("server/owner/floor.go", "o.remove(h)\n",
-			"if r != nil {\nh.Floor, h.Mark = r.Floor(), r.Floor()\no.Store.Submit(records.Batch{Void: []record.Span{h.Span}})\no.save(h)\nreturn true\n}\no.remove(h)\n")},
+			"if r != nil {\nh.Floor, h.Mark = r.Floor(), r.Floor()\no.Store.Submit(records.Batch{RangeDeletes: []record.Span{h.Span}})\no.save(h)\nreturn true\n}\no.remove(h)\n")},
 		{"owner-keeps-records", safety, rare, one("server/owner/floor.go", "r.Floor() == h.Finished:", "r.Windows[0].Owners.Has(o.Self):")},
 		{"purge-by-version", safety, usual, slices.Concat(
-			one("store/records/litter.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
-			one("store/records/litter.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
+			one("store/records/tombstones.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
+			one("store/records/tombstones.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
 		{"sweep-ignores-tag", safety, usual, one("server/reclaim/judge.go", "b.Tag >= floor || ", "")},
 		{"no-retag", safety, usual, slices.Concat(
 			one("store/records/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
 			one("store/records/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
-		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if d.stage == finishing { entries = nil }\nreturn h.Owner.Merge(")},
-		{"complete-no-bytes", safety, usual, one("server/handover/finish.go", "if !h.hasBytes(d) {", "if false {")},
+		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if a.first == merging { entries = nil }\nreturn h.Owner.Merge(")},
+		{"complete-no-bytes", safety, usual, one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},
 		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
 		{"forgotten-merged-back", liveness, usual, one("server/owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
@@ -116,7 +116,7 @@ func restartMutants() []mutant {
 			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&"))},
 		{"vouch-blindly", safety, usual, one("proto/config/apply.go", "s.Lost = e.Version", "")},
 		{"no-witnesses", "restart", usual, one("server/boot.go", "intact = false", "")},
-		{"full-disk-stops-scans", liveness, usual, one("server/handover/collect.go", "errors.Is(err, records.ErrFull) &&", "false &&")},
+		{"full-disk-stops-scans", liveness, usual, one("server/handover/collect.go", "errors.Is(err, owner.ErrFull) &&", "false &&")},
 		{"full-disk-stops-the-server", "restart", usual, one("store/seglog/writer.go", `return fmt.Errorf("%w: %w", ErrNoRoom, err)`, `return fmt.Errorf("%w", err)`)},
 		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
 		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},

@@ -8245,7 +8245,7 @@ func (z *Sender) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Log")
 		return
 	}
-	o = msgp.AppendUint8(o, uint8(z.Strain))
+	o = msgp.AppendUint8(o, uint8(z.Throttle))
 	return
 }
 
@@ -8294,10 +8294,10 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint8
 			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Strain")
+				err = msgp.WrapError(err, "Throttle")
 				return
 			}
-			z.Strain = pace.Strain(zb0002)
+			z.Throttle = pace.Throttle(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break

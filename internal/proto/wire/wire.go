@@ -16,7 +16,7 @@ import (
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:134217728 maps:64"
 //msgp:ignore Handler Network
 //msgp:vartuple Sender
-//msgp:replace pace.Strain with:uint8
+//msgp:replace pace.Throttle with:uint8
 
 // Handler answers a request. It runs as a task of its own and may block.
 type Handler func(*Request) *Reply
@@ -44,11 +44,11 @@ func Call(rt env.Runtime, net Network, address string, req *Request, timeout tim
 
 // Sender says who sent a message and how far it has come. Control members and operators leave it zero.
 type Sender struct {
-	Server config.ServerID
-	Boot   config.Version
-	Config config.Version
-	Log    record.Position
-	Strain pace.Strain
+	Server   config.ServerID
+	Boot     config.Version
+	Config   config.Version
+	Log      record.Position
+	Throttle pace.Throttle
 }
 
 // Request has exactly one of its pointers set.

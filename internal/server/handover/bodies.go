@@ -15,16 +15,16 @@ import (
 // has seen the body on two other servers. So it can still pull and be part of a quorum, and no file rests on one disk.
 // When it is asked for such a body, it gets it from one of them.
 
-// surveyTimeout bounds the wait for a server that does not answer, which matters only for bodies that the others lack.
-const surveyTimeout = time.Second
+// askTimeout bounds the wait for a server that does not answer, which matters only for bodies that the others lack.
+const askTimeout = time.Second
 
-// survey asks servers for their entries of the keys, whatever their fences, until take has seen enough or all have
+// askForEntries asks servers for their entries of the keys, whatever their fences, until take has seen enough or all have
 // answered. take gets each entry with its place in keys.
-func (h *Handover) survey(servers []config.ServerID, keys []record.Key, take func(from config.ServerID, i int, r *record.Record) (enough bool)) {
+func (h *Handover) askForEntries(servers []config.ServerID, keys []record.Key, take func(from config.ServerID, i int, r *record.Record) (enough bool)) {
 	box := env.NewMailbox[peers.Answer](h.Runtime)
 	shown := map[config.ServerID]int{}
 	ask := func(id config.ServerID) {
-		h.Peers.Post(box, id, wire.Request{Collect: &wire.Collect{Keys: keys[shown[id]:]}}, surveyTimeout)
+		h.Peers.Post(box, id, wire.Request{Collect: &wire.Collect{Keys: keys[shown[id]:]}}, askTimeout)
 	}
 	for _, id := range servers {
 		ask(id)
@@ -64,7 +64,7 @@ func (h *Handover) dropSharedBodies(r *config.Route, source config.ServerID, ent
 		}
 	}
 	seen, left := make([]int, len(keys)), len(keys)
-	h.survey(holders, keys, func(_ config.ServerID, i int, theirs *record.Record) bool {
+	h.askForEntries(holders, keys, func(_ config.ServerID, i int, theirs *record.Record) bool {
 		if theirs.Version != records[i].Version || theirs.LacksInline() {
 			return false
 		}
@@ -109,7 +109,7 @@ func (h *Handover) borrow(r *config.Route, entries []*record.Entry) (accounted b
 	}
 	owners := h.openWindow(r).Owners
 	done, left := make([]bool, len(keys)), len(keys)
-	h.survey(h.without(config.OwnersOf(r.Windows)), keys, func(from config.ServerID, i int, theirs *record.Record) bool {
+	h.askForEntries(h.without(config.OwnersOf(r.Windows)), keys, func(from config.ServerID, i int, theirs *record.Record) bool {
 		mine := &entries[i].Record
 		found := theirs.Version == mine.Version && !theirs.LacksInline()
 		if found {

@@ -12,7 +12,7 @@ import (
 // plainBatch is how many other routes may be looked at before one that has just been fenced.
 const plainBatch = 32
 
-// Changes collects the routes whose duty must be worked out again.
+// Changes collects the routes whose assignment must be worked out again.
 type Changes struct {
 	signal env.Signal
 	mu     sync.Mutex

@@ -9,7 +9,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -25,18 +25,19 @@ const (
 var errYield = errors.New("a pull comes first")
 
 // catchUp returns once this server has synced all that the digests show, or something higher,
-// for each route whose verdict is still good and that is not cramped.
+// for each route whose verdict is still good and whose entries a full disk has not turned away.
 func (h *Handover) catchUp(p *page, digests []record.Digest) error {
 	wanted, err := h.lacking(p, digests)
 	if err != nil {
 		return err
 	}
-	mine, theirs, others, release := h.claims.claim(wanted)
+	mine, theirs, others, release := h.inFlight.take(wanted)
 	err = h.collectAll(p, mine)
-	if release(); err != nil {
+	release()
+	if err != nil {
 		return err
 	}
-	deadline := h.Runtime.Elapsed() + claimWait
+	deadline := h.Runtime.Elapsed() + inFlightWait
 	for _, other := range others {
 		if left := deadline - h.Runtime.Elapsed(); left > 0 {
 			other.Wait(h.Runtime, left)
@@ -50,7 +51,7 @@ func (h *Handover) catchUp(p *page, digests []record.Digest) error {
 
 // lacking returns the digests that show something higher than this server has.
 func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
-	for _, d := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), digests) {
+	for _, d := range pace.Paced(h.Peers.Pacer, pace.Urgency(p.request.Pull), digests) {
 		if p.overtaken() {
 			return nil, errYield
 		}
@@ -58,13 +59,13 @@ func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Di
 		if !ok {
 			continue
 		}
-		mine, err := h.Store.Get(d.Key, false)
+		mine, err := h.Owner.LocalEntry(d.Key, false)
 		if err != nil {
 			return nil, err
 		}
 		switch {
 		case !d.Version.Above(mine.Record.Version) && !d.Promise.Above(mine.Promise):
-		case p.links[i].duty.onlyTracks(h.self, p.source.id):
+		case p.links[i].assignment.onlyTracks(h.self, p.source.id):
 			p.verdicts[i].Status = wire.NotReady // until a fellow owner has supplied it, or a floor has dropped it
 		default:
 			wanted = append(wanted, d)
@@ -129,7 +130,7 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 		}
 		if _, ok := slots[i]; !ok {
 			slots[i] = len(places)
-			places, req.Routes = append(places, i), append(req.Routes, p.links[i].duty.under)
+			places, req.Routes = append(places, i), append(req.Routes, p.links[i].assignment.under)
 		}
 		req.Keys, sources = append(req.Keys, k), append(sources, n)
 	}
@@ -161,12 +162,13 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 
 // mergeAll syncs the entries of the routes at some places in the page. One route's trouble leaves the others alone.
 func (h *Handover) mergeAll(p *page, places []int, entries [][]record.Entry) error {
-	tickets := make([]*records.Ticket, len(places))
+	tickets := make([]*owner.Ticket, len(places))
 	for n, i := range places {
 		if len(entries[i]) == 0 {
 			continue
 		}
-		if tickets[n] = h.merge(p.links[i].duty, entries[i], false); tickets[n] == nil {
+		tickets[n] = h.merge(p.links[i].assignment, entries[i], false)
+		if tickets[n] == nil {
 			p.verdicts[i].Status = wire.NotReady
 		}
 	}
@@ -175,7 +177,7 @@ func (h *Handover) mergeAll(p *page, places []int, entries [][]record.Entry) err
 			continue
 		}
 		err := tickets[n].Wait()
-		if errors.Is(err, records.ErrFull) && slices.ContainsFunc(entries[i], hasBody) {
+		if errors.Is(err, owner.ErrFull) && slices.ContainsFunc(entries[i], hasBody) {
 			err = h.mergeWhenFull(p, i, entries[i])
 		}
 		if err != nil {
@@ -191,7 +193,7 @@ func (h *Handover) mergeAll(p *page, places []int, entries [][]record.Entry) err
 func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
 	l := p.links[i]
 	merge := func(entries []record.Entry, essential bool) error {
-		ticket := h.merge(l.duty, entries, essential)
+		ticket := h.merge(l.assignment, entries, essential)
 		if ticket == nil {
 			p.verdicts[i].Status = wire.NotReady
 			return nil
@@ -199,28 +201,28 @@ func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
 		return ticket.Wait()
 	}
 	light := slices.Clone(entries)
-	h.dropSharedBodies(p.config.Route(l.duty.under.Route), p.source.id, light)
+	h.dropSharedBodies(p.config.Route(l.assignment.under.Route), p.source.id, light)
 	if !p.request.Pull && slices.ContainsFunc(light, hasBody) {
-		l.cramped, light = true, slices.DeleteFunc(light, hasBody)
+		l.diskFull, light = true, slices.DeleteFunc(light, hasBody)
 	}
-	if err := merge(light, true); !errors.Is(err, records.ErrFull) {
+	if err := merge(light, true); !errors.Is(err, owner.ErrFull) {
 		return err
 	}
-	l.cramped = true
+	l.diskFull = true
 	return merge(slices.DeleteFunc(entries, hasBody), false)
 }
 
 func hasBody(e record.Entry) bool { return len(e.Record.Inline) > 0 }
 
-// merge queues entries unless their duty has ended. The lock keeps a pull from ending in between.
-func (h *Handover) merge(d *duty, entries []record.Entry, essential bool) *records.Ticket {
+// merge queues entries unless their assignment has ended. The lock keeps a pull from ending in between.
+func (h *Handover) merge(a *assignment, entries []record.Entry, essential bool) *owner.Ticket {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if d.ended {
+	if a.state == ended {
 		return nil
 	}
 	if essential {
-		return h.Owner.MergeEssential(d.under, entries)
+		return h.Owner.MergeEssential(a.under, entries)
 	}
-	return h.Owner.Merge(d.under, entries)
+	return h.Owner.Merge(a.under, entries)
 }

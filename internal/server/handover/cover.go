@@ -8,14 +8,13 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/owner"
-	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
 
 // Cover says how much this server holds of what was written before some settled windows. It waits for no copying.
 func (h *Handover) Cover(req *wire.Cover) *wire.Reply {
 	verdicts := make([]wire.Coverage, len(req.Routes))
-	var fences []*records.Ticket
+	var fences []*owner.Ticket
 	for i, u := range req.Routes {
 		if ticket := h.Owner.Prepare(u, true); ticket != nil {
 			verdicts[i], fences = wire.Fenced, append(fences, ticket)
@@ -42,13 +41,13 @@ func (h *Handover) Cover(req *wire.Cover) *wire.Reply {
 func (h *Handover) hasMerged(u wire.Under, logs []wire.Sender) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	d, ok := h.duties.Get(u.Route)
-	if !ok || d.under.Window != u.Window || h.Owner.Standing(u.Route).Pulled != u.Window {
+	a, ok := h.assignments.Get(u.Route)
+	if !ok || a.under.Window != u.Window || h.Owner.Standing(u.Route).Pulled != u.Window {
 		return false
 	}
 	merged := true
 	for _, end := range logs {
-		if slices.Contains(d.sources, end.Server) && !h.reached(u.Route, end) {
+		if slices.Contains(a.sources, end.Server) && !h.reached(u.Route, end) {
 			merged = false
 			h.hurry(u.Route, end.Server)
 		}
@@ -79,10 +78,10 @@ func (h *Handover) hasBytesBefore(u wire.Under) (bool, error) {
 	}
 	has := true
 	var errGet error
-	err := h.Store.WantedIn(r.Span.Bucket, func(w records.Want) bool {
+	err := h.Owner.MissingIn(r.Span.Bucket, func(w owner.Missing) bool {
 		if r.Span.Has(w.Key) {
 			var e record.Entry
-			e, errGet = h.Store.Get(w.Key, false)
+			e, errGet = h.Owner.LocalEntry(w.Key, false)
 			has = errGet == nil && e.Record.Stamp >= u.Window
 		}
 		return has

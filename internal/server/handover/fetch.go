@@ -9,45 +9,45 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
-	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
 
 const (
-	// fetchEvery is the least pause between two walks over the wants. A want is left alone until it has lasted that
+	// fetchEvery is the least pause between two walks over the keys that lack bytes. A key is left alone for that
 	// long, since a record often reaches the third owner just before its bytes do.
 	fetchEvery = 250 * time.Millisecond
 	// fetchers bounds the chunks that repair has in memory, and its share of the disk.
-	fetchers  = 8
-	wantsPage = 256
+	fetchers    = 8
+	missingPage = 256
 )
 
-// tenure is whether this server has had a route since its floor.
-type tenure bool
+// routeKind says whether this server has owned a route since its floor, or the route is on its way here.
+type routeKind bool
 
 const (
-	resident tenure = true
-	incoming tenure = false
+	resident routeKind = true
+	incoming routeKind = false
 )
 
 // fetch makes bytes follow records: it walks the keys whose bytes are missing here, and gets them from other owners.
-func (h *Handover) fetch(of tenure) {
+func (h *Handover) fetch(of routeKind) {
 	var nextWarning atomic.Int64
-	aged := h.Store.Head().Seq
+	aged := h.Owner.LogEnd()
 	for pause := fetchEvery; h.Tasks.Sleep(pause); {
-		if h.Store.Full() {
+		if h.Owner.Full() {
 			h.behind.Store(true)
-			aged, pause = h.Store.Head().Seq, fetchEvery
+			aged, pause = h.Owner.LogEnd(), fetchEvery
 			continue
 		}
-		head := h.Store.Head().Seq
+		head := h.Owner.LogEnd()
 		var walking time.Duration
 		var failed atomic.Bool
 		for from, more := (record.Key{}), true; more && !h.Tasks.Stopped(); {
 			began := h.Runtime.Elapsed()
 			var keys []record.Key
-			keys, from, more = h.wants(of, from, aged)
+			keys, from, more = h.missingKeys(of, from, aged)
 			walking += h.Runtime.Elapsed() - began
 			env.Each(h.Runtime, keys, fetchers, func(k record.Key) {
 				err := h.fetchKey(k)
@@ -64,7 +64,7 @@ func (h *Handover) fetch(of tenure) {
 		if of == resident && !failed.Load() {
 			h.behind.Store(false)
 		}
-		// A borrower's old wants stay for the whole loan. Walking past them takes a tenth of a core at most.
+		// A borrower lacks the older bytes for the whole loan. Walking past them takes a tenth of a core at most.
 		aged, pause = head, max(fetchEvery, 10*walking)
 	}
 }
@@ -72,12 +72,12 @@ func (h *Handover) fetch(of tenure) {
 // Behind reports whether this server has been full, and has not fetched since then all that it missed.
 func (h *Handover) Behind() bool { return h.behind.Load() }
 
-// wants looks at one page of wants, and returns those that this server should fetch.
-func (h *Handover) wants(of tenure, from record.Key, aged record.Seq) (keys []record.Key, next record.Key, more bool) {
-	var page []records.Want
-	if err := h.Store.Wanted(from, func(w records.Want) bool {
+// missingKeys looks at one page of the keys that lack bytes, and returns those that this server should fetch.
+func (h *Handover) missingKeys(of routeKind, from record.Key, aged record.Seq) (keys []record.Key, next record.Key, more bool) {
+	var page []owner.Missing
+	if err := h.Owner.MissingFrom(from, func(w owner.Missing) bool {
 		page = append(page, w)
-		return len(page) < wantsPage
+		return len(page) < missingPage
 	}); err != nil {
 		h.Log.Error("cannot read the missing blobs", "error", err)
 	}
@@ -86,7 +86,7 @@ func (h *Handover) wants(of tenure, from record.Key, aged record.Seq) (keys []re
 		next = w.Key.Next()
 		switch r := cfg.RouteOf(w.Key); {
 		case r == nil:
-		case tenure(r.Windows[0].Owners.Has(h.self)) != of:
+		case routeKind(r.Windows[0].Owners.Has(h.self)) != of:
 			if r.Span.Whole() {
 				next = record.Key{Bucket: w.Key.Bucket + 1}
 			}
@@ -94,7 +94,7 @@ func (h *Handover) wants(of tenure, from record.Key, aged record.Seq) (keys []re
 			keys = append(keys, w.Key)
 		}
 	}
-	return keys, next, len(page) == wantsPage
+	return keys, next, len(page) == missingPage
 }
 
 func (h *Handover) openWindow(r *config.Route) *config.Window {
@@ -114,7 +114,7 @@ func (h *Handover) shouldHave(r *config.Route, k record.Key) bool {
 	for r.Window(lent - 1).Loan { // the floor is never a loan
 		lent--
 	}
-	e, err := h.Store.Get(k, false)
+	e, err := h.Owner.LocalEntry(k, false)
 	return err == nil && e.Record.Stamp >= lent
 }
 
@@ -123,18 +123,18 @@ func (h *Handover) fetchKey(k record.Key) error {
 	if r == nil {
 		return nil
 	}
-	if h.Store.Full() {
-		return records.ErrFull
+	if h.Owner.Full() {
+		return owner.ErrFull
 	}
 	holders := h.without(config.OwnersOf(r.Windows))
-	e, err := h.Store.Get(k, true) // it may have been replaced since it was wanted
-	if errors.Is(err, records.ErrCorrupt) && e.Record.LacksInline() {
+	e, err := h.Owner.LocalEntry(k, true) // it may have been replaced since it was listed
+	if errors.Is(err, owner.ErrCorrupt) && e.Record.LacksInline() {
 		return h.heal(r, &e, holders)
 	} else if err != nil {
 		return err
 	}
 	for _, b := range e.Record.Blobs {
-		missing, err := h.Store.Missing(k, b)
+		missing, err := h.Owner.Chunks().Missing(k, b)
 		if err != nil {
 			return err
 		}
@@ -160,7 +160,7 @@ func (h *Handover) copyChunk(k record.Key, b record.Blob, index uint32, holders 
 	if err != nil {
 		return err
 	}
-	return h.Store.Stage(k, b.ID, index, tag, data).Wait()
+	return h.Owner.Chunks().Stage(k, b.ID, index, tag, data).Wait()
 }
 
 // heal replaces a rotten inline body by another server's copy of the same version.
@@ -170,7 +170,7 @@ func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.Serve
 	for _, id := range holders {
 		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
 		if err == nil && len(reply.Entries) == 1 && reply.Entries[0].Record.Version == e.Record.Version && !reply.Entries[0].Record.LacksInline() {
-			return h.Store.Heal(reply.Entries[0]).Wait()
+			return h.Owner.Heal(reply.Entries[0])
 		}
 	}
 	return h.Displace(e.Key, e.Record.Version, scanTimeout)

@@ -3,7 +3,7 @@ package handover
 import (
 	"time"
 
-	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -15,22 +15,18 @@ const finishEvery = 250 * time.Millisecond
 func (h *Handover) finish() {
 	for !h.Tasks.Stopped() {
 		h.mu.Lock()
-		duties := h.fetching.Values()
+		assignments := h.fetching.Values()
 		h.mu.Unlock()
-		if len(duties) == 0 {
+		if len(assignments) == 0 {
 			h.finisher.Wait(env.Forever)
 			continue
 		}
-		for _, d := range pace.Gently(h.Peers.Pacer, pace.Chore, duties) {
-			if !h.hasBytes(d) {
+		for _, a := range pace.Paced(h.Peers.Pacer, pace.Chore, assignments) {
+			if !h.hasBytes(a) {
 				continue
 			}
 			h.mu.Lock()
-			if !d.ended {
-				h.Owner.Finished(d.under)
-				h.fetching.Delete(d.under.Route)
-				h.Changed.Add(d.under.Route)
-			}
+			h.advance(a, gotBytes)
 			h.mu.Unlock()
 		}
 		h.Tasks.Sleep(finishEvery)
@@ -38,15 +34,15 @@ func (h *Handover) finish() {
 }
 
 // hasBytes reports whether every key of the route has had its bytes here at some moment since the merge.
-// Later wants are left out, or a busy route would never finish: their writes staged bytes under this very window.
-func (h *Handover) hasBytes(d *duty) bool {
-	r := h.Feed.Current().Route(d.under.Route)
+// Keys that came to lack them later are left out, or a busy route would never finish: their writes staged bytes under this very window.
+func (h *Handover) hasBytes(a *assignment) bool {
+	r := h.Feed.Current().Route(a.under.Route)
 	if r == nil {
 		return false
 	}
 	has := true
-	err := h.Store.WantedIn(r.Span.Bucket, func(w records.Want) bool {
-		has = !r.Span.Has(w.Key) || w.Since > d.merged
+	err := h.Owner.MissingIn(r.Span.Bucket, func(w owner.Missing) bool {
+		has = !r.Span.Has(w.Key) || w.Since > a.merged
 		return has
 	})
 	if err != nil {

@@ -1,7 +1,7 @@
 // Package handover moves records and bytes to where the config says that they belong:
 // pre-copy, the pull at a boundary or a restart (rule 5), repair (rule 6), and finishing a window.
 //
-// All four are one mechanism. Each route gives this server a duty, and each duty names the servers whose change logs
+// All four are one mechanism. Each route gives this server an assignment, and each assignment names the servers whose change logs
 // it follows. One task for each of those servers scans for all its routes at once, pulls first.
 package handover
 
@@ -48,17 +48,17 @@ type Options struct {
 // Handover is safe for concurrent use. Its lock is taken before the owner's, never after.
 type Handover struct {
 	Options
-	self   config.ServerID
-	claims claims
-	behind atomic.Bool
+	self     config.ServerID
+	inFlight inFlight
+	behind   atomic.Bool
 
-	mu      sync.Mutex
-	duties  btree.Map[config.RouteID, *duty]
-	sources btree.Map[config.ServerID, *source]
-	// starts holds the next start of each route that has a duty and a fixed window still to open.
+	mu          sync.Mutex
+	assignments btree.Map[config.RouteID, *assignment]
+	sources     btree.Map[config.ServerID, *source]
+	// starts holds the next start of each route that has an assignment and a fixed window still to open.
 	starts *btree.BTreeG[start]
-	// fetching holds the duties that have merged both other owners, and lack only bytes to finish.
-	fetching btree.Map[config.RouteID, *duty]
+	// fetching holds the assignments that have merged both other owners, and lack only bytes to finish.
+	fetching btree.Map[config.RouteID, *assignment]
 	finisher env.Signal
 }
 
@@ -67,10 +67,10 @@ type start struct {
 	route config.RouteID
 }
 
-// New returns a Handover with no duties. It learns of routes through Changed.
+// New returns a Handover with no assignments. It learns of routes through Changed.
 func New(o Options) *Handover {
 	h := &Handover{Options: o, self: o.Peers.Self, finisher: o.Tasks.NewSignal()}
-	h.claims.keys = map[record.Key]*env.Latch{}
+	h.inFlight.keys = map[record.Key]*env.Latch{}
 	h.starts = btree.NewBTreeGOptions(func(a, b start) bool {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.route, b.route)) < 0
 	}, btree.Options{NoLocks: true})
@@ -91,25 +91,25 @@ func (h *Handover) Start() {
 	})
 }
 
-// plan keeps the duties up to date. It looks only at routes that have changed or whose next window has opened.
+// plan keeps the assignments up to date. It looks only at routes that have changed or whose next window has opened.
 func (h *Handover) plan() {
 	var turn uint64
-	for stint := h.Peers.Pacer.Begin(pace.Pull); !h.Tasks.Stopped(); {
+	for loop := h.Peers.Pacer.Begin(pace.Pull); !h.Tasks.Stopped(); {
 		wait := h.noteStarts()
 		changed := h.Changed.take()
 		for _, c := range changed {
 			h.mu.Lock()
 			h.assign(c.route)
-			if d, _ := h.duties.Get(c.route); d != nil && c.fenced {
+			if a, _ := h.assignments.Get(c.route); a != nil && c.fenced {
 				turn++
-				d.turn = min(d.turn, turn)
+				a.turn = min(a.turn, turn)
 			}
 			h.mu.Unlock()
-			stint.Step()
+			loop.Step()
 		}
 		if len(changed) == 0 {
 			h.Changed.signal.Wait(wait)
-			stint = h.Peers.Pacer.Begin(pace.Pull)
+			loop = h.Peers.Pacer.Begin(pace.Pull)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
-	"baton.example/baton/internal/store/records"
 )
 
 // holdChunks bounds the work for one Hold, so that it is answered well within a coordinator's timeout.
@@ -20,22 +19,22 @@ func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
 	holders := h.without(slices.Clone(req.Holders))
 	reply, budget := &wire.Reply{}, holdChunks
 	for _, b := range req.Blobs {
-		missing, err := h.Store.Missing(req.Key, b)
+		missing, err := h.Owner.Chunks().Missing(req.Key, b)
 		for ; err == nil && len(missing) > 0 && budget > 0; missing, budget = missing[1:], budget-1 {
 			err = h.copyChunk(req.Key, b, missing[0], holders, config.Owners{})
 		}
-		if errors.Is(err, records.ErrFull) && h.wantsBlob(req.Key, b) {
+		if errors.Is(err, owner.ErrFull) && h.wantsBlob(req.Key, b) {
 			continue
 		}
 		if err != nil && !errors.Is(err, peers.ErrNoHolder) {
 			return owner.Failure(err)
 		}
 		// Once the tag is raised, no sweep under this window takes the blob. So the count that follows stays true.
-		retagged := h.Store.Retag(req.Key, b.ID, req.Tag)
+		retagged := h.Owner.Chunks().Retag(req.Key, b.ID, req.Tag)
 		if err := retagged.Wait(); err != nil {
 			return owner.Failure(err)
 		}
-		if missing, err = h.Store.Missing(req.Key, b); err != nil {
+		if missing, err = h.Owner.Chunks().Missing(req.Key, b); err != nil {
 			return owner.Failure(err)
 		}
 		if retagged.Refused() {
@@ -51,6 +50,6 @@ func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
 // record to be committed again: its bytes were on two servers when it was first sent, and the want that it has left
 // here keeps the floor, and so those servers, in place.
 func (h *Handover) wantsBlob(k record.Key, b record.Blob) bool {
-	e, err := h.Store.Get(k, false)
+	e, err := h.Owner.LocalEntry(k, false)
 	return err == nil && slices.Contains(e.Record.Blobs, b)
 }

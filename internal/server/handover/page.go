@@ -6,7 +6,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -57,12 +57,12 @@ func (h *Handover) prepare(p *page) error {
 	p.config, p.byBucket = h.Feed.Current(), make(map[record.BucketID][]int, len(p.links))
 	candidates := p.links
 	p.links = nil
-	var tickets []*records.Ticket
-	for _, l := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), candidates) {
+	var tickets []*owner.Ticket
+	for _, l := range pace.Paced(h.Peers.Pacer, pace.Urgency(p.request.Pull), candidates) {
 		if p.overtaken() {
 			return errYield
 		}
-		u := l.duty.under
+		u := l.assignment.under
 		ticket := h.Owner.Prepare(u, p.request.Pull)
 		r := p.config.Route(u.Route)
 		if ticket == nil || r == nil {
@@ -73,15 +73,16 @@ func (h *Handover) prepare(p *page) error {
 		}
 		p.byBucket[r.Span.Bucket], p.spans = append(p.byBucket[r.Span.Bucket], len(p.links)), append(p.spans, r.Span)
 		p.links, tickets = append(p.links, l), append(tickets, ticket)
-		if l.cramped = l.cramped && h.Store.Full(); !l.cramped {
-			l.scout = h.Owner.Cursor(u.Route, p.source.id)
+		l.diskFull = l.diskFull && h.Owner.Full()
+		if !l.diskFull {
+			l.readAhead = h.Owner.Cursor(u.Route, p.source.id)
 		}
-		p.request.Routes = append(p.request.Routes, wire.ScanRoute{Under: u, Cursor: l.scout})
+		p.request.Routes = append(p.request.Routes, wire.ScanRoute{Under: u, Cursor: l.readAhead})
 	}
 	return waitAll(tickets)
 }
 
-func waitAll(tickets []*records.Ticket) error {
+func waitAll(tickets []*owner.Ticket) error {
 	for _, t := range tickets {
 		if err := t.Wait(); err != nil {
 			return err
@@ -94,11 +95,11 @@ func waitAll(tickets []*records.Ticket) error {
 // which may need it for an earlier or later window and weighs it when it has been read to the end.
 func (p *page) discardUncounted() {
 	for i, l := range p.links {
-		r := p.config.Route(l.duty.under.Route)
+		r := p.config.Route(l.assignment.under.Route)
 		if r == nil || p.request.Pull {
 			continue
 		}
-		w := r.Window(l.duty.under.Window)
+		w := r.Window(l.assignment.under.Window)
 		if v := &p.verdicts[i]; v.Status == wire.OK && w != nil && w.Owners.Has(p.source.id) && !w.Counts(p.source.id, v.Since) {
 			v.Status = wire.NotReady
 		}
@@ -117,20 +118,21 @@ func (p *page) place(k record.Key) (int, bool) {
 
 // conclude moves the cursors, and decides when each link is next due.
 func (h *Handover) conclude(p *page) {
-	for i, l := range pace.Gently(h.Peers.Pacer, pace.Urgency(p.request.Pull), p.links) {
-		v, d := p.verdicts[i], l.duty
+	for i, l := range pace.Paced(h.Peers.Pacer, pace.Urgency(p.request.Pull), p.links) {
+		v, a := p.verdicts[i], l.assignment
 		h.mu.Lock()
 		switch {
-		case v.Status == wire.OK && l.cramped:
-			if l.scout, l.lookedBack = v.Cursor, true; v.Done {
+		case v.Status == wire.OK && l.diskFull:
+			l.readAhead, l.lookedBack = v.Cursor, true
+			if v.Done {
 				l.due = h.Runtime.Elapsed() + repairEvery
 			}
-		case v.Status != wire.OK || !h.Owner.Advance(d.under, p.source.id, v.Cursor):
-			d.opened = max(d.opened, v.Fence)
+		case v.Status != wire.OK || !h.Owner.Advance(a.under, p.source.id, v.Cursor):
+			a.opened = max(a.opened, v.Fence)
 			h.setBack(l)
-		case d.ended || !v.Done:
+		case a.state == ended || !v.Done:
 			l.lookedBack, l.due = true, h.Runtime.Elapsed()
-		case h.hear(d, config.Voter{Server: p.source.id, Since: v.Since}):
+		case h.hear(a, config.Voter{Server: p.source.id, Since: v.Since}):
 			l.lookedBack, l.due, l.reached = true, env.Forever, v.Cursor.Log
 		default:
 			l.lookedBack, l.due = true, h.Runtime.Elapsed()+retryAfter
@@ -139,8 +141,8 @@ func (h *Handover) conclude(p *page) {
 	}
 }
 
-// setBack tries a refused link again later, and has its duty looked at meanwhile. The caller holds the lock.
+// setBack tries a refused link again later, and has its assignment looked at meanwhile. The caller holds the lock.
 func (h *Handover) setBack(l *link) {
 	l.due = h.Runtime.Elapsed() + retryAfter
-	h.Changed.Add(l.duty.under.Route)
+	h.Changed.Add(l.assignment.under.Route)
 }

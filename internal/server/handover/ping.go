@@ -17,9 +17,9 @@ const (
 	refreshEvery = 10 * time.Minute
 )
 
-// pulse decides when a source is pinged. Only stirred is touched outside the source's task.
-type pulse struct {
-	stirred           atomic.Bool // the source's entries may be changing
+// pinger decides when a source is pinged. Only changing is touched outside the source's task.
+type pinger struct {
+	changing          atomic.Bool // the source's entries may be changing
 	mine              record.Seq  // this server's last change, as of the last ping
 	pinged, refreshed time.Duration
 }
@@ -28,18 +28,19 @@ type pulse struct {
 // and an idle source next to nothing. It returns when to call it again.
 // It does not wait for the answer, which would keep a pull waiting behind a silent source.
 func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
-	p, mine := &s.pulse, h.Store.Changed()
+	p, mine := &s.pinger, h.Owner.LastChange()
 	busy := mine != p.mine
-	if !p.stirred.Swap(false) && !busy && now-p.pinged < quietPingEvery {
+	if !p.changing.Swap(false) && !busy && now-p.pinged < quietPingEvery {
 		return now.Truncate(repairEvery) + repairEvery // the quiet sources share one wake-up
 	}
 	refresh := now-p.refreshed >= refreshEvery
-	if p.mine, p.pinged = mine, now; refresh {
+	p.mine, p.pinged = mine, now
+	if refresh {
 		p.refreshed = now
 	}
 	h.Peers.Send(s.id, wire.Request{Ping: &wire.Ping{Busy: busy}}, scanTimeout, func(reply *wire.Reply, err error) {
 		if err != nil || reply.Status != wire.OK {
-			p.stirred.Store(true)
+			p.changing.Store(true)
 			return
 		}
 		wanted := record.Position{Epoch: reply.From.Log.Epoch, Seq: reply.Changed}
@@ -49,9 +50,9 @@ func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		s.links.Scan(func(_ config.RouteID, l *link) bool {
-			if l.due == env.Forever && (l.reached.Epoch != wanted.Epoch || l.reached.Seq < wanted.Seq) && l.duty.stage != pulling {
+			if l.due == env.Forever && (l.reached.Epoch != wanted.Epoch || l.reached.Seq < wanted.Seq) && l.assignment.state != pulling {
 				l.due = 0
-				p.stirred.Store(true)
+				p.changing.Store(true)
 				s.wake.Notify()
 			}
 			return true
@@ -65,9 +66,9 @@ func (h *Handover) Pinged(from config.ServerID, ping *wire.Ping) *wire.Reply {
 	if ping.Busy {
 		h.mu.Lock()
 		if s, ok := h.sources.Get(from); ok {
-			s.pulse.stirred.Store(true)
+			s.pinger.changing.Store(true)
 		}
 		h.mu.Unlock()
 	}
-	return &wire.Reply{Changed: h.Store.Changed()}
+	return &wire.Reply{Changed: h.Owner.LastChange()}
 }

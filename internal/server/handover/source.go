@@ -34,27 +34,28 @@ const (
 
 // source is another server whose change log this one follows.
 type source struct {
-	id    config.ServerID
-	wake  env.Signal
-	links btree.Map[config.RouteID, *link]
-	pulse pulse
-	phase time.Duration // random, and below precopyGap
+	id     config.ServerID
+	wake   env.Signal
+	links  btree.Map[config.RouteID, *link]
+	pinger pinger
+	phase  time.Duration // random, and below precopyGap
 	// pullWaits is set when a pull has begun since the page in hand was put together.
 	pullWaits atomic.Bool
 }
 
-// link is one duty's interest in one source.
+// link is one assignment's interest in one source.
 type link struct {
-	duty *duty
+	assignment *assignment
 	// due is when to scan next. It is Forever once the link has reached what was then the end of the source's log.
 	due     time.Duration
 	reached record.Position
 	// lookedBack is set once a pull has asked for the look-back span.
 	lookedBack bool
-	// cramped is set when a full disk has turned entries away. Until there is room the link reads on from scout,
-	// to hear of deletes, while the real cursor stays behind the gap. Only the source's task touches these two.
-	cramped bool
-	scout   wire.Cursor
+	// diskFull is true while there is no room for the source's entries. The link keeps reading its log, so that deletes
+	// still arrive. It does so from readAhead, while the route's cursor stays before the first entry that was turned away.
+	// Only the source's task touches these two.
+	diskFull  bool
+	readAhead wire.Cursor
 }
 
 // source returns the server's source, starting its task on first use. The caller holds the lock.
@@ -68,9 +69,9 @@ func (h *Handover) source(id config.ServerID) *source {
 	return s
 }
 
-// firstDue returns when a new duty first scans a source. The caller holds the lock.
-func (h *Handover) firstDue(d *duty, s *source) time.Duration {
-	if d.owners.Has(h.self) {
+// firstDue returns when a new assignment first scans a source. The caller holds the lock.
+func (h *Handover) firstDue(a *assignment, s *source) time.Duration {
+	if a.owners.Has(h.self) {
 		return 0
 	}
 	return h.Runtime.Elapsed() + s.phase*time.Duration(min(h.sources.Len(), precopySources))
@@ -116,10 +117,11 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 	nextDue = env.Forever
 	s.links.Scan(func(_ config.RouteID, l *link) bool {
 		kind := other
-		if l.duty.stage == pulling {
-			if kind = newPull; l.lookedBack {
-				kind = pull
-			}
+		switch {
+		case l.assignment.state == pulling && l.lookedBack:
+			kind = pull
+		case l.assignment.state == pulling:
+			kind = newPull
 		}
 		switch {
 		case l.due > now:
@@ -132,7 +134,7 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 		return true
 	})
 	if best == newPull && len(due) > pullRoutes {
-		slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.duty.turn, b.duty.turn) })
+		slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.assignment.turn, b.assignment.turn) })
 		due = due[:max(pullRoutes, len(due)/16)]
 	}
 	if len(due) > 0 {

@@ -68,8 +68,9 @@ func (v view) fence() record.WindowNum {
 
 // admit is rule 1. The caller holds the lock.
 func (o *Owner) admit(u wire.Under, how access) (a admission) {
-	v := o.look(u.Route)
-	if a.Status = o.refusal(v, u); a.Status != wire.OK {
+	v := o.applyConfig(u.Route)
+	a.Status = o.refusal(v, u)
+	if a.Status != wire.OK {
 		if a.Status == wire.Redirect {
 			a.Fence = v.fence()
 		}
@@ -88,7 +89,7 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 	}
 	o.hold(&v)
 	if how != follow && u.Window > v.Fence {
-		v.Fence = u.Window
+		v.raiseFence(u.Window)
 		o.save(v.holding)
 		o.Fenced(u.Route)
 	}
@@ -132,8 +133,9 @@ func (o *Owner) enter(u wire.Under, write func(*admission) *records.Batch) (admi
 func (o *Owner) recheck(u wire.Under, verdict *wire.ScanVerdict) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	v := o.look(u.Route)
-	if verdict.Status = o.refusal(v, u); verdict.Status == wire.Redirect {
+	v := o.applyConfig(u.Route)
+	verdict.Status = o.refusal(v, u)
+	if verdict.Status == wire.Redirect {
 		verdict.Fence = v.fence()
 	}
 }

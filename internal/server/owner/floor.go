@@ -10,13 +10,13 @@ import (
 
 // applyFloor is the second part of rule 7, and reports whether the route is still held. When the floor rises, only
 // a server that finished the new floor's window keeps its records. Anyone else's could hold a value whose tombstone
-// is about to be forgotten. Deleting the state with them voids the cursors and leaves the floor as the mark.
+// is about to be forgotten. Deleting the state with them discards the cursors and leaves the floor as the mark.
 func (o *Owner) applyFloor(h *holding, r *config.Route) bool {
 	switch {
 	case r != nil && r.Floor() == h.Floor:
 		return true
 	case r != nil && r.Floor() == h.Finished:
-		h.Floor = r.Floor()
+		h.raiseFloor(r.Floor())
 		h.proposals.dropBefore(h.Floor)
 		owners := r.Windows[0].Owners
 		h.Cursors = slices.DeleteFunc(h.Cursors, func(c sourceCursor) bool { return !owners.Has(c.Source) })
@@ -25,7 +25,7 @@ func (o *Owner) applyFloor(h *holding, r *config.Route) bool {
 		return true
 	}
 	o.remove(h)
-	o.Store.Submit(records.Batch{Void: []record.Span{h.Span}, Values: []records.Value{{Name: stateName(h.Route)}}})
+	o.Store.Submit(records.Batch{RangeDeletes: []record.Span{h.Span}, Values: []records.Value{{Name: stateName(h.Route)}}})
 	return false
 }
 
@@ -33,17 +33,48 @@ func (o *Owner) applyFloor(h *holding, r *config.Route) bool {
 // it admitted earlier has landed. It comes before anything is forgotten under that floor.
 func (o *Owner) RaiseMark(k record.Key, floor record.WindowNum) error {
 	o.mu.Lock()
-	var synced *records.Ticket
-	switch v := o.lookUp(k); {
-	case v.holding == nil:
-		synced = o.Store.Submit(records.Batch{})
-	case v.Mark < floor:
-		v.Mark = floor
-		o.save(v.holding)
-		fallthrough
-	default:
-		synced = v.saved
-	}
+	synced := o.raiseMarkOf(k, floor)
 	o.mu.Unlock()
 	return synced.Wait()
+}
+
+// raiseMarkOf returns the write that a mark of at least floor waits for. The caller holds the lock.
+func (o *Owner) raiseMarkOf(k record.Key, floor record.WindowNum) *Ticket {
+	c := o.Feed.Current()
+	var v view
+	if r := c.RouteOf(k); r != nil {
+		v = o.apply(c, r.ID)
+	}
+	if v.holding == nil {
+		return o.Store.Submit(records.Batch{}) // the config's floor is the mark
+	}
+	if v.Mark < floor {
+		v.raiseMark(floor)
+		o.save(v.holding)
+	}
+	return v.saved
+}
+
+// Forget drops the tombstones and promises that some keys have from before the floors that a config gives their routes.
+// A delayed write could bring a file back once its tombstone is gone, so each route's mark is synced first.
+func (o *Owner) Forget(keys []record.Key, under *config.Config) error {
+	marked := map[config.RouteID]bool{}
+	for _, k := range keys {
+		r := under.RouteOf(k)
+		if !marked[r.ID] {
+			if err := o.RaiseMark(k, r.Floor()); err != nil {
+				return err
+			}
+			// If the route has been split since, that was the mark of only one part.
+			marked[r.ID] = o.Feed.Current().Route(r.ID) != nil
+		}
+		if err := o.Store.Forget(k, r.Floor()); err != nil {
+			return err
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	// The journal's queue stays short however many tombstones there are.
+	return o.Store.Submit(records.Batch{}).Wait()
 }

@@ -37,7 +37,8 @@ func (o *Owner) load(id config.RouteID, period time.Duration) (load wire.RouteLo
 	load = wire.RouteLoad{
 		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share), Ops: float64(h.served) / period.Seconds(),
 	}
-	if h.served = 0; o.Store.Erasing(h.Span.Bucket) {
+	h.served = 0
+	if o.Store.Erasing(h.Span.Bucket) {
 		load.Files, load.Bytes = h.reported.Files, h.reported.Bytes
 	}
 	const noticeableOps = 10

@@ -37,7 +37,7 @@ func (o *Owner) measure(id record.BucketID) wire.Held {
 	defer o.mu.Unlock()
 	c, held := o.Feed.Current(), wire.Held{Bucket: id}
 	for _, r := range c.RoutesIn(record.Span{Bucket: id, To: 1<<64 - 1}) {
-		v := o.lookIn(c, r.ID)
+		v := o.apply(c, r.ID)
 		window := o.reach(v)
 		if window != 0 {
 			held.Routes = append(held.Routes, wire.Reach{Route: r.ID, Window: window})

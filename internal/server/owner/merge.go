@@ -13,20 +13,24 @@ type Standing struct {
 	Fence, Pulled, Finished record.WindowNum
 }
 
-// Standing returns zero for a route that is not held.
+// Standing returns zero for a route that is not held. It changes nothing, and so may lag the config: see ApplyConfig.
 func (o *Owner) Standing(id config.RouteID) Standing {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	v := o.look(id)
-	if v.holding == nil {
+	h, _ := o.held.Get(id)
+	return h.standing()
+}
+
+func (h *holding) standing() Standing {
+	if h == nil {
 		return Standing{}
 	}
-	return Standing{v.Fence, v.pulled, v.Finished}
+	return Standing{h.Fence, h.pulled, h.Finished}
 }
 
 // Prepare readies this server to scan others under u. For a pull it raises its own fence first.
 // It returns nil if u is already out of date. Once the ticket is done, the store shows what the cursors stand for.
-func (o *Owner) Prepare(u wire.Under, pulling bool) *records.Ticket {
+func (o *Owner) Prepare(u wire.Under, pulling bool) *Ticket {
 	how := follow
 	if pulling {
 		how = pull
@@ -40,15 +44,15 @@ func (o *Owner) Prepare(u wire.Under, pulling bool) *records.Ticket {
 func (o *Owner) Cursor(id config.RouteID, source config.ServerID) wire.Cursor {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if v := o.look(id); v.holding != nil {
-		return *v.cursor(source)
+	if h, ok := o.held.Get(id); ok {
+		return h.cursor(source)
 	}
 	return wire.Cursor{}
 }
 
-// current returns the route's holding, unless an answer to a scan under u must be discarded (rule 5).
-func (o *Owner) current(u wire.Under) *holding {
-	v := o.look(u.Route)
+// admitAnswer returns the route's holding, unless an answer to a scan under u must be discarded (rule 5).
+func (o *Owner) admitAnswer(u wire.Under) *holding {
+	v := o.applyConfig(u.Route)
 	if o.refusal(v, u) != wire.OK {
 		return nil
 	}
@@ -56,19 +60,19 @@ func (o *Owner) current(u wire.Under) *holding {
 }
 
 // Merge queues entries that a scan under u has brought. It returns nil if they must be discarded.
-func (o *Owner) Merge(u wire.Under, entries []record.Entry) *records.Ticket {
+func (o *Owner) Merge(u wire.Under, entries []record.Entry) *Ticket {
 	return o.merge(u, entries, false)
 }
 
 // MergeEssential is a Merge that may use the reserve of a full disk.
-func (o *Owner) MergeEssential(u wire.Under, entries []record.Entry) *records.Ticket {
+func (o *Owner) MergeEssential(u wire.Under, entries []record.Entry) *Ticket {
 	return o.merge(u, entries, true)
 }
 
-func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *records.Ticket {
+func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *Ticket {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	h := o.current(u)
+	h := o.admitAnswer(u)
 	if h == nil {
 		return nil
 	}
@@ -93,19 +97,20 @@ func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *rec
 func (o *Owner) Advance(u wire.Under, source config.ServerID, to wire.Cursor) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	h := o.current(u)
+	h := o.admitAnswer(u)
 	if h == nil {
 		return false
 	}
-	if c := h.cursor(source); *c != to {
-		*c, h.cursorsMoved = to, true
+	if h.cursor(source) != to {
+		h.setCursor(source, to)
+		h.cursorsMoved = true
 	}
 	return true
 }
 
 // SaveCursors writes the cursors that have moved, which shortens the scans after a restart.
 func (o *Owner) SaveCursors() {
-	for _, id := range pace.Gently(o.Store.Pacer, pace.Chore, o.Held()) {
+	for _, id := range pace.Paced(o.Store.Pacer, pace.Chore, o.Held()) {
 		o.mu.Lock()
 		if h, ok := o.held.Get(id); ok && h.cursorsMoved {
 			// Nothing waits for this write, so it must not become h.saved and hold up queries.

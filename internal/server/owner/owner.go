@@ -51,7 +51,7 @@ type Owner struct {
 	released  []record.BlobID                // the last few
 }
 
-// Open loads the routes' states. A floor that has risen is applied when its route is next looked at, for any reason.
+// Open loads the routes' states. A floor that has risen meanwhile is applied before the next decision on its route.
 func Open(opts Options) (*Owner, error) {
 	values, err := opts.Store.Values(statePrefix)
 	if err != nil {
@@ -84,7 +84,8 @@ func (o *Owner) add(h *holding) {
 func (o *Owner) remove(h *holding) {
 	o.held.Delete(h.Route)
 	b := h.Span.Bucket
-	if o.buckets[b] = slices.DeleteFunc(o.buckets[b], func(other *holding) bool { return other == h }); len(o.buckets[b]) == 0 {
+	o.buckets[b] = slices.DeleteFunc(o.buckets[b], func(other *holding) bool { return other == h })
+	if len(o.buckets[b]) == 0 {
 		delete(o.buckets, b)
 	}
 }
@@ -101,34 +102,41 @@ type view struct {
 	*holding
 }
 
-// look returns the route under the newest config, with that config's splits and floor applied. holding is nil if nothing is held.
-// The caller holds the lock, so decisions see configs in order.
-func (o *Owner) look(id config.RouteID) view { return o.lookIn(o.Feed.Current(), id) }
+// applyConfig brings a route's state up to the newest config, and returns it. holding is nil if nothing is held.
+// Every decision starts here, under the lock, so decisions see configs in order. It may drop the route's records.
+func (o *Owner) applyConfig(id config.RouteID) view { return o.apply(o.Feed.Current(), id) }
 
-// lookUp is look for the route that has a key now.
-func (o *Owner) lookUp(k record.Key) view {
-	c := o.Feed.Current()
-	if r := c.RouteOf(k); r != nil {
-		return o.lookIn(c, r.ID)
-	}
-	return view{config: c}
+// ApplyConfig applies the newest config's splits and floor to a route, and returns how far this server has come with it.
+// If the floor has risen to a window that this server did not finish, the route's records are dropped.
+func (o *Owner) ApplyConfig(id config.RouteID) Standing {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.applyConfig(id).standing()
 }
 
-func (o *Owner) lookIn(c *config.Config, id config.RouteID) view {
+// apply is applyConfig for a config that the caller has read under the lock.
+func (o *Owner) apply(c *config.Config, id config.RouteID) view {
 	v := view{config: c, route: c.Route(id)}
-	h, _ := o.held.Get(id)
-	switch {
-	case h != nil && v.route == nil:
-		o.inherit(c, h.Span.Bucket)
-		h, _ = o.held.Get(id)
-	case h == nil && v.route != nil && !v.route.Span.Whole():
-		o.inherit(c, v.route.Span.Bucket)
-		h, _ = o.held.Get(id)
-	}
+	h := o.applySplits(v, id)
 	if h != nil && o.applyFloor(h, v.route) {
 		v.holding = h
 	}
 	return v
+}
+
+// applySplits returns a route's holding, or nil, once any split that made or ended the route has been applied.
+func (o *Owner) applySplits(v view, id config.RouteID) *holding {
+	h, held := o.held.Get(id)
+	switch {
+	case held && v.route == nil:
+		o.inherit(v.config, h.Span.Bucket)
+	case !held && v.route != nil && !v.route.Span.Whole():
+		o.inherit(v.config, v.route.Span.Bucket)
+	default:
+		return h
+	}
+	h, _ = o.held.Get(id)
+	return h
 }
 
 // hold makes sure that a route has a state on disk before any of its records.

@@ -3,16 +3,21 @@ package owner
 import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // Pulled notes that the pull under u has ended. The caller merges nothing more for that pull.
 func (o *Owner) Pulled(u wire.Under) {
-	o.progress(u, func(h *holding) { h.pulled = u.Window })
+	o.progress(u, func(h *holding) {
+		assert.That(u.Window <= h.Fence, "window %d is pulled under the fence %d", u.Window, h.Fence)
+		h.pulled = u.Window
+	})
 }
 
 // Finished records that this server has merged the other owners of u's window and has all the bytes.
 func (o *Owner) Finished(u wire.Under) {
 	o.progress(u, func(h *holding) {
+		assert.That(u.Window >= h.Finished, "window %d is finished after %d", u.Window, h.Finished)
 		h.Finished = u.Window
 		o.save(h)
 	})
@@ -21,7 +26,7 @@ func (o *Owner) Finished(u wire.Under) {
 func (o *Owner) progress(u wire.Under, note func(*holding)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if h := o.current(u); h != nil {
+	if h := o.admitAnswer(u); h != nil {
 		note(h)
 		o.unreported.Insert(u.Route)
 		o.Progressed()

@@ -76,7 +76,8 @@ func (r *rig) change(d config.Delta) {
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	if r.config = next; r.Owner != nil {
+	r.config = next
+	if r.Owner != nil {
 		r.Feed.Publish(next, nil)
 	}
 }

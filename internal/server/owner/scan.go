@@ -36,7 +36,7 @@ func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
 	}
 	o.Feed.Await(newest, configWait)
 	admitted := make([]admission, len(under))
-	for i, u := range pace.Gently(o.Store.Pacer, s.urgency, under) {
+	for i, u := range pace.Paced(o.Store.Pacer, s.urgency, under) {
 		o.mu.Lock()
 		admitted[i] = o.admit(u, how)
 		o.mu.Unlock()
@@ -54,7 +54,7 @@ func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
 
 // end withdraws the routes whose admission has lapsed during the read.
 func (s *scan) end() *wire.Reply {
-	for i, u := range pace.Gently(s.owner.Store.Pacer, s.urgency, s.under) {
+	for i, u := range pace.Paced(s.owner.Store.Pacer, s.urgency, s.under) {
 		if v := &s.reply.Routes[i]; v.Status == wire.OK {
 			s.owner.recheck(u, v)
 		}
@@ -89,7 +89,7 @@ func (o *Owner) Scan(req *wire.Scan) *wire.Reply {
 }
 
 // placeCursors starts each route from its cursor or the look-back span, whichever is earlier.
-// A route whose cursor is void is read whole, and its log from here on.
+// A route whose cursor this log does not continue is read whole, and its log from here on.
 func (s *scan) placeCursors(req *wire.Scan, head record.Position) {
 	st := s.owner.Store
 	trimmed, lookBack := st.Trimmed(), head.Seq
@@ -131,7 +131,8 @@ func (s *scan) readByName() error {
 				rest.Partial, rest.Rest = true, e.Key.Name
 				return false
 			}
-			if examined++; span.Has(e.Key) {
+			examined++
+			if span.Has(e.Key) {
 				s.add(record.Digest{Key: e.Key, Version: e.Record.Version, Promise: e.Promise})
 			}
 			return true
@@ -163,7 +164,8 @@ func (s *scan) readLog(head record.Position) error {
 		}) {
 			s.add(d)
 		}
-		if examined++; len(s.reply.Digests) < limit && examined < s.owner.Page*examinedPerKey {
+		examined++
+		if len(s.reply.Digests) < limit && examined < s.owner.Page*examinedPerKey {
 			return true
 		}
 		reached = seq

@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/assert"
 )
 
 //go:generate go tool msgp -file state.go -o codec_gen.go -io=false -tests=false -unexported -d "limit arrays:4096 maps:64"
@@ -73,11 +74,36 @@ func decodeState(v records.Value) (s state, err error) {
 	return s, nil
 }
 
-// cursor returns the cursor in a source's log, adding an empty one if there is none.
-func (s *state) cursor(source config.ServerID) *wire.Cursor {
+// cursor returns the cursor in a source's log, which is zero if there is none.
+func (s *state) cursor(source config.ServerID) wire.Cursor {
+	for _, c := range s.Cursors {
+		if c.Source == source {
+			return c.Cursor
+		}
+	}
+	return wire.Cursor{}
+}
+
+func (s *state) setCursor(source config.ServerID, to wire.Cursor) {
 	i := slices.IndexFunc(s.Cursors, func(c sourceCursor) bool { return c.Source == source })
 	if i < 0 {
-		i, s.Cursors = len(s.Cursors), append(s.Cursors, sourceCursor{Source: source})
+		s.Cursors = append(s.Cursors, sourceCursor{source, to})
+		return
 	}
-	return &s.Cursors[i].Cursor
+	s.Cursors[i].Cursor = to
+}
+
+func (s *state) raiseFence(to record.WindowNum) {
+	assert.That(to > s.Fence, "a fence falls from %d to %d", s.Fence, to)
+	s.Fence = to
+}
+
+func (s *state) raiseFloor(to record.WindowNum) {
+	assert.That(to > s.Floor, "a floor falls from %d to %d", s.Floor, to)
+	s.Floor = to
+}
+
+func (s *state) raiseMark(to record.WindowNum) {
+	assert.That(s.Mark < to && to <= s.Floor, "a mark goes from %d to %d under the floor %d", s.Mark, to, s.Floor)
+	s.Mark = to
 }

@@ -79,7 +79,8 @@ func (d *Download) Wait() ([]byte, record.WindowNum, error) {
 		a, ok := d.box.Take(patience)
 		if ok {
 			d.waiting--
-			if problem = a.Problem(); problem == nil {
+			problem = a.Problem()
+			if problem == nil {
 				if int64(len(a.Reply.Payload)) == d.size {
 					return a.Reply.Payload, a.Reply.Tag, nil
 				}

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// shunFor is how long a failed call puts a server last, unless it answers another.
-	shunFor       = time.Second
+	// demoteFor is how long a failed call puts a server last, unless it answers another.
+	demoteFor     = time.Second
 	maxLocalCalls = 8192
 
 	leastQueryHedge = 5 * time.Millisecond
@@ -61,7 +61,7 @@ type peer struct {
 	waiting  int
 	askedIn  uint64        // the last silence in which it was asked, plus one
 	heard    time.Duration // when it last answered, or was first asked since
-	shunned  time.Duration // until when
+	demoted  time.Duration // until when
 }
 
 // New returns Peers that know nobody yet.
@@ -82,7 +82,7 @@ func (p *Peers) peer(id config.ServerID) *peer {
 
 // Sender returns this server's stamp for a message.
 func (p *Peers) Sender() wire.Sender {
-	return wire.Sender{Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Strain: p.Pacer.Strain()}
+	return wire.Sender{Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Throttle: p.Pacer.Throttle()}
 }
 
 // Observe notes the stamp of a message that has arrived.
@@ -125,7 +125,7 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		if err == nil {
 			p.Observe(reply.From)
 			if req.Bulk() {
-				p.Pacer.Hear(reply.From.Strain)
+				p.Pacer.Hear(reply.From.Throttle)
 			}
 		}
 		done(reply, err)
@@ -183,7 +183,8 @@ func (p *Peers) asked(id config.ServerID) (began time.Duration, waiting int) {
 	if id != p.Self {
 		p.silence.asked(k, now, len(p.known))
 	}
-	if k.waiting++; k.waiting == 1 {
+	k.waiting++
+	if k.waiting == 1 {
 		k.heard = now
 	}
 	return now, k.waiting
@@ -196,10 +197,11 @@ func (p *Peers) answered(id config.ServerID, began time.Duration, timed bool, er
 	k := p.peer(id)
 	k.waiting--
 	if err != nil {
-		k.shunned = now + shunFor
+		k.demoted = now + demoteFor
 		return
 	}
-	if k.heard, k.shunned = now, 0; id != p.Self {
+	k.heard, k.demoted = now, 0
+	if id != p.Self {
 		p.silence.end()
 	}
 	if timed {
@@ -226,7 +228,7 @@ func (p *Peers) rank(ids []config.ServerID, preferred config.Owners) {
 		if k.waiting > 0 {
 			c = max(c, now-k.heard)
 		}
-		if now < k.shunned {
+		if now < k.demoted {
 			c += time.Minute
 		}
 		if id == p.Self {

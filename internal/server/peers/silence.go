@@ -26,11 +26,13 @@ type silence struct {
 }
 
 func (s *silence) asked(k *peer, now time.Duration, known int) {
-	if s.last = now; k.askedIn == s.number+1 {
+	s.last = now
+	if k.askedIn == s.number+1 {
 		return
 	}
 	k.askedIn = s.number + 1
-	if s.servers++; !s.wide && s.servers >= max(2, known/2) {
+	s.servers++
+	if !s.wide && s.servers >= max(2, known/2) {
 		s.wide, s.since = true, now
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/server/owner"
 )
 
 // judge decides on the blobs of one key.
@@ -17,7 +17,7 @@ type judge struct {
 	confirmed *record.Record // read at most once
 }
 
-func (j *judge) mayDrop(b records.LooseBlob) (bool, error) {
+func (j *judge) mayDrop(b owner.LooseBlob) (bool, error) {
 	if j.route == nil {
 		return b.Key.Bucket <= j.aged.LastBucket, nil // deleted, rather than not yet heard of
 	}

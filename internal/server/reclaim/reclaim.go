@@ -105,13 +105,13 @@ func Start(o Options) {
 	o.Tasks.Go(func() {
 		for {
 			p := &pass{
-				Options: o, aged: o.Feed.Current(), agedHead: o.Store.Head().Seq,
+				Options: o, aged: o.Feed.Current(), agedHead: o.Owner.LogEnd(),
 				marked: map[config.RouteID]bool{}, unreachable: map[config.RouteID]error{},
 			}
 			if !o.sleepGrace(0) {
 				return
 			}
-			for _, step := range []func() error{p.forgetLitter, p.dropBlobs} {
+			for _, step := range []func() error{p.forgetTombstones, p.dropBlobs} {
 				if err := step(); err != nil {
 					o.Log.Error("reclaiming space failed", "error", err)
 				}
@@ -120,12 +120,12 @@ func Start(o Options) {
 	})
 }
 
-// forgetLitter drops the tombstones and promises from before each route's floor.
-func (p *pass) forgetLitter() error {
+// forgetTombstones drops the tombstones and promises from before each route's floor.
+func (p *pass) forgetTombstones() error {
 	for from, seen := (record.Key{}), pageSize; seen == pageSize && !p.Tasks.Stopped(); {
 		var keys []record.Key
 		seen = 0
-		if err := p.Store.Litter(from, func(k record.Key, needed record.WindowNum) bool {
+		if err := p.Owner.Tombstones(from, func(k record.Key, needed record.WindowNum) bool {
 			if r := p.aged.RouteOf(k); r != nil && needed <= r.Floor() {
 				keys = append(keys, k)
 			}
@@ -134,20 +134,8 @@ func (p *pass) forgetLitter() error {
 		}); err != nil {
 			return err
 		}
-		for _, k := range keys {
-			r := p.aged.RouteOf(k)
-			if err := p.raiseMark(k, r); err != nil {
-				return err
-			}
-			if err := p.Store.Forget(k, r.Floor()); err != nil {
-				return err
-			}
-		}
-		// The journal's queue stays short however many tombstones there are.
-		if len(keys) > 0 {
-			if err := p.Store.Submit(records.Batch{}).Wait(); err != nil {
-				return err
-			}
+		if err := p.Owner.Forget(keys, p.aged); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -155,11 +143,12 @@ func (p *pass) forgetLitter() error {
 
 func (p *pass) dropBlobs() error {
 	for from, more := (record.Key{}), true; more && !p.Tasks.Stopped(); {
-		var page []records.LooseBlob
+		var page []owner.LooseBlob
 		more = false
 		// A page ends between keys, since the walk resumes from a key.
-		if err := p.Store.Loose(from, func(b records.LooseBlob) bool {
-			if more = len(page) >= pageSize && b.Key != from; !more {
+		if err := p.Owner.Chunks().Loose(from, func(b owner.LooseBlob) bool {
+			more = len(page) >= pageSize && b.Key != from
+			if !more {
 				page = append(page, b)
 			}
 			from = b.Key
@@ -167,7 +156,7 @@ func (p *pass) dropBlobs() error {
 		}); err != nil {
 			return err
 		}
-		var keys [][]records.LooseBlob
+		var keys [][]owner.LooseBlob
 		for _, b := range page {
 			if b.Since > p.agedHead {
 				continue
@@ -177,7 +166,7 @@ func (p *pass) dropBlobs() error {
 			}
 			keys[len(keys)-1] = append(keys[len(keys)-1], b)
 		}
-		env.Each(p.Runtime, keys, confirmers, func(blobs []records.LooseBlob) {
+		env.Each(p.Runtime, keys, confirmers, func(blobs []owner.LooseBlob) {
 			if err := p.dropOfKey(blobs); err != nil {
 				p.Log.Debug("blobs kept for now", "bucket", blobs[0].Key.Bucket, "key", blobs[0].Key.Name, "error", err)
 			}
@@ -187,9 +176,9 @@ func (p *pass) dropBlobs() error {
 }
 
 // dropOfKey drops those of one key's loose blobs that rule 7 allows.
-func (p *pass) dropOfKey(blobs []records.LooseBlob) error {
+func (p *pass) dropOfKey(blobs []owner.LooseBlob) error {
 	key := blobs[0].Key
-	e, err := p.Store.Get(key, false)
+	e, err := p.Owner.LocalEntry(key, false)
 	if err != nil || p.Tasks.Stopped() {
 		return err
 	}
@@ -197,7 +186,7 @@ func (p *pass) dropOfKey(blobs []records.LooseBlob) error {
 	for _, b := range blobs {
 		drop, err := j.mayDrop(b)
 		if err == nil && drop {
-			err = p.Store.DropBlob(b, e.Record.Version)
+			err = p.Owner.Chunks().DropBlob(b, e.Record.Version)
 		}
 		if err != nil {
 			return err

@@ -53,7 +53,7 @@ func (w *uploadWalk) walk(bucket record.BucketID) error {
 		var keys []record.Key
 		began := w.Runtime.Elapsed()
 		seen = 0
-		if err := w.Store.Entries(from, func(e *record.Entry) bool {
+		if err := w.Owner.LocalEntries(from, func(e *record.Entry) bool {
 			if e.Record.Live && w.inCharge(e.Key) {
 				keys = append(keys, e.Key)
 			}
@@ -81,11 +81,11 @@ func (w *uploadWalk) inCharge(k record.Key) bool {
 func (w *uploadWalk) visit(k record.Key) error {
 	u, part := record.ParseInternal(k.Name)
 	if k.Bucket != w.bucket || u != w.upload {
-		state, err := w.Store.Get(record.Key{Bucket: k.Bucket, Name: u.Name()}, false)
+		state, err := w.Owner.LocalEntry(record.Key{Bucket: k.Bucket, Name: u.Name()}, false)
 		if err != nil {
 			return err
 		}
-		file, err := w.Store.Get(record.Key{Bucket: k.Bucket, Name: u.File}, false)
+		file, err := w.Owner.LocalEntry(record.Key{Bucket: k.Bucket, Name: u.File}, false)
 		if err != nil {
 			return err
 		}

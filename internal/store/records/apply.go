@@ -25,7 +25,8 @@ func (s *Store) runApplier() {
 			timeout = env.Forever
 		}
 		for g, ok := s.synced.Take(timeout); ok; g, ok = s.synced.Take(0) {
-			if stopping = g.lane == nil; !stopping {
+			stopping = g.lane == nil
+			if !stopping {
 				waiting[g.lane.id], left = append(waiting[g.lane.id], g.writes...), left+len(g.writes)
 			}
 		}

@@ -44,7 +44,7 @@ func audit(s *Store) (err error) {
 		have[b]++
 		count(b.key, p)
 	}
-	named, wanted, littered := map[blobName]bool{}, map[record.Key]bool{}, map[record.Key]litterRow{}
+	named, wanted, tombstoneRows := map[blobName]bool{}, map[record.Key]bool{}, map[record.Key]tombstoneRow{}
 	sized := map[record.BucketID]sizeRow{}
 	for k, r := range readTable[entryRow](s, entries, keyOf, &err) {
 		if was := sized[k.Bucket]; r.Record.Live {
@@ -52,22 +52,24 @@ func audit(s *Store) (err error) {
 		}
 		count(k, r.Body)
 		for _, b := range r.Record.Blobs {
-			if named[blobName{k, b.ID}] = true; have[blobName{k, b.ID}] < b.Chunks() {
+			named[blobName{k, b.ID}] = true
+			if have[blobName{k, b.ID}] < b.Chunks() {
 				wanted[k] = true
 			}
 		}
 		if r.lostBody() {
 			wanted[k] = true
 		}
-		if r.litterFloor() > 0 {
-			littered[k] = litterRow{r.litterFloor(), r.Seq}
+		if r.forgettableFrom() > 0 {
+			tombstoneRows[k] = tombstoneRow{r.forgettableFrom(), r.Seq}
 		}
 	}
 	blobRows := readTable[blobRow](s, blobs, blobOf, &err)
 	counted := maps.EqualFunc(blobRows, have, func(b blobRow, n uint32) bool { return b.Chunks == n })
 	rightlyLoose := true
 	for name, b := range blobRows {
-		if rightlyLoose = rightlyLoose && b.Loose != named[name]; !b.Loose {
+		rightlyLoose = rightlyLoose && b.Loose != named[name]
+		if !b.Loose {
 			delete(blobRows, name)
 		}
 	}
@@ -78,8 +80,8 @@ func audit(s *Store) (err error) {
 		"sizes":        maps.Equal(s.sizes.rows, sized),
 		"looseness":    rightlyLoose,
 		"loose rows":   maps.Equal(readTable[blobRow](s, loose, blobOf, &err), blobRows),
-		"litter":       maps.Equal(readTable[litterRow](s, litter, keyOf, &err), littered),
-		"wants":        maps.EqualFunc(readTable[wantRow](s, wants, keyOf, &err), wanted, func(wantRow, bool) bool { return true }),
+		"tombstones":   maps.Equal(readTable[tombstoneRow](s, tombstones, keyOf, &err), tombstoneRows),
+		"wants":        maps.EqualFunc(readTable[missingRow](s, missingRows, keyOf, &err), wanted, func(missingRow, bool) bool { return true }),
 		"live bytes":   maps.EqualFunc(segmentRows, live, func(r segmentRow, n int64) bool { return r.Live == n }),
 	} {
 		if !ok {

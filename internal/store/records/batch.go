@@ -5,6 +5,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/seglog"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // maxListLen is the longest list that package record decodes. A longer one could be stored, and never read again.
@@ -12,13 +13,13 @@ const maxListLen = 16384
 
 // Batch is a set of changes. They take effect in the order of the fields. An empty batch is a barrier.
 type Batch struct {
-	// Void drops every entry in these spans, at a cost to the caller that does not depend on how many there are.
+	// RangeDeletes drops every entry in these spans, at a cost to the caller that does not depend on how many there are.
 	// Their blobs turn loose soon after.
-	Void []record.Span
+	RangeDeletes []record.Span
 	// Values sets named values. A nil Data deletes.
 	Values []Value
 	// Merge keeps the higher record and the higher promise of each key. A record of equal version changes nothing.
-	// A record that lacks its inline body is kept, and its body is wanted.
+	// A record that lacks its inline body is kept, and is listed as Missing.
 	Merge []record.Entry
 	// Commit is a merge of a record that is refused if its version is below the key's promise.
 	Commit *record.Entry
@@ -36,10 +37,10 @@ type Value struct {
 // Only a batch that is essential or carries inline bodies (ErrFull, ErrBusy), or has a malformed record, can be
 // turned away. Any other failure is fatal. What the batch's entries and values point to must not change afterwards.
 func (s *Store) Submit(b Batch) *Ticket {
-	if len(b.Void)+len(b.Values)+len(b.Merge) == 0 && b.Commit == nil {
+	if len(b.RangeDeletes)+len(b.Values)+len(b.Merge) == 0 && b.Commit == nil {
 		return s.lanes[journalLane].submit(&write{barrier: true})
 	}
-	w := &write{batch: &journalOp{Void: append([]record.Span(nil), b.Void...), Commit: b.Commit != nil}}
+	w := &write{batch: &journalOp{RangeDeletes: append([]record.Span(nil), b.RangeDeletes...), Commit: b.Commit != nil}}
 	for _, v := range b.Values {
 		w.batch.Values = append(w.batch.Values, valueOp{v.Name, v.Data, v.Data == nil})
 	}
@@ -110,7 +111,7 @@ func (op *journalOp) body(entry int, f *seglog.Frame) place {
 }
 
 // applyBatch reports whether the batch's commit was refused. Every seq comes from the frame's place in the journal,
-// so replay gives the same ones: the frame's start for its voids, the numbers after that for its entries, and its
+// so replay gives the same ones: the frame's start for its range deletes, the numbers after that for its entries, and its
 // end for the head.
 func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 	seq := record.Seq(f.Pos)
@@ -118,8 +119,8 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 	if op.Epoch != 0 {
 		t.beginEpoch(op.Epoch)
 	}
-	for i, span := range op.Void {
-		t.addVoid(void{voidRow{span, seq}, uint64(seq) + uint64(i)})
+	for i, span := range op.RangeDeletes {
+		t.addRangeDelete(rangeDelete{rangeDeleteRow{span, seq}, uint64(seq) + uint64(i)})
 	}
 	for _, v := range op.Values {
 		if v.Delete {
@@ -131,13 +132,15 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 	for i := range op.Entries {
 		e := &op.Entries[i]
 		old := t.entry(e.Key)
-		if refused = op.Commit && i == len(op.Entries)-1 && old.Promise.Above(e.Record.Version); !refused {
+		refused = op.Commit && i == len(op.Entries)-1 && old.Promise.Above(e.Record.Version)
+		if !refused {
 			t.merge(old, e, op.body(i, f), seq+1+record.Seq(i))
 		}
 	}
 	if op.Forget != nil {
 		t.forget(op.Forget.Key, op.Forget.Floor)
 	}
+	assert.That(record.Seq(f.End()) >= t.s.state.Head, "the log's head falls from %d to %d", t.s.state.Head, record.Seq(f.End()))
 	t.s.state.Head = record.Seq(f.End())
 	return refused
 }

@@ -78,7 +78,7 @@ func (t *txn) setBlob(k record.Key, id record.BlobID, old, next blobRow) {
 // stage points at the new copy even if there is an old one, which may have rotted.
 func (t *txn) stage(op *pieceOp, at place) {
 	k, id := op.Key, op.Blob
-	// This comes first, since it turns the blobs of a voided record loose.
+	// This comes first, since it turns the blobs of a range-deleted record loose.
 	r := &t.entry(k).Record
 	named := slices.IndexFunc(r.Blobs, func(b record.Blob) bool { return b.ID == id })
 
@@ -95,7 +95,7 @@ func (t *txn) stage(op *pieceOp, at place) {
 	t.setBlob(k, id, old, next)
 	t.setChunk(k, chunkKey(k, id, op.Index), was, at)
 	if named >= 0 && next.Chunks >= r.Blobs[named].Chunks() && t.hasBlobs(k, r) {
-		t.setWanted(k, false, 0)
+		t.setMissing(k, false, 0)
 	}
 }
 
@@ -120,13 +120,13 @@ func (t *txn) setChunk(k record.Key, rowKey []byte, old, next place) {
 
 // loseChunk discards a chunk that the store has.
 func (t *txn) loseChunk(p piece) {
-	t.entry(p.key) // turns the blobs of a voided record loose
+	t.entry(p.key) // turns the blobs of a range-deleted record loose
 	old := t.blob(p.key, p.blob)
 	next := old
 	next.Chunks--
 	t.setBlob(p.key, p.blob, old, next)
 	t.setChunk(p.key, chunkKey(p.key, p.blob, p.index), p.place, place{})
 	if !old.Loose {
-		t.setWanted(p.key, true, t.s.state.Head)
+		t.setMissing(p.key, true, t.s.state.Head)
 	}
 }

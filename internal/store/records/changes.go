@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/assert"
 )
 
 const (
@@ -107,6 +108,7 @@ func (t *txn) trimChanges() {
 		return tick < oldest || st.Changes-m.Changes > keptChanges
 	}))
 	if upTo > st.Trimmed {
+		assert.That(upTo <= st.Head, "the change log is trimmed to %d, past its head %d", upTo, st.Head)
 		t.rows.DeleteRange(marks.start(), marks.number(tick))
 		t.rows.DeleteRange(changes.number(uint64(st.Trimmed)), changes.number(uint64(upTo)+1))
 		st.Trimmed, t.editView().trimmed = upTo, upTo

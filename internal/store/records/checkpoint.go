@@ -13,36 +13,37 @@ const (
 	checkpointBytes = 512 << 20
 )
 
-// debt is the work that a crash would undo or repeat.
-type debt struct{ rows, bytes int64 }
+// unflushed is the work that a crash would undo or repeat.
+type unflushed struct{ rows, bytes int64 }
 
-func (d debt) due() bool { return d.rows >= checkpointRows || d.bytes >= checkpointBytes }
+func (d unflushed) due() bool { return d.rows >= checkpointRows || d.bytes >= checkpointBytes }
 
-// owe adds to the debt, and wakes the checkpointer when there first is some and when a checkpoint falls due.
+// addUnflushed counts more such work, and wakes the checkpointer when there first is some and when a checkpoint falls due.
 // The caller holds the apply lock.
-func (s *Store) owe(more debt) {
-	was := s.debt
-	s.debt = debt{was.rows + more.rows, was.bytes + more.bytes}
-	if was == (debt{}) || s.debt.due() && !was.due() {
+func (s *Store) addUnflushed(more unflushed) {
+	was := s.unflushed
+	s.unflushed = unflushed{was.rows + more.rows, was.bytes + more.bytes}
+	if was == (unflushed{}) || s.unflushed.due() && !was.due() {
 		s.wakeCheckpoint.Notify()
 	}
 }
 
-func (s *Store) owed() debt {
+func (s *Store) unflushedNow() unflushed {
 	s.applyMu.Lock()
 	defer s.applyMu.Unlock()
-	return s.debt
+	return s.unflushed
 }
 
 func (s *Store) runCheckpoints() {
 	for deadline := env.Forever; !s.background.Stopped(); {
-		d, now := s.owed(), s.rt.Elapsed()
+		d, now := s.unflushedNow(), s.rt.Elapsed()
 		switch {
-		case d == debt{}:
+		case d == unflushed{}:
 			deadline = env.Forever
 			s.wakeCheckpoint.Wait(env.Forever)
 		case d.due() || now >= deadline:
-			if deadline = env.Forever; s.checkpoint() != nil {
+			deadline = env.Forever
+			if s.checkpoint() != nil {
 				return
 			}
 		default:
@@ -74,7 +75,7 @@ func (s *Store) checkpoint() error {
 		return err
 	}
 	s.applyMu.Lock()
-	s.debt = debt{}
+	s.unflushed = unflushed{}
 	s.applyMu.Unlock()
 	if err := s.index.Flush(); err != nil {
 		return s.fail(err)

@@ -307,11 +307,11 @@ func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Void)))
-	for za0001 := range z.Void {
-		o, err = z.Void[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RangeDeletes)))
+	for za0001 := range z.RangeDeletes {
+		o, err = z.RangeDeletes[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Void", za0001)
+			err = msgp.WrapError(err, "RangeDeletes", za0001)
 			return
 		}
 	}
@@ -387,18 +387,18 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Void")
+			err = msgp.WrapError(err, "RangeDeletes")
 			return
 		}
-		if cap(z.Void) >= int(zb0002) {
-			z.Void = (z.Void)[:zb0002]
+		if cap(z.RangeDeletes) >= int(zb0002) {
+			z.RangeDeletes = (z.RangeDeletes)[:zb0002]
 		} else {
-			z.Void = make([]record.Span, zb0002)
+			z.RangeDeletes = make([]record.Span, zb0002)
 		}
-		for za0001 := range z.Void {
-			bts, err = z.Void[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.RangeDeletes {
+			bts, err = z.RangeDeletes[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Void", za0001)
+				err = msgp.WrapError(err, "RangeDeletes", za0001)
 				return
 			}
 		}
@@ -570,8 +570,8 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *journalOp) Msgsize() (s int) {
 	s = 1 + msgp.DurationSize + z.Epoch.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Void {
-		s += z.Void[za0001].Msgsize()
+	for za0001 := range z.RangeDeletes {
+		s += z.RangeDeletes[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Values {
@@ -618,67 +618,6 @@ func (z *laneID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z laneID) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *litterRow) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Floor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	o, err = z.Seq.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *litterRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Floor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Floor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Seq.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seq")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *litterRow) Msgsize() (s int) {
-	s = 1 + z.Floor.Msgsize() + z.Seq.Msgsize()
 	return
 }
 
@@ -736,6 +675,54 @@ func (z *markRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *markRow) Msgsize() (s int) {
 	s = 1 + z.Head.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *missingRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *missingRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *missingRow) Msgsize() (s int) {
+	s = 1 + z.Since.Msgsize()
 	return
 }
 
@@ -961,6 +948,67 @@ func (z *place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *place) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *rangeDeleteRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	o, err = z.Seq.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *rangeDeleteRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seq.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *rangeDeleteRow) Msgsize() (s int) {
+	s = 1 + z.Span.Msgsize() + z.Seq.Msgsize()
 	return
 }
 
@@ -1205,6 +1253,67 @@ func (z *stateRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *tombstoneRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	o, err = z.Seq.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *tombstoneRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seq.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *tombstoneRow) Msgsize() (s int) {
+	s = 1 + z.Floor.Msgsize() + z.Seq.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *valueOp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1263,114 +1372,5 @@ func (z *valueOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *valueOp) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *voidRow) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Span.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	o, err = z.Seq.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *voidRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Span.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Span")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Seq.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seq")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *voidRow) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + z.Seq.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *wantRow) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *wantRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Since.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Since")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *wantRow) Msgsize() (s int) {
-	s = 1 + z.Since.Msgsize()
 	return
 }

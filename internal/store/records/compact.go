@@ -102,7 +102,8 @@ func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
 func (s *Store) compact(id segmentID) error {
 	m := mover{s: s}
 	err := s.segmentPieces(id, m.move)
-	if m.wait(); m.err != nil || s.background.Stopped() || s.isEmpty(id) {
+	m.wait()
+	if m.err != nil || s.background.Stopped() || s.isEmpty(id) {
 		return m.err
 	}
 	if err != nil && !errors.Is(err, ErrCorrupt) {
@@ -111,7 +112,8 @@ func (s *Store) compact(id segmentID) error {
 	// The segment's own account of its pieces is damaged, but each piece has its checksum in the index.
 	s.log.Error("searching the index for what a damaged segment holds", "segment", id.fileName(), "error", err)
 	err = s.indexedPieces(id, m.move)
-	if m.wait(); m.err == nil && err == nil && !s.background.Stopped() && !s.isEmpty(id) {
+	m.wait()
+	if m.err == nil && err == nil && !s.background.Stopped() && !s.isEmpty(id) {
 		return errors.New(id.fileName() + " counts live bytes that nothing points to")
 	}
 	return cmp.Or(m.err, err)
@@ -155,7 +157,8 @@ func (s *Store) indexedPieces(id segmentID, yield func(piece) bool) error {
 				return err
 			}
 		}
-		if from = next; from == nil || err != nil || s.background.Stopped() {
+		from = next
+		if from == nil || err != nil || s.background.Stopped() {
 			return err
 		}
 	}
@@ -192,7 +195,8 @@ func (m *mover) move(p piece) bool {
 			err = nil // the index no longer points at it
 		}
 	}
-	if m.err = err; m.bytes >= moveBytes {
+	m.err = err
+	if m.bytes >= moveBytes {
 		m.wait()
 	}
 	return m.err == nil && !m.s.background.Stopped()
@@ -214,7 +218,7 @@ func (s *Store) moveOf(p piece) (*pieceOp, error) {
 	if p.chunk {
 		_, err = s.get(chunkKey(p.key, p.blob, p.index), &at)
 	} else {
-		// A voided row counts: applying the move erases it.
+		// A range-deleted row counts: applying the move erases it.
 		var r entryRow
 		_, err = s.get(entries.key(p.key), &r)
 		kind, at, version = moveBody, r.Body, r.Record.Version

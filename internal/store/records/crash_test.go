@@ -66,7 +66,8 @@ func runCrashes(r *rig, steps int) {
 		if err != nil && !errors.Is(err, errDied) && !isSyncFailure(err) {
 			r.t.Fatal(err)
 		}
-		if r.world.Run(r.world.UpTo(2 * time.Millisecond)); r.world.Chance(0.5) {
+		r.world.Run(r.world.UpTo(2 * time.Millisecond))
+		if r.world.Chance(0.5) {
 			r.kill()
 			r.mem.PowerLoss()
 		}
@@ -84,7 +85,8 @@ func isSyncFailure(err error) bool { return errors.Is(err, disk.ErrIO) && !error
 func (c *crashRun) crashCopy() {
 	f := c.fork()
 	defer f.end()
-	if c.crashes++; f.world.Chance(0.8) {
+	c.crashes++
+	if f.world.Chance(0.8) {
 		f.mem.PowerLoss()
 	}
 	err := f.boot()
@@ -104,7 +106,8 @@ func (c *crashRun) check(s *Store) (reference, error) {
 	}
 	var differs error
 	for _, state := range slices.Backward(c.possible) {
-		if differs = state.compare(s, c.keys); differs == nil {
+		differs = state.compare(s, c.keys)
+		if differs == nil {
 			return state, err
 		}
 	}
@@ -157,7 +160,8 @@ func (c *crashRun) submit(b Batch) {
 		for i := range states - 1 {
 			c.possible[i] = c.possible[states-1]
 		}
-		if c.seen = c.Head(); ticket.Refused() != refused {
+		c.seen = c.Head()
+		if ticket.Refused() != refused {
 			return fmt.Errorf("refused is %v for %v", ticket.Refused(), b.Commit)
 		}
 		return nil
@@ -173,7 +177,8 @@ func (c *crashRun) onAck(ticket *Ticket, f func() error) {
 		if err == nil {
 			err = f()
 		}
-		if done.Open(); err != nil {
+		done.Open()
+		if err != nil {
 			c.world.Fail(err)
 		}
 	})
@@ -203,7 +208,8 @@ func (c *crashRun) retag(b blobName) {
 	ticket := c.Retag(b.key, b.id, tag)
 	c.onAck(ticket, func() error {
 		if held {
-			if c.chunks[first] = max(c.chunks[first], tag); ticket.Refused() {
+			c.chunks[first] = max(c.chunks[first], tag)
+			if ticket.Refused() {
 				return fmt.Errorf("the retag of %v was refused", b)
 			}
 		}
@@ -251,7 +257,7 @@ func (c *crashRun) randomEntry() record.Entry {
 func (c *crashRun) randomBatch() (b Batch) {
 	w := c.world
 	if w.Chance(0.08) {
-		b.Void = []record.Span{{Bucket: record.BucketID(1 + w.IntN(2)), To: world.Pick(w, w.Uint64(), 1<<64-1)}}
+		b.RangeDeletes = []record.Span{{Bucket: record.BucketID(1 + w.IntN(2)), To: world.Pick(w, w.Uint64(), 1<<64-1)}}
 	}
 	if w.Chance(0.3) {
 		b.Values = []Value{{world.Pick(w, "x", "y"), world.Pick(w, nil, []byte{}, fmt.Append(nil, c.counter))}}

@@ -80,7 +80,8 @@ func TestRotInTheLogIsNeverATornTail(t *testing.T) {
 		for i := 0; err == nil && i < len(files); i++ {
 			r.must(files[i].check(f.Store))
 		}
-		if f.end(); errors.Is(err, ErrCorrupt) {
+		f.end()
+		if errors.Is(err, ErrCorrupt) {
 			refused++
 		} else {
 			r.must(err)
@@ -106,7 +107,7 @@ func TestTheScrubberTurnsRotIntoWants(t *testing.T) {
 		}
 		r.idle(2 * time.Minute)
 		wanted := map[record.Key]bool{}
-		for _, w := range collect(r, r.Wanted) {
+		for _, w := range collect(r, r.MissingFrom) {
 			wanted[w.Key] = true
 		}
 		for _, f := range files {
@@ -123,8 +124,9 @@ func TestTheScrubberTurnsRotIntoWants(t *testing.T) {
 			}
 			r.must(f.check(r.Store))
 		}
-		expect(r, "wants after repair", collect(r, r.Wanted))
-		if r.must(audit(r.Store)); len(wanted) == 0 {
+		expect(r, "wants after repair", collect(r, r.MissingFrom))
+		r.must(audit(r.Store))
+		if len(wanted) == 0 {
 			t.Fatal("no rot was found")
 		}
 	})
@@ -142,7 +144,7 @@ func TestTheScrubberGetsThroughFrequentRestarts(t *testing.T) {
 	r.must(r.do(r.checkpoint))
 	segment, err := r.disk.Open(last.Body.segment().fileName())
 	r.must(errors.Join(err, segment.WriteAt(last.Body.Pos.Offset(), []byte{0})))
-	for restarts := 0; len(collect(r, r.Wanted)) == 0; restarts++ {
+	for restarts := 0; len(collect(r, r.MissingFrom)) == 0; restarts++ {
 		if restarts == 10 {
 			t.Fatal("the scrubber never reached the last key")
 		}

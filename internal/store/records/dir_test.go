@@ -44,7 +44,7 @@ func TestReadsRaceWritesAndCompaction(t *testing.T) {
 				// Files that stay share their segments with files that are overwritten.
 				kept, hot := file{w*each + i, 1, 500}, file{-1 - w, i + 1, 2000}
 				err := errors.Join(kept.put(s), hot.put(s), hot.check(s), file{w*each + i/2, 1, 500}.check(s),
-					s.Submit(Batch{Void: []record.Span{{Bucket: 2}}}).Wait(),
+					s.Submit(Batch{RangeDeletes: []record.Span{{Bucket: 2}}}).Wait(),
 					s.Entries(key(0), func(*record.Entry) bool { return s.Head().Seq == 0 }))
 				if err != nil {
 					t.Error(err)
@@ -83,7 +83,8 @@ func TestTheCachesKeepUpWithAWriter(t *testing.T) {
 	for logged := uint64(0); logged < last && !t.Failed(); {
 		least := uint64(acknowledged.Load())
 		must(t, s.Changes(from, s.Head().Seq, func(seq record.Seq, d record.Digest) bool {
-			if from, logged = seq, logged+1; d.Version.Counter != logged {
+			from, logged = seq, logged+1
+			if d.Version.Counter != logged {
 				t.Errorf("change %d is to version %d", logged, d.Version.Counter)
 			}
 			return true
@@ -158,7 +159,8 @@ func TestARealDeviceFillsUp(t *testing.T) {
 	s, err = openReal(*smallDisk, Tuning{})
 	must(t, err)
 	for i, f := range files {
-		if must(t, f.check(s)); i%4 > 0 {
+		must(t, f.check(s))
+		if i%4 > 0 {
 			must(t, replace(s, tombstone(key(f.n), version(2))))
 		}
 	}
@@ -198,7 +200,8 @@ func TestRotInTheIndexIsNeverAbsence(t *testing.T) {
 			if errors.Is(err, errDied) {
 				err = f.fatals[0]
 			}
-			if f.end(); err != nil && !errors.Is(err, ErrCorrupt) {
+			f.end()
+			if err != nil && !errors.Is(err, ErrCorrupt) {
 				t.Errorf("rot in %s at %d gives %v", name, at, err)
 			}
 		}

@@ -168,7 +168,7 @@ func checkRightOrWanted(s *Store, f file) error {
 		return errors.New(e.Key.Name + " has the wrong version")
 	}
 	problem := f.check(s)
-	err = s.Wanted(e.Key, func(w Want) bool {
+	err = s.MissingFrom(e.Key, func(w Missing) bool {
 		if w.Key == e.Key {
 			problem = nil
 		}

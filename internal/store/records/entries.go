@@ -56,7 +56,7 @@ func (s *Store) Entries(from record.Key, yield func(*record.Entry) bool) error {
 	return err
 }
 
-// entry returns a key's row, or a zero one. It erases a voided row first, so that nothing is built on one.
+// entry returns a key's row, or a zero one. It erases a range-deleted row first, so that nothing is built on one.
 func (t *txn) entry(k record.Key) *entryRow {
 	r := new(entryRow)
 	if t.get(entries.key(k), r) && t.view.hides(k, r.Seq) {
@@ -96,17 +96,17 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	}
 	t.repoint(k, old.Body, next.Body)
 	t.resize(k.Bucket, sizeOf(k, &old.Record), sizeOf(k, &next.Record))
-	if floor := next.litterFloor(); floor > 0 {
-		t.put(litter.key(k), &litterRow{floor, next.Seq})
-	} else if old.litterFloor() > 0 {
-		t.delete(litter.key(k))
+	if floor := next.forgettableFrom(); floor > 0 {
+		t.put(tombstones.key(k), &tombstoneRow{floor, next.Seq})
+	} else if old.forgettableFrom() > 0 {
+		t.delete(tombstones.key(k))
 	}
 	if old.Record.Version == next.Record.Version && old.lostBody() == next.lostBody() {
 		return
 	}
 	whole := t.rename(k, &old.Record, &next.Record, now) && !next.lostBody()
 	if !whole || old.lostBody() || len(old.Record.Blobs) > 0 {
-		t.setWanted(k, !whole, now)
+		t.setMissing(k, !whole, now)
 	}
 }
 

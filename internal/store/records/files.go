@@ -54,7 +54,8 @@ func (c *fileCache) hold(id segmentID) (*openFile, error) {
 			return nil, err
 		}
 		f = &openFile{file, c.recent.PushFront(id), 1}
-		if c.open[id] = f; len(c.open) > c.limit {
+		c.open[id] = f
+		if len(c.open) > c.limit {
 			c.evict(c.recent.Back().Value.(segmentID)).close()
 		}
 	}
@@ -65,7 +66,8 @@ func (c *fileCache) hold(id segmentID) (*openFile, error) {
 
 // letGo returns the file if nobody holds it any more. Closing an unlinked file is slow, so it is left to the caller.
 func (f *openFile) letGo() *openFile {
-	if f.holders--; f.holders > 0 {
+	f.holders--
+	if f.holders > 0 {
 		return nil
 	}
 	return f

@@ -13,22 +13,22 @@ import (
 type table byte
 
 const (
-	blobs    table = 'b' // file key, blob id: blobRow
-	changes  table = 'c' // seq: changeRow
-	entries  table = 'e' // file key: entryRow
-	formats  table = 'f' // the format, as one byte
-	segments table = 'g' // lane, number: segmentRow
-	epochs   table = 'h' // record.Epochs
-	chunks   table = 'k' // file key, blob id, index: place
-	loose    table = 'l' // file key, blob id: a copy of the blobRow
-	marks    table = 'm' // tick: markRow
-	values   table = 'n' // name: data
-	scrubbed table = 'r' // the key from which the scrubber goes on, or nothing
-	state    table = 's' // stateRow
-	litter   table = 't' // file key: litterRow
-	voids    table = 'v' // a number that grows: voidRow
-	wants    table = 'w' // file key: wantRow
-	sizes    table = 'z' // bucket: sizeRow
+	blobs        table = 'b' // file key, blob id: blobRow
+	changes      table = 'c' // seq: changeRow
+	entries      table = 'e' // file key: entryRow
+	formats      table = 'f' // the format, as one byte
+	segments     table = 'g' // lane, number: segmentRow
+	epochs       table = 'h' // record.Epochs
+	chunks       table = 'k' // file key, blob id, index: place
+	loose        table = 'l' // file key, blob id: a copy of the blobRow
+	marks        table = 'm' // tick: markRow
+	values       table = 'n' // name: data
+	scrubbed     table = 'r' // the key from which the scrubber goes on, or nothing
+	state        table = 's' // stateRow
+	tombstones   table = 't' // file key: tombstoneRow
+	rangeDeletes table = 'v' // a number that grows: rangeDeleteRow
+	missingRows  table = 'w' // file key: missingRow
+	sizes        table = 'z' // bucket: sizeRow
 )
 
 func (t table) start() []byte { return []byte{byte(t)} }

@@ -101,7 +101,8 @@ func (l *lane) submit(w *write) *Ticket {
 		return w.ticket.finish(ErrBusy)
 	}
 	l.count(w.size())
-	if l.queue = append(l.queue, w); len(l.queue) == 1 {
+	l.queue = append(l.queue, w)
+	if len(l.queue) == 1 {
 		l.wake.Notify()
 	}
 	return w.ticket
@@ -174,7 +175,8 @@ func (l *lane) commit(group []*write) {
 			return
 		}
 		l.s.space.measure()
-		if group = l.shed(group); len(group) > 0 {
+		group = l.shed(group)
+		if len(group) > 0 {
 			awaitRoom(l.s.rt, l.s.disk, l.s.log)
 		}
 		err = l.append(group)

@@ -22,11 +22,12 @@ func (m reference) clone() reference {
 }
 
 func (m *reference) submit(b Batch) (refused bool) {
-	for _, span := range b.Void {
+	for _, span := range b.RangeDeletes {
 		maps.DeleteFunc(m.entries, func(k record.Key, _ record.Entry) bool { return span.Has(k) })
 	}
 	for _, v := range b.Values {
-		if m.values[v.Name] = string(v.Data); v.Data == nil {
+		m.values[v.Name] = string(v.Data)
+		if v.Data == nil {
 			delete(m.values, v.Name)
 		}
 	}
@@ -34,7 +35,8 @@ func (m *reference) submit(b Batch) (refused bool) {
 		m.merge(e)
 	}
 	if c := b.Commit; c != nil {
-		if refused = m.entries[c.Key].Promise.Above(c.Record.Version); !refused {
+		refused = m.entries[c.Key].Promise.Above(c.Record.Version)
+		if !refused {
 			m.merge(*c)
 		}
 	}
@@ -44,7 +46,8 @@ func (m *reference) submit(b Batch) (refused bool) {
 func (m *reference) merge(e record.Entry) {
 	old := m.entries[e.Key]
 	if !e.Record.Version.Above(old.Record.Version) {
-		if e.Record = old.Record; !e.Promise.Above(old.Promise) {
+		e.Record = old.Record
+		if !e.Promise.Above(old.Promise) {
 			return
 		}
 	}
@@ -61,7 +64,8 @@ func (m *reference) forget(k record.Key, floor record.WindowNum) {
 	if e.Promise.Window < floor {
 		e.Promise = record.Version{}
 	}
-	if m.entries[k] = e; e.Record.Version.IsZero() && e.Promise.IsZero() {
+	m.entries[k] = e
+	if e.Record.Version.IsZero() && e.Promise.IsZero() {
 		delete(m.entries, k)
 	}
 }
@@ -77,7 +81,8 @@ func (m reference) compare(s *Store, keys []record.Key) error {
 	var want, got []record.Key
 	for _, k := range keys {
 		e, held := m.entries[k]
-		if e.Key = k; held {
+		e.Key = k
+		if held {
 			want = append(want, k)
 		}
 		if shown, err := s.Get(k, true); err != nil || !sameEntry(shown, e) {
@@ -92,7 +97,8 @@ func (m reference) compare(s *Store, keys []record.Key) error {
 			return true
 		}))
 	}
-	if slices.SortFunc(want, record.Key.Compare); !slices.Equal(got, want) {
+	slices.SortFunc(want, record.Key.Compare)
+	if !slices.Equal(got, want) {
 		return fmt.Errorf("listed %v, want %v", got, want)
 	}
 	stored, valuesErr := s.Values("")

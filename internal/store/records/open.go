@@ -80,7 +80,7 @@ func (s *Store) recover(tuning Tuning) error {
 		return err
 	}
 	s.space = &space{disk: s.disk, log: s.log, tuning: s.tuning}
-	s.view.Store(&view{voids: new(btree.Map[record.BucketID, []void])})
+	s.view.Store(&view{rangeDeletes: new(btree.Map[record.BucketID, []rangeDelete])})
 
 	var stored []byte
 	if err := s.index.Get(formats.start(), func(v []byte) { stored = bytes.Clone(v) }); err != nil {
@@ -140,8 +140,8 @@ func (s *Store) load(names []string) error {
 	v := s.view.Load()
 	_, stateErr := getRow(s.index, state.start(), &s.state)
 	_, epochsErr := getRow(s.index, epochs.start(), &v.epochs)
-	voidsErr := scanRows(voids.all(s.index), func(key []byte, r *voidRow) bool {
-		v.addVoid(void{*r, numberOf(key)})
+	rangeDeletesErr := scanRows(rangeDeletes.all(s.index), func(key []byte, r *rangeDeleteRow) bool {
+		v.addRangeDelete(rangeDelete{*r, numberOf(key)})
 		return true
 	})
 	sizesErr := scanRows(sizes.all(s.index), func(key []byte, r *sizeRow) bool {
@@ -158,7 +158,7 @@ func (s *Store) load(names []string) error {
 		s.space.logBytes.Add(r.Size)
 		return missing == nil
 	})
-	if err := errors.Join(stateErr, epochsErr, voidsErr, sizesErr, segmentsErr, missing); err != nil {
+	if err := errors.Join(stateErr, epochsErr, rangeDeletesErr, sizesErr, segmentsErr, missing); err != nil {
 		return err
 	}
 	v.trimmed = s.state.Trimmed
@@ -200,7 +200,8 @@ func (s *Store) replay(id laneID) error {
 	}
 	log, err := seglog.Recover(s.logOptions(id), s.state.Applied[id], func(f seglog.Frame) error {
 		w, err := decodeFrame(id, f)
-		if page = append(page, w); err == nil && len(page) == pageRows {
+		page = append(page, w)
+		if err == nil && len(page) == pageRows {
 			err = apply()
 		}
 		return err

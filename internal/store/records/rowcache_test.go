@@ -36,7 +36,8 @@ func TestRowCacheNeverShowsAnOldRow(t *testing.T) {
 		readers.Go(func() {
 			for seen := uint64(0); shown.Load() < last; {
 				least := max(seen, shown.Load())
-				if seen = number(cache, key); seen < least && least < last || seen%2 == 1 {
+				seen = number(cache, key)
+				if seen < least && least < last || seen%2 == 1 {
 					t.Errorf("read %d after %d", seen, least)
 					return
 				}

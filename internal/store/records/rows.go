@@ -8,8 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow entryRow place blobRow changeRow markRow litterRow
-//msgp:vartuple wantRow segmentRow voidRow sizeRow
+//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow entryRow place blobRow changeRow markRow tombstoneRow
+//msgp:vartuple missingRow segmentRow rangeDeleteRow sizeRow
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
 
 // format is the version of everything in this file and in keys.go.
@@ -29,10 +29,10 @@ const laneCount = 3
 
 // journalOp is the meta of a frame in the journal. The frame's data is the inline bodies, one after another.
 type journalOp struct {
-	Clock  time.Duration
-	Epoch  record.Epoch // not zero if one begins here
-	Void   []record.Span
-	Values []valueOp
+	Clock        time.Duration
+	Epoch        record.Epoch // not zero if one begins here
+	RangeDeletes []record.Span
+	Values       []valueOp
 	// Entries are without their inline bodies. If Commit is set, the last is the batch's Commit.
 	Entries []record.Entry
 	Commit  bool
@@ -115,15 +115,15 @@ type markRow struct {
 	Changes uint64
 }
 
-type litterRow struct {
+type tombstoneRow struct {
 	Floor record.WindowNum
 	Seq   record.Seq
 }
 
-type wantRow struct{ Since record.Seq }
+type missingRow struct{ Since record.Seq }
 
-// voidRow hides the entries of a span that were last changed at or before Seq.
-type voidRow struct {
+// rangeDeleteRow hides the entries of a span that were last changed at or before Seq.
+type rangeDeleteRow struct {
 	Span record.Span
 	Seq  record.Seq
 }

@@ -37,7 +37,8 @@ func (s *Store) scrub() error {
 	err := s.checked(s.index.Get(scrubbed.start(), func(v []byte) { from = bytes.Clone(v) }))
 	var owed int64
 	pace := func(cost int64) bool {
-		if owed += cost; owed < scrubRate/int64(time.Second/scrubPause) {
+		owed += cost
+		if owed < scrubRate/int64(time.Second/scrubPause) {
 			return true
 		}
 		rest := time.Duration(owed) * time.Second / scrubRate

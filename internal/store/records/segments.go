@@ -50,7 +50,7 @@ func (t *txn) appended(lane laneID, f *seglog.Frame) {
 	t.s.space.logBytes.Add(f.End().Offset() - r.Size)
 	t.setSegment(id, segmentRow{f.End().Offset(), r.Live, t.s.clock()})
 	t.s.state.Applied[lane] = f.End()
-	t.s.owe(debt{bytes: f.Size()})
+	t.s.addUnflushed(unflushed{bytes: f.Size()})
 }
 
 // repoint accounts for a pointer of k's that has changed.

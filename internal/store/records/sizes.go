@@ -33,7 +33,7 @@ func (b *bucketSizes) of(bucket record.BucketID) sizeRow {
 }
 
 // Size returns how many files and unfinished uploads the store has in a bucket, and their bytes.
-// Voided records count until they have been erased.
+// Range-deleted records count until they have been erased.
 func (s *Store) Size(b record.BucketID) (files, bytes int64) {
 	r := s.sizes.of(b)
 	return r.Files, r.Bytes
@@ -42,10 +42,10 @@ func (s *Store) Size(b record.BucketID) (files, bytes int64) {
 // Parts returns how many parts of uploads and files the store has in a bucket.
 func (s *Store) Parts(b record.BucketID) int64 { return s.sizes.of(b).Parts }
 
-// Erasing reports whether Size still counts voided records of the bucket.
+// Erasing reports whether Size still counts range-deleted records of the bucket.
 func (s *Store) Erasing(b record.BucketID) bool {
-	voids, _ := s.view.Load().voids.Get(b)
-	return len(voids) > 0
+	rangeDeletes, _ := s.view.Load().rangeDeletes.Get(b)
+	return len(rangeDeletes) > 0
 }
 
 // sizeOf counts a multipart file's bytes with its parts, so that they count from their upload on, and only once.

@@ -51,7 +51,8 @@ func TestASkimShowsEveryFileThatCameBeforeIt(t *testing.T) {
 		draw := func() record.Entry {
 			counter++
 			k := key(10 + r.world.IntN(40))
-			if live[k.Name] = r.world.IntN(5) == 0; live[k.Name] {
+			live[k.Name] = r.world.IntN(5) == 0
+			if live[k.Name] {
 				return inlineEntry(k, version(counter), 1)
 			}
 			return tombstone(k, version(counter))

@@ -35,7 +35,8 @@ func TestAFullDiskRefusesBytesAndRecovers(t *testing.T) {
 		r.must(r.boot())
 		r.must(r.wait(r.Submit(Batch{Values: []Value{{"fence", []byte{1}}}, Merge: []record.Entry{{Key: key(-1), Promise: version(1)}}})))
 		for i, f := range files {
-			if r.must(f.check(r.Store)); i%3 == 0 {
+			r.must(f.check(r.Store))
+			if i%3 == 0 {
 				r.must(r.delete(f))
 			}
 		}
@@ -66,7 +67,8 @@ func TestADiskThatSomethingElseFillsLosesNothing(t *testing.T) {
 
 	r.mem.SetCapacity(0)
 	fence := r.Submit(Batch{Values: []Value{{"fence", make([]byte, 5000)}}})
-	if r.idle(time.Minute); fence.Done() {
+	r.idle(time.Minute)
+	if fence.Done() {
 		t.Fatal("a write ended with no room for it")
 	}
 	for _, f := range files[20:] {
@@ -115,7 +117,8 @@ func TestOverwritesStayWithinBounds(t *testing.T) {
 					if err := f.put(r.Store); err != nil {
 						return err
 					}
-					if env.Sleep(r.process, 10*time.Millisecond); i%16 == 0 {
+					env.Sleep(r.process, 10*time.Millisecond)
+					if i%16 == 0 {
 						peak = max(peak, r.diskUse())
 					}
 				}
@@ -127,13 +130,15 @@ func TestOverwritesStayWithinBounds(t *testing.T) {
 			r.must(audit(r.Store))
 			written := func(l laneID) float64 { return float64(r.state.Applied[l].Segment()) }
 			space, amplification := float64(peak)/(count*size), 1+written(movedLane)/(written(blobLane)+written(journalLane))
-			if t.Logf("peak space %.2f, write amplification %.2f", space, amplification); space > 1.5 || amplification > 2 {
+			t.Logf("peak space %.2f, write amplification %.2f", space, amplification)
+			if space > 1.5 || amplification > 2 {
 				t.Error("out of bounds")
 			}
 			for _, f := range files {
 				r.must(r.delete(f))
 			}
-			if r.idle(time.Minute); r.diskUse() > 8*r.tuning.SegmentSize {
+			r.idle(time.Minute)
+			if r.diskUse() > 8*r.tuning.SegmentSize {
 				t.Errorf("%d bytes are in use with every file deleted", r.diskUse())
 			}
 		})

@@ -115,12 +115,12 @@ type Store struct {
 	wakeCheckpoint, wakeErase, wakePack env.Signal
 
 	// applyMu orders every change to the index, and guards the fields up to the next blank line.
-	applyMu  sync.Mutex
-	state    stateRow
-	segments btree.Map[segmentID, segmentRow]
-	debt     debt
-	recent   recentChanges
-	scratch  scratch
+	applyMu   sync.Mutex
+	state     stateRow
+	segments  btree.Map[segmentID, segmentRow]
+	unflushed unflushed
+	recent    recentChanges
+	scratch   scratch
 
 	// viewMu makes the view and the index change as one. A reader holds it until it has picked the index's version.
 	viewMu sync.RWMutex

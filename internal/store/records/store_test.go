@@ -30,7 +30,8 @@ func TestNothingShowsBeforeItIsSynced(t *testing.T) {
 	barrier := r.Submit(Batch{})
 	r.mem.OnSync(func() {
 		values, _ := r.Values("")
-		if syncs++; !r.get(e.Key).Record.Version.IsZero() || len(values) > 0 || r.Head() != head || first.Done() || barrier.Done() {
+		syncs++
+		if !r.get(e.Key).Record.Version.IsZero() || len(values) > 0 || r.Head() != head || first.Done() || barrier.Done() {
 			t.Error("a batch shows before its sync")
 		}
 	})
@@ -45,7 +46,8 @@ func TestNothingShowsBeforeItIsSynced(t *testing.T) {
 		}
 	})
 	r.must(r.wait(r.Stage(e.Key, blob, 0, 1, []byte("data"))))
-	if r.mem.OnSync(nil); syncs != 2 {
+	r.mem.OnSync(nil)
+	if syncs != 2 {
 		t.Fatalf("%d syncs, want 2", syncs)
 	}
 }
@@ -57,7 +59,8 @@ func TestWritesShareASync(t *testing.T) {
 		e := inlineEntry(key(i), version(1), 100)
 		r.Submit(Batch{Commit: &e})
 	}
-	if r.must(r.wait(r.Submit(Batch{}))); syncs != 1 {
+	r.must(r.wait(r.Submit(Batch{})))
+	if syncs != 1 {
 		t.Fatalf("200 writes took %d syncs", syncs)
 	}
 }
@@ -67,7 +70,7 @@ func TestWantsLastUntilEveryChunkHasArrived(t *testing.T) {
 	a, b := record.Blob{ID: record.BlobID{1}, Size: record.ChunkSize + 1}, record.Blob{ID: record.BlobID{2}, Size: 1}
 	before := r.Head().Seq
 	r.commit(blobEntry(k, version(1), a))
-	want := collect(r, r.Wanted)
+	want := collect(r, r.MissingFrom)
 	if len(want) != 1 || want[0].Since <= before || want[0].Since > r.Head().Seq {
 		t.Fatalf("wants %v after a commit between %d and %d", want, before, r.Head().Seq)
 	}
@@ -79,9 +82,9 @@ func TestWantsLastUntilEveryChunkHasArrived(t *testing.T) {
 	missing, err := r.Missing(k, a)
 	r.must(err)
 	expect(r, "missing", missing, 0)
-	expect(r, "wants", collect(r, r.Wanted), want...)
+	expect(r, "wants", collect(r, r.MissingFrom), want...)
 	r.must(r.wait(r.Stage(k, a.ID, 0, 1, []byte("z"))))
-	expect(r, "wants", collect(r, r.Wanted))
+	expect(r, "wants", collect(r, r.MissingFrom))
 }
 
 func TestABlobIsDroppedOnlyAsItWasSeen(t *testing.T) {
@@ -118,8 +121,8 @@ func TestABlobIsDroppedOnlyAsItWasSeen(t *testing.T) {
 	}
 }
 
-func (r *rig) litterFloors() (floors []record.WindowNum) {
-	r.must(r.Litter(record.Key{}, func(_ record.Key, floor record.WindowNum) bool {
+func (r *rig) forgettableFloors() (floors []record.WindowNum) {
+	r.must(r.Tombstones(record.Key{}, func(_ record.Key, floor record.WindowNum) bool {
 		floors = append(floors, floor)
 		return true
 	}))
@@ -133,34 +136,35 @@ func TestLitterNamesTheFloorAtWhichItGoes(t *testing.T) {
 	for i, want := range [][]record.WindowNum{{4}, {6}, {6}, {}} {
 		r.must(r.Forget(e.Key, record.WindowNum(3+i)))
 		r.must(r.wait(r.Submit(Batch{})))
-		expect(r, "floors", r.litterFloors(), want...)
+		expect(r, "floors", r.forgettableFloors(), want...)
 	}
 }
 
 func TestManyVoidsHideAtOnceAndAreErasedLater(t *testing.T) {
 	r, blob := started(t, 1, func(r *rig) { r.tuning.SegmentSize = 1 << 20 }), record.Blob{ID: record.BlobID{1}, Size: 1}
-	var fill, void Batch
+	var fill, rangeDelete Batch
 	for i := range 5000 {
 		k := record.Key{Bucket: record.BucketID(i + 1), Name: "a"}
 		fill.Merge = append(fill.Merge, blobEntry(k, version(9), blob), tombstone(key(i), version(9)))
-		void.Void = append(void.Void, record.Span{Bucket: k.Bucket, To: 1<<64 - 1})
+		rangeDelete.RangeDeletes = append(rangeDelete.RangeDeletes, record.Span{Bucket: k.Bucket, To: 1<<64 - 1})
 	}
 	last := record.Key{Bucket: 5000, Name: "a"}
 	r.must(r.wait(r.Stage(last, blob.ID, 0, 1, []byte("x"))))
 	r.must(r.wait(r.Submit(fill)))
-	void.Merge = []record.Entry{inlineEntry(key(7), version(1), 5)}
-	r.must(r.wait(r.Submit(void)))
+	rangeDelete.Merge = []record.Entry{inlineEntry(key(7), version(1), 5)}
+	r.must(r.wait(r.Submit(rangeDelete)))
 	for range 2 {
-		expect(r, "wants", collect(r, r.Wanted))
-		expect(r, "litter", r.litterFloors())
+		expect(r, "wants", collect(r, r.MissingFrom))
+		expect(r, "tombstones", r.forgettableFloors())
 		expect(r, "versions", []record.Version{r.get(last).Record.Version, r.get(key(7)).Record.Version}, record.Version{}, version(1))
 		r.must(r.boot())
 	}
 	r.idle(time.Minute)
 	var err error
 	rows := readTable[entryRow](r.Store, entries, func(key []byte) string { return string(key) }, &err)
-	if r.must(errors.Join(err, audit(r.Store))); len(rows) != 1 || r.view.Load().voids.Len() > 0 || len(collect(r, r.Loose)) != 1 {
-		t.Fatalf("%d rows, %d voids and %d loose blobs are left", len(rows), r.view.Load().voids.Len(), len(collect(r, r.Loose)))
+	r.must(errors.Join(err, audit(r.Store)))
+	if len(rows) != 1 || r.view.Load().rangeDeletes.Len() > 0 || len(collect(r, r.Loose)) != 1 {
+		t.Fatalf("%d rows, %d rangeDeletes and %d loose blobs are left", len(rows), r.view.Load().rangeDeletes.Len(), len(collect(r, r.Loose)))
 	}
 }
 

@@ -62,8 +62,8 @@ func (s *Store) transact(f func(t *txn)) error {
 		return err
 	}
 	s.view.Store(t.view)
-	if t.ownView && t.view.voids.Len() > 0 {
-		s.wakeErase.Notify() // any earlier, it could find no void and go back to sleep
+	if t.ownView && t.view.rangeDeletes.Len() > 0 {
+		s.wakeErase.Notify() // any earlier, it could find no range delete and go back to sleep
 	}
 	if s.state.Changes != before.Changes {
 		s.showRecent()
@@ -75,7 +75,7 @@ func (s *Store) transact(f func(t *txn)) error {
 // editView returns the view that the transaction will publish.
 func (t *txn) editView() *view {
 	if !t.ownView {
-		t.view = &view{t.view.voids.Copy(), t.view.trimmed, t.view.epochs}
+		t.view = &view{t.view.rangeDeletes.Copy(), t.view.trimmed, t.view.epochs}
 		t.ownView = true
 	}
 	return t.view
@@ -98,10 +98,10 @@ func (t *txn) put(key []byte, r msgp.Marshaler) {
 
 func (t *txn) set(key, value []byte) {
 	t.rows.Set(key, value)
-	t.s.owe(debt{rows: 1})
+	t.s.addUnflushed(unflushed{rows: 1})
 }
 
 func (t *txn) delete(key []byte) {
 	t.rows.Delete(key)
-	t.s.owe(debt{rows: 1})
+	t.s.addUnflushed(unflushed{rows: 1})
 }

@@ -14,20 +14,20 @@ import (
 
 // view is the part of the index that readers need at hand. It never changes once it is published.
 type view struct {
-	voids   *btree.Map[record.BucketID, []void]
-	trimmed record.Seq
-	epochs  record.Epochs
+	rangeDeletes *btree.Map[record.BucketID, []rangeDelete]
+	trimmed      record.Seq
+	epochs       record.Epochs
 }
 
-// void is a voidRow and its key in the table.
-type void struct {
-	voidRow
+// rangeDelete is a rangeDeleteRow and its key in the table.
+type rangeDelete struct {
+	rangeDeleteRow
 	number uint64
 }
 
-// hides reports whether a row of k that was written at seq has been voided since.
+// hides reports whether a row of k that was written at seq has been range-deleted since.
 func (v *view) hides(k record.Key, seq record.Seq) bool {
-	list, _ := v.voids.Get(k.Bucket)
+	list, _ := v.rangeDeletes.Get(k.Bucket)
 	for i := range list {
 		if seq <= list[i].Seq && list[i].Span.Has(k) {
 			return true
@@ -78,7 +78,8 @@ const pageRows = 64
 func scanPage[R any, P row[R]](rows disk.Rows, from, to []byte, visit func(key []byte, r *R)) (next []byte, err error) {
 	n := 0
 	err = scanRows[R, P](rows.Range(from, to), func(key []byte, r *R) bool {
-		if n++; n > pageRows {
+		n++
+		if n > pageRows {
 			next = bytes.Clone(key)
 		} else {
 			visit(key, r)

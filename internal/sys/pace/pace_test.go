@@ -19,7 +19,7 @@ func run(c *clock, p *Pacer, d, base, harm time.Duration) (meanWait time.Duratio
 	n := int(d / time.Millisecond)
 	for range n {
 		c.now += time.Millisecond
-		share := 1 / float64(1+p.Strain())
+		share := 1 / float64(1+p.Throttle())
 		wait := base + time.Duration(share*float64(harm))
 		p.Observe(wait)
 		meanWait, backgroundShare = meanWait+wait, backgroundShare+share
@@ -42,17 +42,17 @@ func TestAHeavierLoadBecomesTheNewCalm(t *testing.T) {
 	p := New(c)
 	run(c, p, time.Second, time.Millisecond, 0)
 	run(c, p, 20*time.Second, 10*time.Millisecond, 0)
-	if p.Strain() != 0 {
-		t.Fatalf("strain %d, though the background does no harm", p.Strain())
+	if p.Throttle() != 0 {
+		t.Fatalf("throttle %d, though the background does no harm", p.Throttle())
 	}
 }
 
-func TestStrainEndsWhenRequestsDo(t *testing.T) {
+func TestThrottleEndsWhenRequestsDo(t *testing.T) {
 	c := &clock{}
 	p, newcomer := New(c), New(c)
 	run(c, p, time.Second, time.Millisecond, 0)
 	run(c, p, time.Second, 50*time.Millisecond, 0)
-	newcomer.Hear(p.Strain())
+	newcomer.Hear(p.Throttle())
 	if rest := newcomer.Rest(time.Millisecond); rest != leastShare*time.Millisecond {
 		t.Fatalf("a server with no requests of its own rests %v", rest)
 	}
@@ -79,7 +79,7 @@ func TestALoopBreathesOnlyWhileThereAreRequests(t *testing.T) {
 	loop := func(work time.Duration) time.Duration {
 		const step = 5 * time.Microsecond
 		began := c.now
-		for range Gently(p, Chore, make([]struct{}, work/step)) {
+		for range Paced(p, Chore, make([]struct{}, work/step)) {
 			c.now += step
 		}
 		return c.now - began
@@ -117,8 +117,8 @@ func TestChoresWaitForPullsButNotTheOtherWayRound(t *testing.T) {
 	c := &clock{}
 	p := New(c)
 	run(c, p, time.Second, time.Millisecond, 0)
-	first := p.Breath(Chore, time.Millisecond)
-	if pull, chore := p.Breath(Pull, time.Millisecond), p.Breath(Chore, time.Millisecond); pull != first || chore < 3*first {
+	first := p.Pause(Chore, time.Millisecond)
+	if pull, chore := p.Pause(Pull, time.Millisecond), p.Pause(Chore, time.Millisecond); pull != first || chore < 3*first {
 		t.Fatalf("after a chore's %v, a pull rests %v and a chore %v", first, pull, chore)
 	}
 }

@@ -123,7 +123,7 @@ func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 
 // lacking returns the blobs that this server neither has nor knows to be dead.
 func (h *Holder) lacking(ids []record.BlobID) (lacking []record.BlobID, _ error) {
-	for _, id := range pace.Gently(h.Peers.Pacer, pace.Chore, ids) {
+	for _, id := range pace.Paced(h.Peers.Pacer, pace.Chore, ids) {
 		lacks, err := h.lacks(id)
 		if err != nil {
 			return nil, err

@@ -8,18 +8,18 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// claimWait is how long a page waits for others to bring the keys that they have claimed, before it brings them itself.
-const claimWait = 200 * time.Millisecond
+// inFlightWait is how long a page waits for others to bring the keys that they have taken, before it brings them itself.
+const inFlightWait = 200 * time.Millisecond
 
-// claims keeps the pages of several sources from collecting the same entries at once, which a route's three owners
+// inFlight keeps the pages of several sources from collecting the same entries at once, which a route's three owners
 // would otherwise all send. It saves work and decides nothing: each page checks the store again before it ends.
-type claims struct {
+type inFlight struct {
 	mu   sync.Mutex
 	keys map[record.Key]*env.Latch
 }
 
-// claim takes the keys that nobody else has. It returns them, the latches of the others, and how to let go.
-func (c *claims) claim(wanted []record.Digest) (mine, theirs []record.Digest, others []*env.Latch, release func()) {
+// take reserves the keys that nobody else has. It returns them, the latches of the others, and how to let go.
+func (c *inFlight) take(wanted []record.Digest) (mine, theirs []record.Digest, others []*env.Latch, release func()) {
 	released := &env.Latch{}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -29,7 +29,8 @@ func (c *claims) claim(wanted []record.Digest) (mine, theirs []record.Digest, ot
 			c.keys[d.Key], mine = released, append(mine, d)
 			continue
 		}
-		if theirs = append(theirs, d); len(others) == 0 || others[len(others)-1] != other {
+		theirs = append(theirs, d)
+		if len(others) == 0 || others[len(others)-1] != other {
 			others = append(others, other)
 		}
 	}

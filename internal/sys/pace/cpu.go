@@ -27,9 +27,9 @@ const (
 	Pull  Urgency = true
 )
 
-// Breath returns how long a background task should pause after computing for a time. While the server has requests,
+// Pause returns how long a background task should pause after computing for a time. While the server has requests,
 // all such tasks together get one part in cpuShare of a core.
-func (p *Pacer) Breath(u Urgency, worked time.Duration) time.Duration {
+func (p *Pacer) Pause(u Urgency, worked time.Duration) time.Duration {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -47,28 +47,29 @@ func (p *Pacer) Breath(u Urgency, worked time.Duration) time.Duration {
 	return rest
 }
 
-// Stint is a run of background work that computes rather than waits.
-type Stint struct {
+// Loop is a run of background work that computes rather than waits.
+type Loop struct {
 	pacer         *Pacer
 	urgency       Urgency
 	resumed, left time.Duration
 	steps         int
 }
 
-// Begin starts a stint.
-func (p *Pacer) Begin(u Urgency) Stint {
-	return Stint{pacer: p, urgency: u, resumed: p.rt.Elapsed(), left: loopRest}
+// Begin starts a loop.
+func (p *Pacer) Begin(u Urgency) Loop {
+	return Loop{pacer: p, urgency: u, resumed: p.rt.Elapsed(), left: loopRest}
 }
 
-// Step follows each small piece of work, and takes a Breath after each slice. The caller must hold no lock.
-func (s *Stint) Step() {
-	if s.steps++; s.left <= 0 || s.steps%stepsPerLook != 0 {
+// Step follows each small piece of work, and takes a Pause after each slice. The caller must hold no lock.
+func (s *Loop) Step() {
+	s.steps++
+	if s.left <= 0 || s.steps%stepsPerLook != 0 {
 		return
 	}
 	rt := s.pacer.rt
 	if worked := rt.Elapsed() - s.resumed; worked >= slice {
 		// More than a slice or two means that the task was kept waiting, which cost nobody anything.
-		if rest := min(s.pacer.Breath(s.urgency, min(worked, 2*slice)), s.left); rest > 0 {
+		if rest := min(s.pacer.Pause(s.urgency, min(worked, 2*slice)), s.left); rest > 0 {
 			env.Sleep(rt, rest)
 			s.left -= rest
 		}
@@ -76,15 +77,15 @@ func (s *Stint) Step() {
 	}
 }
 
-// Gently yields the items, as the steps of one stint.
-func Gently[T any](p *Pacer, u Urgency, items []T) iter.Seq2[int, T] {
+// Paced yields the items, as the steps of one loop.
+func Paced[T any](p *Pacer, u Urgency, items []T) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
-		stint := p.Begin(u)
+		loop := p.Begin(u)
 		for i, item := range items {
 			if !yield(i, item) {
 				return
 			}
-			stint.Step()
+			loop.Step()
 		}
 	}
 }

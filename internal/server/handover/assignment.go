@@ -9,18 +9,9 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-// stage is what a duty is after, besides keeping up with its sources.
-type stage uint8
-
-const (
-	following stage = iota // pre-copy and repair
-	pulling
-	finishing
-)
-
-// duty is what this server must do for one route under one window. When any of its terms change, a new duty replaces
+// assignment is what this server must do for one route under one window. When any of its terms change, a new assignment replaces
 // it, and answers to the old one are discarded: they were asked for under other assumptions.
-type duty struct {
+type assignment struct {
 	terms
 	// windows are those from which two owners must be heard, as they were known before anyone was asked.
 	windows []config.Window
@@ -28,10 +19,10 @@ type duty struct {
 	owners  config.Owners // of its window
 	loan    bool          // whether that window is one
 
+	state  state            // only advance changes it
 	opened record.WindowNum // the latest window that a source has said is open
 	heard  []config.Voter   // the sources that have been read to the end
-	merged record.Seq       // where our own log stood once a finishing duty had heard both other owners
-	ended  bool
+	merged record.Seq       // where our own log stood when merging ended
 	// turn orders the pulls. It is last until the route's fence has risen.
 	turn uint64
 }
@@ -40,21 +31,22 @@ type duty struct {
 // A planned owner may hold a record of an earlier window that never won. If an owner merged that after its pull,
 // the others might already have finished without it, and the floor would rise on owners that disagree (rule 7).
 // Nobody finishes a loan, so its owners take such a record. No floor would drop it, and their cursors could never pass it.
-func (d *duty) onlyTracks(self, source config.ServerID) bool {
-	return d.stage != pulling && !d.loan && d.owners.Has(self) && !d.owners.Has(source)
+func (a *assignment) onlyTracks(self, source config.ServerID) bool {
+	return a.first != pulling && !a.loan && a.owners.Has(self) && !a.owners.Has(source)
 }
 
+// terms are the part of an assignment that never changes.
 type terms struct {
-	stage   stage
+	first   state
 	under   wire.Under
 	settled record.WindowNum // only while pulling
 }
 
-// assign works out a route's duty. The caller holds the lock.
+// assign works out a route's assignment. The caller holds the lock.
 func (h *Handover) assign(id config.RouteID) {
 	cfg := h.Feed.Current()
-	standing := h.Owner.Standing(id) // this also applies a floor that has risen
-	old, _ := h.duties.Get(id)
+	standing := h.Owner.ApplyConfig(id)
+	old, _ := h.assignments.Get(id)
 	r := cfg.Route(id)
 	if r == nil {
 		h.replace(id, old, nil)
@@ -66,11 +58,11 @@ func (h *Handover) assign(id config.RouteID) {
 	}
 	w := r.Current(h.Peers.Now(), opened)
 	h.Peers.Opened(w)
-	d := &duty{
+	a := &assignment{
 		terms:  terms{under: wire.NewUnder(r, w)},
 		opened: w.Num, owners: w.Owners, loan: w.Loan, sources: h.partners(r, w), turn: math.MaxUint64,
 	}
-	if len(d.sources) == 0 {
+	if len(a.sources) == 0 {
 		h.replace(id, old, nil)
 		return
 	}
@@ -81,18 +73,18 @@ func (h *Handover) assign(id config.RouteID) {
 		h.replace(id, old, nil)
 		return
 	}
-	// A route's first window has nothing to pull, unless this server has restarted since.
-	pulled := standing.Pulled == w.Num || w.Num == 1 && w.FixedAt > h.Peers.Boot
-	switch counts := w.Counts(h.self, cfg.Since(r, h.self)); {
-	case counts && !pulled:
-		d.stage, d.settled, d.windows = pulling, r.Settled, r.Consulted(w.Num)
-		d.sources = h.without(config.OwnersOf(d.windows))
-	case counts && r.AllPulled == w.Num && w.Num > max(standing.Finished, r.Floor()):
-		d.stage, d.windows = finishing, []config.Window{*w}
+	a.first = firstState(r, w, standing, w.Counts(h.self, cfg.Since(r, h.self)), h.Peers.Boot)
+	a.state = a.first
+	switch a.first {
+	case pulling:
+		a.settled, a.windows = r.Settled, r.Consulted(w.Num)
+		a.sources = h.without(config.OwnersOf(a.windows))
+	case merging:
+		a.windows = []config.Window{*w}
 	}
-	if old == nil || old.terms != d.terms || !slices.Equal(old.sources, d.sources) {
-		h.replace(id, old, d)
-	} else if old.stage == pulling {
+	if old == nil || old.terms != a.terms || !slices.Equal(old.sources, a.sources) {
+		h.replace(id, old, a)
+	} else if old.state == pulling {
 		h.tryToEnd(old) // this server may have been vouched for
 	}
 }
@@ -137,22 +129,17 @@ func (h *Handover) without(ids []config.ServerID) []config.ServerID {
 	return slices.DeleteFunc(ids, func(id config.ServerID) bool { return id == h.self })
 }
 
-// replace swaps a route's duty. Either may be nil. The caller holds the lock.
-func (h *Handover) replace(id config.RouteID, old, d *duty) {
+// replace swaps a route's assignment. Either may be nil. The caller holds the lock.
+func (h *Handover) replace(id config.RouteID, old, a *assignment) {
 	if old != nil {
-		old.ended = true
-		h.duties.Delete(id)
-		h.fetching.Delete(id)
-		for _, server := range old.sources {
-			h.source(server).links.Delete(id)
-		}
+		h.advance(old, replaced)
 	}
-	if d != nil {
-		h.duties.Set(id, d)
-		for _, server := range d.sources {
+	if a != nil {
+		h.assignments.Set(id, a)
+		for _, server := range a.sources {
 			s := h.source(server)
-			s.links.Set(id, &link{duty: d, due: h.firstDue(d, s)})
-			if d.stage == pulling {
+			s.links.Set(id, &link{assignment: a, due: h.firstDue(a, s)})
+			if a.state == pulling {
 				s.pullWaits.Store(true)
 			}
 			s.wake.Notify()
@@ -160,40 +147,33 @@ func (h *Handover) replace(id config.RouteID, old, d *duty) {
 	}
 }
 
-// hear notes that a source has been read to the end of its log, and reports whether the duty needs no more from it.
+// hear notes that a source has been read to the end of its log, and reports whether the assignment needs no more from it.
 // The caller holds the lock.
-func (h *Handover) hear(d *duty, voter config.Voter) bool {
-	if d.stage == following || d.merged != 0 {
+func (h *Handover) hear(a *assignment, voter config.Voter) bool {
+	if a.state != pulling && a.state != merging {
 		return true
 	}
-	d.heard = append(slices.DeleteFunc(d.heard, func(v config.Voter) bool { return v.Server == voter.Server }), voter)
-	switch d.stage {
-	case pulling:
-		h.tryToEnd(d)
-	case finishing:
-		if d.windows[0].Votes(d.heard) == len(d.windows[0].Owners)-1 {
-			d.merged = h.Store.Head().Seq
-			h.fetching.Set(d.under.Route, d)
-			h.finisher.Notify()
-		}
+	a.heard = append(slices.DeleteFunc(a.heard, func(v config.Voter) bool { return v.Server == voter.Server }), voter)
+	if a.state == pulling {
+		h.tryToEnd(a)
+	} else if a.windows[0].Votes(a.heard) == len(a.windows[0].Owners)-1 {
+		h.advance(a, heardEnough)
 	}
 	// A source that does not count for one of its windows may yet be vouched for.
-	return !slices.ContainsFunc(d.windows, func(w config.Window) bool {
+	return !slices.ContainsFunc(a.windows, func(w config.Window) bool {
 		return w.Owners.Has(voter.Server) && !w.Counts(voter.Server, voter.Since)
 	})
 }
 
 // tryToEnd ends a pull that has read two owners of every window. This server is one of them if it counts:
 // its own fence was synced before it asked anyone. The caller holds the lock.
-func (h *Handover) tryToEnd(d *duty) {
+func (h *Handover) tryToEnd(a *assignment) {
 	cfg := h.Feed.Current()
-	r := cfg.Route(d.under.Route)
-	if r == nil || d.ended {
+	r := cfg.Route(a.under.Route)
+	if r == nil {
 		return
 	}
-	if config.Covered(d.windows, append(slices.Clip(d.heard), config.Voter{Server: h.self, Since: cfg.Since(r, h.self)})) {
-		h.Owner.Pulled(d.under)
-		h.replace(r.ID, d, nil)
-		h.Changed.Add(r.ID)
+	if config.Covered(a.windows, append(slices.Clip(a.heard), config.Voter{Server: h.self, Since: cfg.Since(r, h.self)})) {
+		h.advance(a, heardEnough)
 	}
 }

@@ -7,27 +7,28 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// Want is a key whose record names bytes that the store lacks, or whose inline body was found corrupt.
-type Want struct {
+// Missing is a key whose record names bytes that the store lacks, or whose inline body was found corrupt.
+type Missing struct {
 	Key record.Key
 	// Since is the change from which the key has lacked bytes without a break.
 	Since record.Seq
 }
 
-// Wanted yields the wants from a key on, in order across buckets. A want ends by itself when the bytes arrive.
-func (s *Store) Wanted(from record.Key, yield func(Want) bool) error {
-	return s.wanted(from, wants.end(), yield)
+// MissingFrom yields the keys that lack bytes, from a key on and in order across buckets. A key drops out when they arrive.
+func (s *Store) MissingFrom(from record.Key, yield func(Missing) bool) error {
+	return s.missing(from, missingRows.end(), yield)
 }
 
-// WantedIn yields a bucket's wants. It never steps over the deleted rows of other buckets, of which a copy leaves many.
-func (s *Store) WantedIn(b record.BucketID, yield func(Want) bool) error {
-	return s.wanted(record.Key{Bucket: b}, wants.bucketEnd(b), yield)
+// MissingIn yields the keys of one bucket that lack bytes.
+// It never steps over the deleted rows of other buckets, of which a copy leaves many.
+func (s *Store) MissingIn(b record.BucketID, yield func(Missing) bool) error {
+	return s.missing(record.Key{Bucket: b}, missingRows.bucketEnd(b), yield)
 }
 
-func (s *Store) wanted(from record.Key, to []byte, yield func(Want) bool) error {
-	_, err := scan(s, wants.key(from), to, func(v *view, key []byte, r *wantRow) bool {
+func (s *Store) missing(from record.Key, to []byte, yield func(Missing) bool) error {
+	_, err := scan(s, missingRows.key(from), to, func(v *view, key []byte, r *missingRow) bool {
 		k, _ := parseKey(key)
-		return v.hides(k, r.Since) || yield(Want{k, r.Since})
+		return v.hides(k, r.Since) || yield(Missing{k, r.Since})
 	})
 	return err
 }
@@ -58,12 +59,12 @@ func (s *Store) Heal(e record.Entry) *Ticket {
 	return s.submitPiece(movedLane, &pieceOp{Kind: moveBody, Key: e.Key, Version: e.Record.Version}, e.Record.Inline)
 }
 
-func (t *txn) setWanted(k record.Key, wanted bool, now record.Seq) {
-	switch was := t.get(wants.key(k), &wantRow{}); {
-	case wanted && !was:
-		t.put(wants.key(k), &wantRow{now})
-	case was && !wanted:
-		t.delete(wants.key(k))
+func (t *txn) setMissing(k record.Key, missing bool, now record.Seq) {
+	switch was := t.get(missingRows.key(k), &missingRow{}); {
+	case missing && !was:
+		t.put(missingRows.key(k), &missingRow{now})
+	case was && !missing:
+		t.delete(missingRows.key(k))
 	}
 }
 
@@ -76,4 +77,12 @@ func (t *txn) hasBlobs(k record.Key, r *record.Record) bool {
 		}
 	}
 	return true
+}
+
+// Want is the former name of Missing.
+type Want = Missing
+
+// Wanted is the former name of MissingFrom.
+func (s *Store) Wanted(from record.Key, yield func(Want) bool) error {
+	return s.MissingFrom(from, yield)
 }

@@ -12,21 +12,21 @@ import (
 // erasePause leaves the apply lock to the foreground between two pages of the eraser.
 const erasePause = time.Millisecond
 
-func (v *view) addVoid(added void) {
-	list, _ := v.voids.Get(added.Span.Bucket)
-	v.voids.Set(added.Span.Bucket, append(slices.Clip(list), added))
+func (v *view) addRangeDelete(added rangeDelete) {
+	list, _ := v.rangeDeletes.Get(added.Span.Bucket)
+	v.rangeDeletes.Set(added.Span.Bucket, append(slices.Clip(list), added))
 }
 
-func (t *txn) addVoid(v void) {
-	t.editView().addVoid(v)
-	t.put(voids.number(v.number), &v.voidRow)
+func (t *txn) addRangeDelete(v rangeDelete) {
+	t.editView().addRangeDelete(v)
+	t.put(rangeDeletes.number(v.number), &v.rangeDeleteRow)
 }
 
-// runEraser deletes the rows that voids hide, and then the voids. It takes the buckets in turn.
+// runEraser deletes the rows that range deletes hide, and then the range deletes. It takes the buckets in turn.
 func (s *Store) runEraser() {
 	for next := record.BucketID(0); !s.background.Stopped() && s.failed() == nil; {
-		var list []void
-		s.view.Load().voids.Ascend(next, func(_ record.BucketID, l []void) bool {
+		var list []rangeDelete
+		s.view.Load().rangeDeletes.Ascend(next, func(_ record.BucketID, l []rangeDelete) bool {
 			list = l
 			return false
 		})
@@ -42,9 +42,9 @@ func (s *Store) runEraser() {
 	}
 }
 
-// erase carries out the oldest voids of one bucket in one pass. Rows that are written meanwhile are newer than these
-// voids, so one pass is enough.
-func (s *Store) erase(list []void) {
+// erase carries out the oldest range deletes of one bucket in one pass. Rows that are written meanwhile are newer than these
+// range deletes, so one pass is enough.
+func (s *Store) erase(list []rangeDelete) {
 	bucket := list[0].Span.Bucket
 	for from := entries.number(uint64(bucket)); from != nil; {
 		v, began := s.view.Load(), s.rt.Elapsed()
@@ -63,24 +63,24 @@ func (s *Store) erase(list []void) {
 				t.entry(k) // erases it, if it is still hidden
 			}
 			if from == nil {
-				t.removeVoids(list)
+				t.removeRangeDeletes(list)
 			}
 		})
-		if err != nil || !s.background.Sleep(erasePause+s.Pacer.Breath(pace.Chore, s.rt.Elapsed()-began)) {
+		if err != nil || !s.background.Sleep(erasePause+s.Pacer.Pause(pace.Chore, s.rt.Elapsed()-began)) {
 			return
 		}
 	}
 }
 
-// removeVoids removes the oldest voids of a bucket.
-func (t *txn) removeVoids(done []void) {
+// removeRangeDeletes removes the oldest range deletes of a bucket.
+func (t *txn) removeRangeDeletes(done []rangeDelete) {
 	v, bucket := t.editView(), done[0].Span.Bucket
-	if list, _ := v.voids.Get(bucket); len(list) > len(done) {
-		v.voids.Set(bucket, list[len(done):])
+	if list, _ := v.rangeDeletes.Get(bucket); len(list) > len(done) {
+		v.rangeDeletes.Set(bucket, list[len(done):])
 	} else {
-		v.voids.Delete(bucket)
+		v.rangeDeletes.Delete(bucket)
 	}
 	for _, d := range done {
-		t.delete(voids.number(d.number))
+		t.delete(rangeDeletes.number(d.number))
 	}
 }

@@ -4,8 +4,8 @@ import "baton.example/baton/internal/proto/record"
 
 func (r *entryRow) isTombstone() bool { return !r.Record.Live && !r.Record.Version.IsZero() }
 
-// litterFloor returns the lowest floor at which forget would drop something, or zero if there is none.
-func (r *entryRow) litterFloor() record.WindowNum {
+// forgettableFrom returns the lowest floor at which forget would drop something, or zero if there is none.
+func (r *entryRow) forgettableFrom() record.WindowNum {
 	switch {
 	case r.isTombstone() && !r.Promise.IsZero():
 		return min(r.Record.Stamp, r.Promise.Window) + 1
@@ -17,10 +17,10 @@ func (r *entryRow) litterFloor() record.WindowNum {
 	return 0
 }
 
-// Litter yields the keys from a key on, in order across buckets, whose entry has a tombstone or a promise,
+// Tombstones yields the keys from a key on, in order across buckets, whose entry has a tombstone or a promise,
 // each with the lowest floor at which Forget would drop something.
-func (s *Store) Litter(from record.Key, yield func(k record.Key, floor record.WindowNum) bool) error {
-	_, err := scan(s, litter.key(from), litter.end(), func(v *view, key []byte, r *litterRow) bool {
+func (s *Store) Tombstones(from record.Key, yield func(k record.Key, floor record.WindowNum) bool) error {
+	_, err := scan(s, tombstones.key(from), tombstones.end(), func(v *view, key []byte, r *tombstoneRow) bool {
 		k, _ := parseKey(key)
 		return v.hides(k, r.Seq) || yield(k, r.Floor)
 	})
@@ -42,7 +42,7 @@ func (s *Store) Forget(k record.Key, floor record.WindowNum) error {
 
 func (t *txn) forget(k record.Key, floor record.WindowNum) {
 	old := t.entry(k)
-	if from := old.litterFloor(); from == 0 || floor < from {
+	if from := old.forgettableFrom(); from == 0 || floor < from {
 		return
 	}
 	next := *old

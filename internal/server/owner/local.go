@@ -1,0 +1,59 @@
+package owner
+
+import (
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/records"
+)
+
+// This file is what background work may see of the records without passing a fence. It tells what this one server
+// holds, and so what to ask others for. It is never the answer to a request.
+
+type (
+	// Ticket is a write that has been queued, and can be waited for.
+	Ticket = records.Ticket
+	// Missing is a key whose record is here without its bytes.
+	Missing = records.Missing
+)
+
+// The store's errors that callers tell apart.
+var (
+	ErrFull    = records.ErrFull
+	ErrCorrupt = records.ErrCorrupt
+)
+
+// LocalEntry returns a key's synced entry, with its inline body if that is asked for.
+func (o *Owner) LocalEntry(k record.Key, inline bool) (record.Entry, error) {
+	return o.Store.Get(k, inline)
+}
+
+// LocalEntries yields a bucket's entries from a key on, without inline bodies. No yield in this file may block.
+func (o *Owner) LocalEntries(from record.Key, yield func(*record.Entry) bool) error {
+	return o.Store.Entries(from, yield)
+}
+
+// Tombstones yields the keys that have a tombstone or a promise, each with the floor from which Forget drops it.
+func (o *Owner) Tombstones(from record.Key, yield func(record.Key, record.WindowNum) bool) error {
+	return o.Store.Tombstones(from, yield)
+}
+
+// MissingFrom yields the keys that lack bytes, from a key on and across buckets.
+func (o *Owner) MissingFrom(from record.Key, yield func(Missing) bool) error {
+	return o.Store.MissingFrom(from, yield)
+}
+
+// MissingIn yields the keys of one bucket that lack bytes.
+func (o *Owner) MissingIn(b record.BucketID, yield func(Missing) bool) error {
+	return o.Store.MissingIn(b, yield)
+}
+
+// Heal gives a record its inline body back. It changes no version, so no fence applies.
+func (o *Owner) Heal(e record.Entry) error { return o.Store.Heal(e).Wait() }
+
+// LogEnd returns the end of this server's change log.
+func (o *Owner) LogEnd() record.Seq { return o.Store.Head().Seq }
+
+// LastChange returns a place in the change log after which no entry has changed.
+func (o *Owner) LastChange() record.Seq { return o.Store.Changed() }
+
+// Full reports whether the disk has reached its reserve.
+func (o *Owner) Full() bool { return o.Store.Full() }
