@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // Apply returns the config that follows c by an encoded Delta, and the routes that it changed, added or removed.
@@ -43,7 +44,28 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		e.indexDomains()
 	}
 	slices.Sort(e.changed)
-	return e.Config, slices.Compact(e.changed), nil
+	changed := slices.Compact(e.changed)
+	for _, id := range changed {
+		if r := e.Route(id); r != nil {
+			r.assertInvariants(c.Route(id))
+		}
+	}
+	assert.That(e.Format >= c.Format, "format %d >= the earlier %d", e.Format, c.Format)
+	return e.Config, changed, nil
+}
+
+// assertInvariants checks a route that an accepted delta has made from old, which is nil if the route is new.
+// The edits refuse every delta that would break these, so a failure is a mistake in an edit.
+func (r *Route) assertInvariants(old *Route) {
+	floor, last := r.Floor(), r.Last().Num
+	assert.That(floor <= r.AllPulled && r.AllPulled <= r.Settled && r.Settled <= last,
+		"floor %d <= all pulled %d <= settled %d <= last %d", floor, r.AllPulled, r.Settled, last)
+	assert.That(r.Opened <= last, "opened %d <= last %d", r.Opened, last)
+	assert.That(int(last-floor) == len(r.Windows)-1, "windows %d to %d are consecutive", floor, last)
+	if old != nil {
+		assert.That(floor >= old.Floor(), "floor %d >= the earlier %d", floor, old.Floor())
+		assert.That(last >= old.Last().Num, "last window %d >= the earlier %d", last, old.Last().Num)
+	}
 }
 
 func each[T any](items []T, f func(T) error) error {
