@@ -117,9 +117,14 @@ func (r *rollout) ask(route *config.Route, leaving []config.ServerID) {
 	}
 }
 
+// isLent also counts a redeploy's loan that has lasted so long that it was renewed.
+func isLent(route *config.Route) bool {
+	return route.Last().Loan || slices.ContainsFunc(route.Planned, func(p config.Planned) bool { return p.Plan == config.RedeployPlan })
+}
+
 func (r *rollout) lendAll(routes []*config.Route, batch []config.ServerID) {
 	// A route can lend one owner at a time. A batch that has come to need more makes way for one that is chosen afresh.
-	if slices.ContainsFunc(routes, func(route *config.Route) bool { return route.Last().Loan }) {
+	if slices.ContainsFunc(routes, isLent) {
 		r.set(batch, config.Waiting)
 		return
 	}
@@ -156,7 +161,8 @@ func (r *rollout) lend(route *config.Route, lender config.ServerID) {
 func (r *rollout) handedBack() bool {
 	r.waitFor("the last loans to be handed back")
 	for route := range r.config.Routes() {
-		if route.Window(route.Settled).Loan && !route.Last().Loan {
+		last := route.Last()
+		if !last.Loan && route.Settled < last.Num && (last.Back || route.Window(route.Settled).Loan) {
 			return false
 		}
 	}

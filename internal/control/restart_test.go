@@ -117,7 +117,9 @@ func TestACrashLoopGrowsTheChainOnlySoFar(t *testing.T) {
 }
 
 func TestOrdinaryRestartsOnALongLoanEarnNoProbation(t *testing.T) {
-	withCluster(t, 4, Options{}, func(c *cluster) {
+	settings := config.DefaultSettings()
+	settings.EraseWithin = 30 * 24 * time.Hour // or a renewal would end the loan's run of windows
+	withCluster(t, 4, Options{Settings: settings}, func(c *cluster) {
 		c.create(1)
 		c.work(true)
 		c.move(admin.Move{Routes: 1, Replace: 1, In: fixAhead, For: 24 * time.Hour})

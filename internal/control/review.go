@@ -46,7 +46,7 @@ func (d *draft) review(r *config.Route, windows []windowProgress) {
 		return
 	}
 	switch last := r.Last().Num; {
-	case r.Floor() == last:
+	case r.Floor() == last, r.Last().Loan && settled == last:
 		d.renewPeriodically(r)
 	case max(settled, r.Opened) < last && d.lastedFor(r, openAfter):
 		d.open(r, last)
@@ -93,10 +93,21 @@ func planIsNear(c *config.Config, r *config.Route, start config.Time) bool {
 	return len(r.Planned) > 0 && r.Planned[0].Start < start+config.Time(fixAhead+min(c.Settings.RenewalPeriod(), planNear))
 }
 
+// floorExpiry returns when a route needs a new floor for the sake of erase-within, whatever else is planned.
+func floorExpiry(c *config.Config, r *config.Route) config.Time {
+	return r.Windows[0].Start + config.Time(c.Settings.FloorLifetime())
+}
+
 // renewPeriodically renews a route whose last window is complete. With an owner down the renewal could not complete.
+//
+// A loan never completes, so it keeps every tombstone. Once the floor expires it gets a renewal that is no loan.
+// The lender then drops the route's records, and copies them again for the hand-back, which stays planned.
 func (d *draft) renewPeriodically(r *config.Route) {
 	every, last := d.config.Settings.RenewalPeriod(), r.Last()
-	due, ahead := renewalDue(d.config, last.Start), config.Time(min(fixAhead, every/2))
+	if last.Loan {
+		every = d.config.Settings.FloorLifetime()
+	}
+	due, ahead := r.Windows[0].Start+config.Time(every), config.Time(min(fixAhead, every/2))
 	start := max(due, d.now+ahead)
 	if !d.reached(r, due-ahead) {
 		// If the clocks have been put back since the last window was fixed, its start says nothing of its age.
@@ -105,7 +116,10 @@ func (d *draft) renewPeriodically(r *config.Route) {
 		}
 		start = d.now + ahead
 	}
-	if d.health.CountUp(last.Owners) < len(last.Owners) || planIsNear(d.config, r, start) {
+	if d.health.CountUp(last.Owners) < len(last.Owners) {
+		return
+	}
+	if planIsNear(d.config, r, start) && !d.reached(r, floorExpiry(d.config, r)-ahead) {
 		return
 	}
 	state := d.term.routes[r.ID]

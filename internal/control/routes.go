@@ -55,9 +55,14 @@ func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []
 	for _, w := range r.Windows {
 		add(w.Start, w.Owners, admin.Window{State: stateOf(r, w.Num, now), Renewal: w.Periodic, Loan: w.Loan, Closed: w.Closed})
 	}
-	renewsFirst := !r.Last().Loan && !planIsNear(c, r, renewalStart())
+	start := renewalStart()
+	renewsFirst := !r.Last().Loan && !planIsNear(c, r, start)
+	if !renewsFirst && len(r.Planned) > 0 {
+		start = max(floorExpiry(c, r), now+config.Time(renewalGap))
+		renewsFirst = start+config.Time(fixAhead) < r.Planned[0].Start
+	}
 	if renewsFirst {
-		add(renewalStart(), r.Last().Owners, renewal)
+		add(start, r.Last().Owners, renewal)
 	}
 	for _, p := range r.Planned {
 		w := admin.Window{State: admin.Planned, Loan: p.Loan}

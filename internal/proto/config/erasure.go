@@ -27,9 +27,19 @@ func (s Settings) EraseDeadline() time.Duration {
 	return cmp.Or(s.EraseWithin, defaultEraseWithin)
 }
 
+// FloorLifetime returns the age at which a route's floor must be renewed, even during a loan or just before a move.
+func (s Settings) FloorLifetime() time.Duration {
+	return s.EraseDeadline() / renewalShares
+}
+
+// FloorDeadline returns the age past which a floor makes erasing late, since it leaves too little for the steps that follow.
+func (s Settings) FloorDeadline() time.Duration {
+	return s.EraseDeadline() - 2*s.GracePeriod() - s.StoreDeadline()
+}
+
 // RenewalPeriod returns how often a route gets a new window: renew-every, or less if erase-within needs it.
 func (s Settings) RenewalPeriod() time.Duration {
-	return min(s.RenewEvery, s.EraseDeadline()/renewalShares)
+	return min(s.RenewEvery, s.FloorLifetime())
 }
 
 // GracePeriod returns the wait before anything is forgotten: grace, or less if erase-within needs it.
