@@ -207,7 +207,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	starting()
 	defer exitSoon(log)
-	watch.WatchConfig(node.Coordinator().Config)
+	watch.WatchConfig(node.Objects().Config)
 	go deleteDamagedWhenFull(ctx, f.dir, node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
 }
@@ -226,16 +226,16 @@ func (f *serverFlags) serveS3(
 	defer spooled.Close()
 	access, secretKey := key.S3Credentials()
 	front := s3.NewServer(s3.Options{
-		Backend: node.Coordinator(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
+		Backend: node.Objects(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
 		SecretOf: key.S3SecretKey, Confine: func(k *config.Key) (s3.Backend, s3.Multipart) {
-			confined := node.Coordinator().As(k)
+			confined := node.Objects().As(k)
 			return confined, confined
 		},
-		ReservationKey: key.Key("reservations"), Now: node.Coordinator().Peers.ClusterTime, Log: log,
-		Multipart: node.Coordinator(),
+		ReservationKey: key.Key("reservations"), Now: node.Objects().Peers.ClusterTime, Log: log,
+		Multipart: node.Objects(),
 		Spool:     spooled, Memory: &f.plan,
 		Observe: requests.Observe, Stopping: &f.leave.stopping,
-		Unfit: func() bool { return node.Coordinator().Peers.CutOff() || f.watchdog.Stalled() },
+		Unfit: func() bool { return node.Objects().Peers.CutOff() || f.watchdog.Stalled() },
 	})
 	listener = s3.LimitConnections(front, listener, min(f.connections.clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)

@@ -4,7 +4,7 @@ import (
 	"encoding/xml"
 	"net/http"
 
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // Baton has neither versions nor tags. These calls answer as S3 does for a bucket that has never used them.
@@ -47,7 +47,7 @@ func (q *request) getVersioning() error {
 
 // getTagging answers that the file has no tags, since none can be set. The AWS CLI asks before it copies a large file.
 func (q *request) getTagging() error {
-	if _, err := q.Backend.Read(coord.Read{Bucket: q.bucket, Key: q.key}); err != nil {
+	if _, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key}); err != nil {
 		return err
 	}
 	return q.respondXML(http.StatusOK, struct {

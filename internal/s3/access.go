@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // need is the right that an operation needs on the bucket in its path. The zero need is no need at all, and
@@ -55,9 +56,9 @@ func (q *request) require(n need, b *config.Bucket) error {
 	case n == needsKey, n == needsRead && right >= config.Read, n == needsWrite && right >= config.Write, right == config.Admin:
 		return nil
 	case n == needsCreate && right != config.NoRight:
-		return coord.ErrBucketExists
+		return object.ErrBucketExists
 	}
-	return coord.ErrDenied
+	return object.ErrDenied
 }
 
 // bucketIn finds the request's bucket in a later config, in which its name may have gone to another team.

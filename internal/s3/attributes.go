@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 const (
@@ -25,7 +25,7 @@ func (q *request) getAttributes() error {
 	if err != nil {
 		return err
 	}
-	file, err := q.Backend.Read(coord.Read{Bucket: q.bucket, Key: q.key})
+	file, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key})
 	if err != nil {
 		return err
 	}

@@ -9,12 +9,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/blob"
 )
 
 const (
 	// streamingBytes is the most that one body counts for: a longer one passes through a few chunks at a time.
-	streamingBytes = coord.HeldChunks * record.ChunkSize
+	streamingBytes = blob.HeldBlobs * record.ChunkSize
 	// freeBytes is the size up to which a body costs about as much as its connection, and is bounded with those.
 	// Small requests therefore never queue behind large ones.
 	freeBytes = 16 << 10

@@ -7,12 +7,13 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 func TestOnlyARetrySharesItsCall(t *testing.T) {
 	calls := make(chan string, 1)
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(w coord.Write) (record.Version, error) {
+		f.backend.write = func(w object.Write) (record.Version, error) {
 			calls <- w.Call
 			return record.Version{}, coord.ErrConflict
 		}

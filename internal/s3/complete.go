@@ -15,7 +15,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 const (
@@ -89,8 +89,8 @@ func (q *request) parseCompletion() (*completion, error) {
 }
 
 // match returns the stored part that the request names.
-func (p *namedPart) match(stored []coord.Part) (record.Part, error) {
-	i, found := slices.BinarySearchFunc(stored, p.PartNumber, func(s coord.Part, n int) int { return cmp.Compare(int(s.Number), n) })
+func (p *namedPart) match(stored []object.Part) (record.Part, error) {
+	i, found := slices.BinarySearchFunc(stored, p.PartNumber, func(s object.Part, n int) int { return cmp.Compare(int(s.Number), n) })
 	if !found {
 		return record.Part{}, invalidPart(p.PartNumber, "has not been uploaded")
 	} else if stored[i].Meta.ETag != p.ETag {
@@ -108,7 +108,7 @@ func (p *namedPart) match(stored []coord.Part) (record.Part, error) {
 }
 
 // assemble checks the request against what is stored, and returns the file's parts and headers.
-func (c *completion) assemble(headers []record.Header, stored []coord.Part) ([]record.Part, []record.Header, error) {
+func (c *completion) assemble(headers []record.Header, stored []object.Part) ([]record.Part, []record.Header, error) {
 	s, headers := schemeOf(headers)
 	parts, size := make([]record.Part, len(c.Parts)), int64(0)
 	for i := range c.Parts {
@@ -185,9 +185,9 @@ func (q *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	order := coord.Completion{
+	order := object.Completion{
 		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, If: condition, Abandoned: q.abandoned,
-		Assemble: func(headers []record.Header, stored []coord.Part) ([]record.Part, record.Meta, error) {
+		Assemble: func(headers []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
 			parts, headers, err := c.assemble(headers, stored)
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
 		},

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 func quoted(etag string) string { return `"` + etag + `"` }
@@ -112,7 +112,7 @@ func (q *request) writeCondition() (func(*record.Record) error, error) {
 func ifNoneMatch(list string) func(*record.Record) error {
 	return func(present *record.Record) error {
 		if present.Live && etagListed(list, present.Meta.ETag, true) {
-			return coord.ErrPrecondition
+			return object.ErrPrecondition
 		}
 		return nil
 	}
@@ -121,10 +121,10 @@ func ifNoneMatch(list string) func(*record.Record) error {
 func ifMatch(list string) func(*record.Record) error {
 	return func(present *record.Record) error {
 		if !present.Live {
-			return coord.ErrNoSuchKey
+			return object.ErrNoSuchKey
 		}
 		if !etagListed(list, present.Meta.ETag, false) {
-			return coord.ErrPrecondition
+			return object.ErrPrecondition
 		}
 		return nil
 	}

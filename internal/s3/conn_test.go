@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 func TestACutOffBodyStoresNothing(t *testing.T) {
@@ -42,7 +43,7 @@ func TestContinueComesEvenForAnEmptyBodyButNotForARefusal(t *testing.T) {
 func TestAbandonedAsksTheSocket(t *testing.T) {
 	ask, answers := make(chan struct{}), make(chan bool)
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(w coord.Write) (record.Version, error) {
+		f.backend.write = func(w object.Write) (record.Version, error) {
 			for range ask {
 				answers <- w.Abandoned()
 			}
@@ -88,8 +89,8 @@ func (f writerToFunc) WriteTo(w io.Writer) (int64, error) { return f(w) }
 // serving makes every GET find a huge file with the given body.
 func serving(body writerToFunc) func(*fixture) {
 	return func(f *fixture) {
-		f.backend.read = func(r coord.Read) (*coord.File, error) {
-			file := &coord.File{Record: record.Record{Live: true, Size: 1 << 40}}
+		f.backend.read = func(r object.Read) (*object.File, error) {
+			file := &object.File{Record: record.Record{Live: true, Size: 1 << 40}}
 			if _, length := r.Range(&file.Record); length > 0 {
 				file.Body = body
 			}
@@ -187,7 +188,7 @@ func TestASlowAnswerDoesNotSpoilTheConnection(t *testing.T) {
 	t.Parallel()
 	f := start(t, func(f *fixture) {
 		f.limits.idle = time.Second
-		f.backend.write = func(w coord.Write) (record.Version, error) {
+		f.backend.write = func(w object.Write) (record.Version, error) {
 			defer time.Sleep(f.limits.idle * 3 / 2)
 			return f.backend.Backend.Write(w)
 		}

@@ -14,7 +14,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // A copy is a read piped into a write. It shares no bytes with its source, which may be on any other route.
@@ -36,10 +36,10 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 	b := new(body)
 	b.intake = q.newIntake(b)
 	var refusal error
-	file, err := q.Backend.Read(coord.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
+	file, err := q.Backend.Read(object.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
 		b.close()
 		if conditions.failed(r) || conditions.unchanged(r) {
-			refusal = coord.ErrPrecondition
+			refusal = object.ErrPrecondition
 		} else if offset, b.size, refusal = copiedRange(span, r.Size); refusal == nil {
 			b.reading, refusal = q.downloads.quick.admit(q.r.Context(), q.source.bucket, b.size)
 		}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // parallelDeletes is how many keys of one DeleteObjects are in flight.
@@ -71,37 +71,37 @@ func (q *request) deleteObjects() error {
 	failures := make([]error, len(order.Objects))
 	var group errgroup.Group
 	group.SetLimit(parallelDeletes)
-	for i, object := range order.Objects {
-		group.Go(func() error { failures[i] = q.deleteOne(object); return nil })
+	for i, file := range order.Objects {
+		group.Go(func() error { failures[i] = q.deleteOne(file); return nil })
 	}
 	_ = group.Wait() // each key has its own outcome
 	var result deleteResult
-	for i, object := range order.Objects {
+	for i, file := range order.Objects {
 		if failures[i] != nil {
 			e := q.explain(failures[i])
-			result.Errors = append(result.Errors, deleteOutcome{exactText(object.Key), e.code, e.message})
+			result.Errors = append(result.Errors, deleteOutcome{exactText(file.Key), e.code, e.message})
 		} else if !order.Quiet {
-			result.Deleted = append(result.Deleted, deleteOutcome{Key: exactText(object.Key)})
+			result.Deleted = append(result.Deleted, deleteOutcome{Key: exactText(file.Key)})
 		}
 	}
 	return q.respondXML(http.StatusOK, result)
 }
 
-func (q *request) deleteOne(object keyToDelete) error {
+func (q *request) deleteOne(file keyToDelete) error {
 	switch {
-	case object.Unknown != nil:
-		return notImplemented("the element " + object.Unknown.Local)
-	case object.VersionID != "" && object.VersionID != nullVersion:
+	case file.Unknown != nil:
+		return notImplemented("the element " + file.Unknown.Local)
+	case file.VersionID != "" && file.VersionID != nullVersion:
 		return notImplemented("versioning")
-	case object.Key == "":
+	case file.Key == "":
 		return invalidArgument("The key is empty.")
 	}
-	if err := checkKey(object.Key); err != nil {
+	if err := checkKey(file.Key); err != nil {
 		return err
 	}
-	write := coord.Write{Bucket: q.bucket, Key: object.Key, Abandoned: q.abandoned}
-	if object.ETag != nil {
-		write.If, write.Call = ifMatch(*object.ETag), q.call(*object.ETag)
+	write := object.Write{Bucket: q.bucket, Key: file.Key, Abandoned: q.abandoned}
+	if file.ETag != nil {
+		write.If, write.Call = ifMatch(*file.ETag), q.call(*file.ETag)
 	}
 	_, err := q.Backend.Write(write)
 	return err

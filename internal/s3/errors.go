@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // apiError is an error as S3 reports it. Only status 500 leaves open whether the request took effect.
@@ -48,23 +49,23 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusBadRequest, e.Code, e.Message}
 	}
 	switch {
-	case errors.Is(err, coord.ErrRevoked):
+	case errors.Is(err, object.ErrRevoked):
 		return q.explain(sigv4.UnknownKey())
-	case errors.Is(err, coord.ErrDenied):
+	case errors.Is(err, object.ErrDenied):
 		return &apiError{http.StatusForbidden, "AccessDenied", "The access key does not allow this."}
-	case errors.Is(err, coord.ErrOverQuota):
+	case errors.Is(err, object.ErrOverQuota):
 		return &apiError{http.StatusForbidden, "QuotaExceeded", "Nothing was stored, because " + err.Error() + "."}
-	case errors.Is(err, coord.ErrNoSuchKey):
+	case errors.Is(err, object.ErrNoSuchKey):
 		return &apiError{http.StatusNotFound, "NoSuchKey", "The key does not exist."}
-	case errors.Is(err, coord.ErrNoSuchUpload):
+	case errors.Is(err, object.ErrNoSuchUpload):
 		return &apiError{http.StatusNotFound, "NoSuchUpload", "The upload does not exist. It may have been completed or aborted, or have expired."}
 	case errors.Is(err, coord.ErrNoSuchBucket):
 		return &apiError{http.StatusNotFound, "NoSuchBucket", "The bucket does not exist."}
-	case errors.Is(err, coord.ErrBucketExists):
+	case errors.Is(err, object.ErrBucketExists):
 		return &apiError{http.StatusConflict, "BucketAlreadyOwnedByYou", "The bucket already exists."}
 	case errors.Is(err, coord.ErrBucketNotEmpty):
 		return &apiError{http.StatusConflict, "BucketNotEmpty", "The bucket still holds files."}
-	case errors.Is(err, coord.ErrPrecondition):
+	case errors.Is(err, object.ErrPrecondition):
 		return &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "A condition of the request does not hold."}
 	case errors.Is(err, coord.ErrConflict):
 		return &apiError{http.StatusConflict, extension.ConflictCode, "Another write to the key came first. Nothing has changed; try again."}

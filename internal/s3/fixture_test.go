@@ -24,7 +24,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/spool"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 const bucket = "files"
@@ -32,12 +32,12 @@ const bucket = "files"
 // hooked is a backend whose calls a test can replace. It sets the hooks before it starts the server.
 type hooked struct {
 	*s3test.Backend
-	write func(coord.Write) (record.Version, error)
-	read  func(coord.Read) (*coord.File, error)
+	write func(object.Write) (record.Version, error)
+	read  func(object.Read) (*object.File, error)
 }
 
-func (h *hooked) Write(w coord.Write) (record.Version, error) { return h.write(w) }
-func (h *hooked) Read(r coord.Read) (*coord.File, error)      { return h.read(r) }
+func (h *hooked) Write(w object.Write) (record.Version, error) { return h.write(w) }
+func (h *hooked) Read(r object.Read) (*object.File, error)     { return h.read(r) }
 
 // fixture is a front end with one empty bucket.
 type fixture struct {

@@ -7,7 +7,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // download is a GET or HEAD of a file.
@@ -45,7 +45,7 @@ func (q *request) getObject() error {
 			return err
 		}
 	}
-	read := coord.Read{Bucket: q.bucket, Key: q.key}
+	read := object.Read{Bucket: q.bucket, Key: q.key}
 	if q.r.Method == http.MethodGet {
 		read.Range, read.OneChunk = d.pick, d.oneChunk
 		defer d.memory.release()
@@ -123,12 +123,12 @@ func (d *download) pick(r *record.Record) (offset, length int64) {
 // oneChunk takes the memory to read ahead if that means no waiting, and reports true if it has not.
 func (d *download) oneChunk() bool { return !d.memory.tryGrow(d.unpaid) }
 
-func (d *download) send(file *coord.File, overrides []record.Header) error {
+func (d *download) send(file *object.File, overrides []record.Header) error {
 	status, offset, length := d.plan(&file.Record)
 	d.set(extension.VersionHeader, file.Origin.String())
 	switch status {
 	case http.StatusPreconditionFailed:
-		return coord.ErrPrecondition
+		return object.ErrPrecondition
 	case http.StatusBadRequest:
 		return invalidPart(int(d.part), "is past the file's last")
 	case http.StatusRequestedRangeNotSatisfiable:

@@ -14,6 +14,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // heldUploads stores parts and completes uploads by way of a write to the backend.
@@ -22,7 +23,7 @@ type heldUploads struct {
 	backend *hooked
 }
 
-func (h heldUploads) WritePart(bucket string, _ record.Upload, _ uint16, prepare func([]record.Header) (coord.Write, error)) error {
+func (h heldUploads) WritePart(bucket string, _ record.Upload, _ uint16, prepare func([]record.Header) (object.Write, error)) error {
 	w, err := prepare(nil)
 	if err == nil {
 		w.Bucket, w.Key = bucket, "part"
@@ -31,8 +32,8 @@ func (h heldUploads) WritePart(bucket string, _ record.Upload, _ uint16, prepare
 	return err
 }
 
-func (h heldUploads) Complete(c coord.Completion) (record.Record, error) {
-	_, err := h.backend.Write(coord.Write{Bucket: c.Bucket, Key: c.File, Abandoned: c.Abandoned})
+func (h heldUploads) Complete(c object.Completion) (record.Record, error) {
+	_, err := h.backend.Write(object.Write{Bucket: c.Bucket, Key: c.File, Abandoned: c.Abandoned})
 	return record.Record{}, err
 }
 
@@ -71,7 +72,7 @@ func TestALongCopyOrCompleteKeepsItsClientWaiting(t *testing.T) {
 				t.Run(call+"/"+code, func(t *testing.T) {
 					heard := make(chan struct{})
 					f := start(t, func(f *fixture) {
-						f.backend.write = func(w coord.Write) (record.Version, error) {
+						f.backend.write = func(w object.Write) (record.Version, error) {
 							if w.Key == "source" {
 								return f.backend.Backend.Write(w)
 							}
@@ -120,8 +121,8 @@ func (e endless) WriteTo(w io.Writer) (int64, error) {
 func TestACopyStopsWhenItsClientHasGone(t *testing.T) {
 	source := endless{make(chan struct{}), make(chan struct{})}
 	f := start(t, func(f *fixture) {
-		f.backend.read = func(r coord.Read) (*coord.File, error) {
-			file := &coord.File{Record: record.Record{Live: true, Size: 30_000}, Body: source}
+		f.backend.read = func(r object.Read) (*object.File, error) {
+			file := &object.File{Record: record.Record{Live: true, Size: 30_000}, Body: source}
 			r.Range(&file.Record)
 			return file, nil
 		}

@@ -9,16 +9,16 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // Multipart is what the front end needs of a coordinator for multipart uploads.
 type Multipart interface {
 	CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error)
-	WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (coord.Write, error)) error
-	Parts(bucket string, u record.Upload, from uint16, limit int) ([]coord.Part, []record.Header, error)
-	Uploads(bucket, prefix string, from record.Upload, limit int) ([]coord.OpenUpload, error)
-	Complete(coord.Completion) (record.Record, error)
+	WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (object.Write, error)) error
+	Parts(bucket string, u record.Upload, from uint16, limit int) ([]object.Part, []record.Header, error)
+	Uploads(bucket, prefix string, from record.Upload, limit int) ([]object.OpenUpload, error)
+	Complete(object.Completion) (record.Record, error)
 	Abort(bucket string, u record.Upload) error
 }
 
@@ -138,7 +138,7 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 			b.close()
 		}
 	}()
-	err = q.Multipart.WritePart(q.bucket, q.upload(), number, func(headers []record.Header) (w coord.Write, err error) {
+	err = q.Multipart.WritePart(q.bucket, q.upload(), number, func(headers []record.Header) (w object.Write, err error) {
 		if b, err = open(); err != nil {
 			return w, err
 		}

@@ -5,12 +5,12 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // newWrite returns what a PUT and a DELETE share. As it stands, it is a delete.
-func (q *request) newWrite() (w coord.Write, err error) {
-	w = coord.Write{Bucket: q.bucket, Key: q.key, Abandoned: q.abandoned}
+func (q *request) newWrite() (w object.Write, err error) {
+	w = object.Write{Bucket: q.bucket, Key: q.key, Abandoned: q.abandoned}
 	if w.If, err = q.writeCondition(); err != nil {
 		return w, err
 	}
@@ -64,7 +64,7 @@ func (q *request) putObject() error {
 }
 
 // carry gives a write its body. Once that has been read and checked, meta is completed and describes it.
-func (q *request) carry(write *coord.Write, b *body, meta *record.Meta) {
+func (q *request) carry(write *object.Write, b *body, meta *record.Meta) {
 	write.Body, write.Size, write.Digest = b, b.size, b.digest()
 	write.Describe = func() (_ record.Meta, err error) {
 		if meta.ETag, err = b.finish(); err != nil {

@@ -17,14 +17,15 @@ import (
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/memory"
 )
 
 // Backend is what the front end needs of a coordinator. Package coord states each method's contract.
 type Backend interface {
-	Write(coord.Write) (record.Version, error)
+	Write(object.Write) (record.Version, error)
 	Reserve(bucket, key string) (coord.Reservation, error)
-	Read(coord.Read) (*coord.File, error)
+	Read(object.Read) (*object.File, error)
 	List(bucket string, s coord.Selection) (coord.Page, error)
 	CreateBucket(name string) error
 	DeleteBucket(name string) error

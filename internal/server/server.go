@@ -12,9 +12,11 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/handover"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/server/reclaim"
@@ -53,7 +55,7 @@ type Options struct {
 
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
 	ScanPage int
-	// CacheBytes is the coordinator's.
+	// CacheBytes bounds the cache of blobs.
 	CacheBytes uint64
 	// RepairBytes bounds the pieces that are being fetched. Zero is the default.
 	RepairBytes int64
@@ -77,7 +79,8 @@ type running struct {
 	peers    *peers.Peers
 	owner    *owner.Owner
 	handover *handover.Handover
-	coord    *coord.Coordinator
+	objects  *object.Service
+	blobs    *blob.Client
 	holder   *holder.Holder
 	changed  *handover.Changes
 }
@@ -117,12 +120,13 @@ func (s *Server) Boot() error {
 	if err != nil {
 		return err
 	}
-	r.coord = coord.New(coord.Options{
-		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp, CacheBytes: s.CacheBytes,
-	})
+	r.blobs = blob.NewClient(blob.Options{Runtime: s.Runtime, Feed: feed, Peers: r.peers, CacheBytes: s.CacheBytes})
+	r.objects = object.New(coord.New(coord.Options{
+		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp,
+	}), r.blobs)
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
-		Displace: r.coord.Displace, Log: s.Log,
+		Displace: r.objects.Displace, Log: s.Log,
 	})
 	r.holder = holder.New(holder.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,
@@ -134,8 +138,8 @@ func (s *Server) Boot() error {
 	r.handover.Start()
 	r.holder.Start()
 	reclaim.Start(reclaim.Options{
-		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Confirmed: r.coord.Confirmed, Log: s.Log,
-		Expired: r.coord.Expired, Tidy: r.coord.Tidy,
+		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Confirmed: r.objects.Confirmed, Log: s.Log,
+		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
 	})
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil
@@ -159,8 +163,8 @@ func (s *Server) configChanged(routes []config.RouteID) {
 	}
 }
 
-// Coordinator may be called once Boot has succeeded.
-func (s *Server) Coordinator() *coord.Coordinator { return s.running.Load().coord }
+// Objects may be called once Boot has succeeded.
+func (s *Server) Objects() *object.Service { return s.running.Load().objects }
 
 // Holder may be called once Boot has succeeded.
 func (s *Server) Holder() *holder.Holder { return s.running.Load().holder }
@@ -219,9 +223,9 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 	case req.Measure != nil:
 		return r.owner.Measure(req.Measure)
 	case req.Claim != nil:
-		return r.coord.KeepClaim(req.Claim)
+		return r.objects.KeepClaim(req.Claim)
 	case req.Tally != nil:
-		return r.coord.Tally(req.Tally)
+		return r.objects.Tally(req.Tally)
 	case req.Ping != nil:
 		return r.handover.Pinged(req.From.Server, req.Ping)
 	case req.AskTime != nil:
@@ -231,7 +235,7 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		seen := r.peers.Furthest(req.Witness.Server)
 		return &wire.Reply{Witness: &seen}
 	case req.Locate != nil && req.Locate.Resolve:
-		winner, err := r.coord.Confirmed(req.Locate.Key, locateTimeout)
+		winner, err := r.objects.Confirmed(req.Locate.Key, locateTimeout)
 		if err != nil {
 			return wire.Fail(err)
 		}

@@ -11,7 +11,9 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // Backend keeps the contract of a coordinator, for a cluster whose buckets start on servers 1, 2 and 3.
@@ -71,11 +73,11 @@ func (b *Backend) nextVersion() record.Version {
 }
 
 // Write keeps the highest version of each key, as owners do.
-func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
+func (b *Backend) Write(w object.Write) (_ record.Version, err error) {
 	var value record.Record
 	if w.Body != nil {
 		value = record.Record{Live: true, Size: w.Size}
-		if value.Inline, err = readChunks(w.Body.(coord.PacedBody), w.Size); err != nil {
+		if value.Inline, err = readChunks(w.Body.(blob.PacedBody), w.Size); err != nil {
 			return record.Version{}, fmt.Errorf("reading the body: %w", err)
 		}
 		if w.Digest != nil {
@@ -114,7 +116,7 @@ func (b *Backend) Write(w coord.Write) (_ record.Version, err error) {
 }
 
 // readChunks asks for a body as a coordinator does.
-func readChunks(body coord.PacedBody, size int64) ([]byte, error) {
+func readChunks(body blob.PacedBody, size int64) ([]byte, error) {
 	all := make([]byte, 0, size)
 	for left := size; left > 0; left -= record.ChunkSize {
 		var chunk []byte
@@ -143,12 +145,12 @@ func (b *Backend) Reserve(bucket, _ string) (r coord.Reservation, err error) {
 }
 
 // Read returns a live record.
-func (b *Backend) Read(r coord.Read) (*coord.File, error) {
-	file := new(coord.File)
+func (b *Backend) Read(r object.Read) (*object.File, error) {
+	file := new(object.File)
 	err := b.in(r.Bucket, func(_ record.BucketID, records map[string]record.Record) error {
 		file.Record = records[r.Key]
 		if !file.Live {
-			return coord.ErrNoSuchKey
+			return object.ErrNoSuchKey
 		}
 		return nil
 	})
@@ -192,7 +194,7 @@ func (b *Backend) CreateBucket(name string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.config.BucketNamed(name) != nil {
-		return coord.ErrBucketExists
+		return object.ErrBucketExists
 	}
 	b.apply(config.Delta{CreateBuckets: []config.NewBucket{{Name: name, Owners: config.Owners{1, 2, 3}}}})
 	b.records[b.config.LastBucket] = map[string]record.Record{}

@@ -38,6 +38,7 @@ type spreadID struct {
 	from    string
 	window  record.WindowNum
 	version record.Version
+	epoch   config.Epoch
 	blob    record.BlobID
 }
 
@@ -162,10 +163,15 @@ func (s *sim) steerRequest(p *world.Packet) {
 	case req.Commit != nil:
 		c := req.Commit
 		s.linger(p)
-		s.confine(p, spreadID{from: p.From, window: c.Under.Window, version: c.Record.Version}, c.Key, s.pLone)
-	case req.Stage != nil:
-		s.confine(p, spreadID{from: p.From, window: req.Stage.Tag, blob: req.Stage.Chunk.Blob}, req.Stage.Chunk.Key, 0)
-		if who := (asker{p.From, req.Stage.Chunk.Key}); s.starved[who] == 0 && s.Chance(s.pDoze/2) {
+		if r := s.config.RouteOf(c.Key); r != nil && r.Window(c.Under.Window) != nil {
+			s.confine(p, spreadID{from: p.From, window: c.Under.Window, version: c.Record.Version}, r.Window(c.Under.Window).Owners, s.pLone)
+		}
+	case req.PutCopy != nil:
+		put := req.PutCopy
+		if g := s.config.Group(put.Blob.Group()); g != nil {
+			s.confine(p, spreadID{from: p.From, epoch: put.Epoch, blob: put.Blob}, config.Owners(g.Holders), 0)
+		}
+		if who := (asker{p.From, put.Key}); s.starved[who] == 0 && s.Chance(s.pDoze/2) {
 			s.starved[who] = s.Elapsed() + s.Between(0, s.long)
 		}
 	case req.Query != nil && s.Elapsed() < s.starved[asker{p.From, req.Query.Key}]:
@@ -178,14 +184,14 @@ func (s *sim) steerRequest(p *world.Packet) {
 		if !s.finishing(req.Scan) && (s.nodeNamed(p.From) == s.idler || s.Chance(s.pNoRepair)) {
 			p.Reset = true
 		}
-	case req.Fetch != nil:
+	case req.GetCopy != nil:
 		p.Reset = p.Reset || s.Chance(s.pNoFetch)
 	}
 }
 
 func (s *sim) steerReply(p *world.Packet) {
 	switch req := p.Request; {
-	case req.Scan != nil, req.Collect != nil, req.Fetch != nil:
+	case req.Scan != nil, req.Collect != nil, req.Compare != nil, req.GetCopy != nil:
 		if s.Chance(s.pSlowScan) {
 			s.delay(p)
 		}
@@ -211,14 +217,10 @@ func (s *sim) finishing(scan *wire.Scan) bool {
 	return false
 }
 
-// confine holds a record or a chunk to its spread, which it draws when it first sees one.
-func (s *sim) confine(p *world.Packet, id spreadID, k record.Key, pLone float64) {
-	r := s.config.RouteOf(k)
-	if r == nil || r.Window(id.window) == nil {
-		return
-	}
+// confine holds a record or a blob to its spread, which it draws when it first sees one.
+func (s *sim) confine(p *world.Packet, id spreadID, servers config.Owners, pLone float64) {
 	if s.spreads[id] == nil {
-		s.spreads[id] = s.drawSpread(s.nodeNamed(p.From), r.Window(id.window).Owners, pLone)
+		s.spreads[id] = s.drawSpread(s.nodeNamed(p.From), servers, pLone)
 	}
 	sp, to := s.spreads[id], p.Request.To
 	switch {

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -88,7 +89,7 @@ func (s *sim) coordinator(avoid *node) *node {
 }
 
 // on runs a request on a server, which must be serving.
-func (s *sim) on(n *node, request func(*coord.Coordinator)) {
+func (s *sim) on(n *node, request func(*object.Service)) {
 	c := n.coord
 	n.process.Go(func() { request(c) })
 }
@@ -194,7 +195,7 @@ func etag(v history.Value) string { return strconv.FormatUint(uint64(v), 10) }
 func (s *sim) get(n *node, k *key, done then) { s.runGet(n, s.newCall(k, history.Get), done) }
 
 func (s *sim) runGet(n *node, c *call, done then) {
-	k, read := c.key, coord.Read{Bucket: c.Key.Bucket, Key: c.Key.Name}
+	k, read := c.key, object.Read{Bucket: c.Key.Bucket, Key: c.Key.Name}
 	var offset, length int64
 	process := n.process
 	if whole := s.Chance(0.7); whole || s.Chance(0.5) {
@@ -208,7 +209,7 @@ func (s *sim) runGet(n *node, c *call, done then) {
 			return offset, length
 		}
 	}
-	s.serve(n, c, func(co *coord.Coordinator) error {
+	s.serve(n, c, func(co *object.Service) error {
 		s.Logf("%s: get %v", n.name, k.Key)
 		bucket := s.bucketID(k)
 		file, err := co.Read(read)
@@ -220,7 +221,7 @@ func (s *sim) runGet(n *node, c *call, done then) {
 			s.Logf("%s: get %v found %v", n.name, k.Key, recordText{&file.Record})
 			s.reachIf(partsRead, file.Manifest != nil && len(file.Manifest.Parts) > 1 && file.Body != nil)
 			err = s.download(c, file, offset, length)
-		case errors.Is(err, coord.ErrNoSuchKey), errors.Is(err, coord.ErrNoSuchBucket):
+		case errors.Is(err, object.ErrNoSuchKey), errors.Is(err, coord.ErrNoSuchBucket):
 			s.Logf("%s: get %v: %v", n.name, k.Key, err)
 			s.checkBucketKept(k, err)
 			s.answer(c, history.OK, record.Version{})
@@ -235,7 +236,7 @@ func (s *sim) runGet(n *node, c *call, done then) {
 }
 
 // download checks a body. One that breaks off is no wrong answer, since its file may have been replaced meanwhile.
-func (s *sim) download(c *call, file *coord.File, offset, length int64) (err error) {
+func (s *sim) download(c *call, file *object.File, offset, length int64) (err error) {
 	got := &verifier{value: s.contentOf(c.Value), offset: offset}
 	if file.Body != nil {
 		_, err = file.Body.WriteTo(got)
@@ -248,7 +249,7 @@ func (s *sim) download(c *call, file *coord.File, offset, length int64) (err err
 
 // list reads a bucket page by page.
 func (s *sim) list(n *node, bucket string, which coord.Selection) {
-	s.on(n, func(co *coord.Coordinator) {
+	s.on(n, func(co *object.Service) {
 		for range s.keys { // a page moves on by at least one key
 			began := s.clock()
 			page, err := co.List(bucket, which)
@@ -293,7 +294,7 @@ func (s *sim) listed(bucket string, which coord.Selection, page coord.Page, bega
 
 func (s *sim) createBucket(name string) {
 	if n := s.coordinator(nil); n != nil {
-		s.on(n, func(co *coord.Coordinator) { s.Logf("%s: create bucket %s: %v", n.name, name, co.CreateBucket(name)) })
+		s.on(n, func(co *object.Service) { s.Logf("%s: create bucket %s: %v", n.name, name, co.CreateBucket(name)) })
 	}
 }
 
@@ -315,7 +316,7 @@ func (s *sim) recycleBucket() {
 	})
 	s.during(wait+s.Between(0, 2*time.Second), func() { s.createBucket(scratchBucket) })
 	process := n.process
-	s.on(n, func(co *coord.Coordinator) {
+	s.on(n, func(co *object.Service) {
 		env.Sleep(process, wait)
 		s.deleteScratch(co)
 	})

@@ -11,7 +11,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // clockFault sets some of the cluster's wall clocks wrong.
@@ -170,7 +170,7 @@ func TestAControllerWithAWrongClockDatesNothingByIt(t *testing.T) {
 	s.killMember(m)
 	s.Run(100 * ms)
 	s.startMember(m)
-	s.do(t, s.nodes[0], func(c *coord.Coordinator) error { return c.CreateBucket("new") })
+	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("new") })
 	s.asOperator(t, func(operator *admin.Client) error {
 		_, err := operator.Move(admin.Move{Bucket: "b", Replace: 1, In: time.Minute})
 		return err

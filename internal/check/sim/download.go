@@ -10,13 +10,12 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
 
 // longFile has more chunks than a download reads ahead.
-const longFile = 4*record.ChunkSize + 1
+const longFile = 4*record.MaxBlobSize + 1
 
 // downloader is the clients that read large files slowly, at most one on each run of a server.
 type downloader struct {
@@ -38,8 +37,8 @@ type slowDownload struct {
 }
 
 type fetchID struct {
-	chunk wire.Chunk
-	to    string
+	blob record.BlobID
+	to   string
 }
 
 func (d *slowDownload) Write(p []byte) (int, error) {
@@ -99,15 +98,14 @@ func (d *downloader) writeLongFile(n *node, done then) {
 	d.write(n, c, done)
 }
 
-// watchFetch leaves out the servers that repair makes fetch the same chunks.
+// watchFetch leaves out the servers that repair makes fetch the same blobs.
 func (d *downloader) watchFetch(p *world.Packet) {
 	n := d.nodeNamed(p.From)
-	if p.Request.Fetch == nil || p.Reply != nil || d.active[n.process] == nil {
+	if p.Request.GetCopy == nil || p.Reply != nil || d.active[n.process] == nil {
 		return
 	}
-	download, id := d.active[n.process], fetchID{p.Request.Fetch.Chunk, p.To}
-	r := d.config.RouteOf(id.chunk.Key)
-	if download.offset > 0 && !slices.Contains(config.OwnersOf(append(plannedWindows(r), r.Windows...)), n.id) {
+	download, id := d.active[n.process], fetchID{p.Request.GetCopy.Blob, p.To}
+	if download.offset > 0 && !d.config.Group(id.blob.Group()).HasMember(n.id) {
 		download.resumed = download.resumed || download.asked[id]
 		download.asked[id] = true
 	}
@@ -118,8 +116,8 @@ func (d *downloader) begin(n *node, pause func()) *slowDownload {
 	k, process := d.keys[0], n.process
 	c, download := d.newCall(k, history.Get), &slowDownload{pause: pause, asked: map[fetchID]bool{}}
 	d.active[process] = download
-	d.on(n, func(co *coord.Coordinator) {
-		file, err := co.Read(coord.Read{Bucket: k.Bucket, Key: k.Name, Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+	d.on(n, func(co *object.Service) {
+		file, err := co.Read(object.Read{Bucket: k.Bucket, Key: k.Name, Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
 		if err == nil && file.Body != nil {
 			c.Value = d.valueOf(&file.Record)
 			d.answer(c, history.OK, file.Origin)

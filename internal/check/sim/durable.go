@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"slices"
-
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -55,13 +53,6 @@ func (s *sim) recordOf(st *records.Store, k record.Key) record.Record {
 	return e.Record
 }
 
-func (s *sim) hasBytes(st *records.Store, k record.Key, r *record.Record) bool {
-	return !slices.ContainsFunc(r.Blobs, func(b record.Blob) bool {
-		missing, err := st.Missing(k, b)
-		return err != nil || len(missing) > 0
-	})
-}
-
 // checkSynced runs when a write is acknowledged, and checks that it would survive a power loss on two servers: two have its
 // record or a higher one, and two have its bytes or a higher record. It reads the bytes from copies of the disks that keep only
 // what was synced. One missing copy is excused if its disk has been lost since the write began.
@@ -82,7 +73,7 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 			}
 		}
 	}
-	copies := func(has func(*records.Store) bool) int {
+	count := func(has func(*records.Store) bool) int {
 		found, excused := 0, 0
 		for i, id := range owners {
 			n := s.node(id)
@@ -98,36 +89,27 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 		held := s.recordOf(st, k)
 		return held.Origin != v && held.Version.Above(v)
 	}
-	if n := copies(func(st *records.Store) bool { return s.recordOf(st, k).Origin == v || higher(st) }); n < config.Quorum {
+	if n := count(func(st *records.Store) bool { return s.recordOf(st, k).Origin == v || higher(st) }); n < config.Quorum {
 		s.failf(Synced, "%v was acknowledged as %v with its record synced on %d servers", writeText{c}, versionText(v), n)
 	}
-	if copies(higher) >= config.Quorum || mine == nil || c.Kind != history.Put || mine.Manifest != nil { // parts are writes of their own
+	if count(higher) >= config.Quorum || mine == nil || c.Kind != history.Put || mine.Manifest != nil { // parts are writes of their own
 		return
 	}
-	if n := copies(func(st *records.Store) bool { return intact(st, k, mine, c.content) }); n < config.Quorum {
+	if !mine.IsInline() {
+		s.checkBlobsSynced(c, mine, began)
+	} else if n := count(func(st *records.Store) bool { return intact(st, k, mine, c.content) }); n < config.Quorum {
 		s.failf(Synced, "%v was acknowledged as %v with its bytes synced on %d servers", writeText{c}, versionText(v), n)
 	}
 }
 
-// intact reports whether a store can read back all the bytes of a put's record.
-// An inline body is part of its record, so a higher record stands in for both.
+// intact reports whether a store can read back the inline body of a put's record.
+// That is part of its record, so a higher record stands in for both.
 func intact(st *records.Store, k record.Key, r *record.Record, value history.Value) bool {
+	e, err := st.Get(k, true)
+	if err != nil || e.Record.Version.Above(r.Origin) && e.Record.Origin != r.Origin {
+		return err == nil
+	}
 	got := &verifier{value: value}
-	if len(r.Blobs) == 0 && r.Manifest == nil {
-		e, err := st.Get(k, true)
-		if err != nil || e.Record.Version.Above(r.Origin) && e.Record.Origin != r.Origin {
-			return err == nil
-		}
-		_, _ = got.Write(e.Record.Inline)
-	}
-	for at, b := range r.Pieces(k) {
-		for i := range b.Chunks() {
-			chunk, _, err := st.ReadChunk(at, b.ID, i)
-			if err != nil {
-				return false
-			}
-			_, _ = got.Write(chunk)
-		}
-	}
+	_, _ = got.Write(e.Record.Inline)
 	return !got.wrong && got.offset == r.Size
 }

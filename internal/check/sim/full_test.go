@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -28,8 +29,8 @@ func smallBody(i int) []byte { return bytes.Repeat([]byte{byte(i)}, smallSize) }
 func (s *sim) putSmallFiles(t *testing.T, n *node) {
 	t.Helper()
 	for i := range smallFiles {
-		s.do(t, n, func(c *coord.Coordinator) error {
-			_, err := c.Write(coord.Write{Bucket: "b", Key: smallName(i), Body: bytes.NewReader(smallBody(i)), Size: smallSize,
+		s.do(t, n, func(c *object.Service) error {
+			_, err := c.Write(object.Write{Bucket: "b", Key: smallName(i), Body: bytes.NewReader(smallBody(i)), Size: smallSize,
 				Describe: func() (record.Meta, error) { return record.Meta{}, nil }})
 			return err
 		})
@@ -40,14 +41,14 @@ func (s *sim) putSmallFiles(t *testing.T, n *node) {
 func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 	t.Helper()
 	for _, n := range through {
-		s.do(t, n, func(c *coord.Coordinator) error {
+		s.do(t, n, func(c *object.Service) error {
 			page, err := c.List("b", coord.Selection{Prefix: "small", Limit: 1000})
 			if err != nil || len(page.Files) != smallFiles {
 				return fmt.Errorf("a listing through %s: %d files, error %w", n.name, len(page.Files), err)
 			}
 			for i := range smallFiles {
 				var got bytes.Buffer
-				file, err := c.Read(coord.Read{Bucket: "b", Key: smallName(i), Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+				file, err := c.Read(object.Read{Bucket: "b", Key: smallName(i), Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
 				if err == nil {
 					_, err = file.Body.WriteTo(&got)
 				}
@@ -61,8 +62,8 @@ func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 }
 
 // readK asks for the bytes of the file "k" too, so that a record without its body does not pass.
-func readK(c *coord.Coordinator) error {
-	_, err := c.Read(coord.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+func readK(c *object.Service) error {
+	_, err := c.Read(object.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
 	return err
 }
 

@@ -29,8 +29,8 @@ func (s *sim) checkInvariants() {
 type holding struct {
 	*node
 	record.Record
-	known    bool // its disk can be read
-	hasBytes []*node
+	known  bool // its disk can be read
+	copies copies
 }
 
 // checkKey tries every quorum that a read under the latest config could use, with each server destroyed in turn,
@@ -45,8 +45,8 @@ func (s *sim) checkKey(name *key) {
 	s.checkQuorums(k, r, held, nil)
 	s.checkFloor(k, r, held)
 	if s.degraded() == nil {
-		for _, h := range held {
-			s.checkQuorums(k, r, held, h.node)
+		for _, n := range s.nodes {
+			s.checkQuorums(k, r, held, n)
 		}
 	}
 }
@@ -69,17 +69,12 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 			f.forgettable = f.forgettable.Max(h.Version)
 		}
 	}
-	askable := config.OwnersOf(r.Windows)
 	for i := range held {
 		h := &held[i]
 		if j := slices.IndexFunc(held[:i], func(o holding) bool { return o.Version == h.Version }); j >= 0 {
-			h.hasBytes = held[j].hasBytes
-			continue
-		}
-		for _, other := range held {
-			if len(h.Blobs) > 0 && other.known && slices.Contains(askable, other.id) && s.hasBytes(s.view(other.node), k, &h.Record) {
-				h.hasBytes = append(h.hasBytes, other.node)
-			}
+			h.copies = held[j].copies
+		} else if h.Live {
+			h.copies = s.copiesOf(k, &h.Record)
 		}
 	}
 	return held
@@ -189,8 +184,7 @@ func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destro
 		case !h.Live || least.Above(h.Version):
 		case f.acknowledged.Above(h.Version):
 			fail(Value, fmt.Sprintf("a read could bring back %v from %s", versionText(h.Version), h.name))
-		case len(h.Blobs) > 0 && !slices.ContainsFunc(h.hasBytes, func(n *node) bool { return n != destroyed }),
-			h.Manifest != nil && s.lostPart(k, &h.Record, r, destroyed):
+		case !h.copies.survive(destroyed):
 			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", versionText(h.Version), h.name))
 		}
 	}

@@ -43,31 +43,41 @@ func (n *node) lacks(w *config.Window) bool {
 	return w.Owners.Has(n.id) && (n.unregistered != nil || w.FixedAt <= n.lostAt)
 }
 
-// degraded returns the server whose loss no complete window has yet made good, or nil.
+// hasLost reports whether a server has a loss that no complete window or epoch has yet made good.
+func (s *sim) hasLost(n *node) bool {
+	if n.rotten || n.unregistered != nil {
+		return true
+	}
+	for g := range s.config.Groups() {
+		if n.unhealed(g) {
+			return true
+		}
+	}
+	for r := range s.config.Routes() {
+		if slices.ContainsFunc(r.Windows, func(w config.Window) bool { return n.lacks(&w) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// degraded returns a server that has such a loss, or nil.
 func (s *sim) degraded() *node {
-	for _, n := range s.nodes {
-		if n.rotten || n.unregistered != nil {
-			return n
-		}
-		if n.lostAt == 0 {
-			continue
-		}
-		for r := range s.config.Routes() {
-			if slices.ContainsFunc(r.Windows, func(w config.Window) bool { return n.lacks(&w) }) {
-				return n
-			}
-		}
+	if i := slices.IndexFunc(s.nodes, s.hasLost); i >= 0 {
+		return s.nodes[i]
 	}
 	return nil
 }
 
-func (s *sim) mayLose(n *node) bool { return cmp.Or(s.degraded(), n) == n }
+func (s *sim) mayLose(n *node) bool {
+	return !slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && s.hasLost(other) })
+}
 
 func (s *sim) rot(n *node) {
 	if s.mayLose(n) && n.disk.Rot() {
 		s.Logf("a bit flips on %s", n.name)
 		s.reach(bitRot)
-		n.rotten, n.frozen = true, nil
+		n.rotten, n.frozen, n.frozenPieces = true, nil, nil
 	}
 }
 

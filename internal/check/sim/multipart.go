@@ -10,9 +10,9 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // upload is a multipart upload. Its parts, in order, hold the bytes of one put.
@@ -39,17 +39,17 @@ var errDraft = errors.New("a draft is the latest part")
 func (u *upload) String() string { return fmt.Sprintf("upload %v to %v", u.content, u.key.Key) }
 
 // step makes one request of an upload on any server, and again if it fails. An upload whose server dies is abandoned.
-func (s *sim) step(u *upload, what string, request func(*node, *coord.Coordinator) error, next func()) {
+func (s *sim) step(u *upload, what string, request func(*node, *object.Service) error, next func()) {
 	n := s.coordinator(nil)
 	if n == nil {
 		return
 	}
-	s.on(n, func(co *coord.Coordinator) {
+	s.on(n, func(co *object.Service) {
 		err := request(n, co)
 		s.Logf("%s: %v: %s: %v", n.name, u, what, err)
 		if err == nil {
 			next()
-		} else if !errors.Is(err, coord.ErrNoSuchUpload) {
+		} else if !errors.Is(err, object.ErrNoSuchUpload) {
 			s.during(retryAfter, func() { s.step(u, what, request, next) })
 		}
 	})
@@ -67,7 +67,7 @@ func (s *sim) beginUpload(k *key, sent func(*upload)) {
 		u.parts = append(u.parts, p)
 	}
 	left := len(u.parts)
-	s.step(u, "create", func(_ *node, co *coord.Coordinator) (err error) {
+	s.step(u, "create", func(_ *node, co *object.Service) (err error) {
 		u.ID, err = co.CreateUpload(k.Bucket, k.Name, nil)
 		return err
 	}, func() {
@@ -91,7 +91,7 @@ func (s *sim) beginUpload(k *key, sent func(*upload)) {
 
 func (s *sim) sendPart(u *upload, i int, draft bool, next func()) {
 	p := u.parts[i]
-	s.step(u, fmt.Sprintf("part %d, draft %v", i+1, draft), func(n *node, co *coord.Coordinator) error {
+	s.step(u, fmt.Sprintf("part %d, draft %v", i+1, draft), func(n *node, co *object.Service) error {
 		b, meta := &body{value: u.content, offset: p.offset, size: p.offset + p.size, rt: n.process}, record.Meta{}
 		if draft {
 			b.value, meta.ETag = history.Garbled, draftETag
@@ -99,8 +99,8 @@ func (s *sim) sendPart(u *upload, i int, draft bool, next func()) {
 		if s.storming && s.Chance(s.pSlowUpload) {
 			b.stall = s.Between(0, s.long)
 		}
-		err := co.WritePart(u.key.Bucket, u.Upload, uint16(i+1), func([]record.Header) (coord.Write, error) {
-			return coord.Write{Body: b, Size: p.size, Describe: func() (record.Meta, error) { return meta, nil }}, nil
+		err := co.WritePart(u.key.Bucket, u.Upload, uint16(i+1), func([]record.Header) (object.Write, error) {
+			return object.Write{Body: b, Size: p.size, Describe: func() (record.Meta, error) { return meta, nil }}, nil
 		})
 		p.unsure = p.unsure || draft && errors.Is(err, coord.ErrIndeterminate)
 		return err
@@ -126,7 +126,7 @@ func (s *sim) endUpload(u *upload, within time.Duration) {
 }
 
 // assemble checks that the store still has every part that it acknowledged, and of each number the one that was sent last.
-func (s *sim) assemble(u *upload, stored []coord.Part) (parts []record.Part, err error) {
+func (s *sim) assemble(u *upload, stored []object.Part) (parts []record.Part, err error) {
 	if len(stored) != len(u.parts) {
 		s.failf(Uploads, "%v has %d of its %d parts", u, len(stored), len(u.parts))
 		return nil, errDraft
@@ -150,9 +150,9 @@ func (s *sim) complete(n *node, u *upload) {
 	c, process, last := s.newWrite(u.key, false, s.Chance(s.pConditional)), n.process, u.parts[len(u.parts)-1]
 	c.content, c.size, c.writers = u.content, last.offset+last.size, []*node{n}
 	u.completes = append(u.completes, c)
-	req := coord.Completion{
+	req := object.Completion{
 		Bucket: u.key.Bucket, Upload: u.Upload, ETag: "assembled", If: s.condition(c),
-		Assemble: func(_ []record.Header, stored []coord.Part) ([]record.Part, record.Meta, error) {
+		Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
 			parts, err := s.assemble(u, stored)
 			return parts, record.Meta{ETag: "assembled", Headers: []record.Header{{Value: etag(c.Value)}}}, err
 		},
@@ -161,7 +161,7 @@ func (s *sim) complete(n *node, u *upload) {
 			return s.storming && s.Chance(0.15) // so that claims are given back, some while a rival is at work
 		},
 	}
-	s.on(n, func(co *coord.Coordinator) {
+	s.on(n, func(co *object.Service) {
 		s.Logf("%s: complete %v as %v", n.name, u, writeText{c})
 		bucket, began := s.bucketID(u.key), s.Steps()
 		file, err := co.Complete(req)
@@ -184,12 +184,12 @@ func (s *sim) complete(n *node, u *upload) {
 }
 
 func (s *sim) abort(n *node, u *upload) {
-	s.on(n, func(co *coord.Coordinator) {
+	s.on(n, func(co *object.Service) {
 		s.Logf("%s: abort %v", n.name, u)
 		err := co.Abort(u.key.Bucket, u.Upload)
 		s.Logf("%s: abort %v: %v", n.name, u, err)
 		s.reachIf(uploadAborted, err == nil)
-		s.reachIf(abortLost, errors.Is(err, coord.ErrNoSuchUpload) && u.completed)
+		s.reachIf(abortLost, errors.Is(err, object.ErrNoSuchUpload) && u.completed)
 		u.aborted = u.aborted || err == nil
 	})
 }
@@ -214,13 +214,13 @@ func (s *sim) checkUploads() error {
 func (p *prober) sweepUploads() {
 	for _, bucket := range p.buckets() {
 		p.insist("a listing of uploads", func(n *node, done then) {
-			p.on(n, func(co *coord.Coordinator) {
+			p.on(n, func(co *object.Service) {
 				open, err := co.Uploads(bucket, "", record.Upload{}, math.MaxUint16)
 				for _, o := range open {
 					if slices.ContainsFunc(p.uploads, func(u *upload) bool { return u.Upload == o.Upload && u.aborted }) {
 						p.failf(Uploads, "an aborted upload to %s is listed", o.File)
 					} else if o.ID.Created().After(p.Now()) || p.renewedAhead(bucket, o.Upload) {
-						p.on(n, func(co *coord.Coordinator) { _ = co.Abort(bucket, o.Upload) }) // if it fails, tidy does
+						p.on(n, func(co *object.Service) { _ = co.Abort(bucket, o.Upload) }) // if it fails, tidy does
 					}
 				}
 				p.reachIf(uploadLeft, len(open) > 0)
@@ -243,24 +243,11 @@ func (s *sim) renewedAhead(bucket string, u record.Upload) bool {
 	})
 }
 
-// lostPart reports whether some part of a file has its bytes on no server that a read would ask, but for one.
-func (s *sim) lostPart(k record.Key, file *record.Record, r *config.Route, destroyed *node) bool {
-	for at, b := range file.Pieces(k) {
-		if !slices.ContainsFunc(config.OwnersOf(r.Windows), func(id config.ServerID) bool {
-			n := s.node(id)
-			return n != destroyed && s.reliable(n) != nil && s.hasBytes(s.view(n), at, &record.Record{Blobs: []record.Blob{b}})
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
 // copy writes one key's bytes to another, as the S3 front end does: a read, and then a write of what it brought.
 func (s *sim) copy(n *node, from, to *key) {
 	read, process := s.newCall(from, history.Get), n.process
-	s.on(n, func(co *coord.Coordinator) {
-		file, err := co.Read(coord.Read{Bucket: from.Bucket, Key: from.Name, Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+	s.on(n, func(co *object.Service) {
+		file, err := co.Read(object.Read{Bucket: from.Bucket, Key: from.Name, Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
 		if err != nil {
 			return
 		}

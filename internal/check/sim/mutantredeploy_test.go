@@ -12,15 +12,10 @@ func redeployMutants() []mutant {
 	}
 }
 
-// downloadMutants break what a download does when no server has supplied a chunk.
+// downloadMutants break what a download does when no server has supplied a blob.
 func downloadMutants() []mutant {
-	const resume = "b.run(func() error { b.download(b.asked[0]); return b.receive() })"
 	return []mutant{
-		{"download-resumes-the-new-file", safety, 200, one("server/coord/body.go", resume, `b.run(func() error {
-			if r, err := (&reader{op: b.op}).pass(); err == nil && len(r.Blobs) > 0 { b.asked[0].Blob = r.Blobs[0] }
-			b.download(b.asked[0])
-			return b.receive()
-		})`)},
-		{"download-keeps-its-holders", liveness, 200, one("server/coord/body.go", resume, "func() error { b.download(b.asked[0]); return b.receive() }()")},
+		{"download-skips-an-extent", safety, 200, one("server/blob/download.go", "d.asked[0] = d.fetch(d.left[0])", "d.asked[0] = d.fetch(d.left[len(d.left)-1])")},
+		{"download-keeps-its-holders", liveness, 200, one("server/blob/download.go", "err == nil || d.Runtime.Elapsed() >= giveUp", "giveUp > 0")},
 	}
 }

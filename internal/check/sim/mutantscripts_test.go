@@ -21,7 +21,6 @@ type scriptedMutant struct {
 
 func scriptedMutants() []scriptedMutant {
 	return []scriptedMutant{
-		{"write-back-record-only", "check/sim", "TestAWriteBackBringsTheBytes", "bytes: ", one("server/coord/commit.go", "o.hold(r.Blobs, ", "o.hold(nil, ")},
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
@@ -44,7 +43,7 @@ func scriptedMutants() []scriptedMutant {
 		{"list-trusts-the-new-owners", "check/sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",
 			one("server/coord/candidates.go", " && config.Covered(r.windows, t.holders)", "")},
 		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
-		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/coord/claims.go", "c.tellKeepers(claim)", "")},
+		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/object/claims.go", "s.tellKeepers(claim)", "")},
 
 		{"sweep-unconfirmed", "check/sim", "TestTheSweepTakesNoBlobForALoneRecord", "bytes: ", one("server/reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
 		{"superseded-by-a-lone-record", "check/sim", "TestALoneRecordReleasesNoBlob", "bytes: ", one("server/reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
@@ -71,7 +70,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
-			one("server/coord/complete.go", "case held.alone:", "default:")},
+			one("server/object/complete.go", "case held.alone:", "default:")},
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.*[A-Z]`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
 	}

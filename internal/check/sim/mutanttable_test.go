@@ -60,26 +60,24 @@ func requestMutants() []mutant {
 	return []mutant{
 		{"no-fsync", safety, usual, one("store/seglog/writer.go", "\treturn w.file.Sync()", "return nil")},
 		{"acknowledge-unsynced", safety, usual, one("server/owner/admit.go", "return a, a.synced.Wait()", "return a, nil")},
-		{"record-before-bytes", safety, usual, one("server/coord/upload.go", "err := sending.quorum(", "err := func(...any) error { return nil }(sending, ")},
-		{"no-restage", safety, usual, slices.Concat(
-			one("server/coord/upload.go", "c.durableIn == here || c.sending != nil && c.sendingTo == here", "c.durableIn != (place{}) || c.sending != nil"),
-			one("server/coord/upload.go", "if c.durableIn != here {", "if c.durableIn == (place{}) {"))},
+		{"record-before-bytes", safety, usual, one("server/blob/stage.go", "return s.count(acknowledged) >= config.Quorum", "return true")},
+		{"one-copy-suffices", safety, usual, one("server/blob/stage.go", "return s.count(acknowledged) >= config.Quorum", "return s.count(acknowledged) > 0")},
 		{"no-write-back", safety, usual, one("server/coord/read.go", "if confirmed {", "if confirmed || !r.displace && !t.contested() {")},
-		{"new-version-on-redirect", safety, usual, one("server/coord/write.go", "if w.pinned {", "if w.Reserved != nil {")},
+		{"new-version-on-redirect", safety, usual, one("server/coord/write.go", "if w.exposure != unsent {\n\t\tq.intent", "if w.Reserved != nil {\nq.intent")},
 		{"no-window-in-version", safety, usual, one("server/coord/version.go", "Window: o.window.Num, Counter:", "Window: 1, Counter:")},
 		{"no-promise", safety, usual, one("server/owner/serve.go", "q.Intent == wire.Promise {", "false {")},
 		{"read-ignores-promise", safety, usual, one("server/coord/query.go", "return t.promise.Above(t.winner.Version)", "return false")},
-		{"fail-without-commit", safety, usual, one("server/coord/round.go", "winner.Version = ballot\n", "if outcome != nil && !w.sent { return outcome }\nwinner.Version = ballot\n")},
+		{"fail-without-commit", safety, usual, one("server/coord/round.go", "winner.Version = ballot\n", "if outcome != nil && w.exposure != inDoubt { return outcome }\nwinner.Version = ballot\n")},
 		{"abandoned-write-goes-on", "abandoned", usual, one("server/coord/write.go", "w.Abandoned != nil &&", "false &&")},
 		{"proposals-ignored", safety, usual, one("server/coord/query.go", "t.promise.Counter, t.proposed)", "t.promise.Counter)")},
-		{"release-after-sending", safety, usual, one("server/coord/release.go", " && !w.everSent", "")},
+		{"release-after-sending", safety, usual, one("server/object/write.go", "c.named = written.Sent", "c.named = err == nil")},
 		{"conditional-taken-as-replaced", safety, usual, one("server/coord/round.go", "case w.If == nil && len(", "case len(")},
 		{"list-past-a-truncated-answer", safety, usual, one("server/coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
 		{"list-past-a-skipped-folder", safety, usual, one("server/coord/list.go", "} else if c.lastHeard {", "} else if false {")},
 		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(d.Key)", "")},
 		{"list-skips-a-split-route", safety, usual, one("server/coord/survey.go", "if v.Status != wire.OK {", "if v.Status != wire.OK && v.Status != wire.NoRoute {")},
 		{"delete-bucket-unfenced", safety, usual, one("server/coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif err := error(nil); ")},
-		{"delete-bucket-without-verdict", safety, rare, one("server/coord/bucket.go", "verdict, err := c.decideFate(cl, deleteBucket, o.deadline)", "verdict, err := deleteBucket, error(nil)")},
+		{"delete-bucket-without-verdict", safety, rare, one("server/coord/bucket.go", "verdict, err := c.decideFate(closing{bucket, closedAt}, deleteBucket, o.deadline)", "verdict, err := deleteBucket, error(nil)")},
 		{"closed-bucket-served-without-verdict", safety, usual, one("server/coord/verdict.go", "err == nil && verdict == keepBucket", "err == nil")},
 		{"closed-bucket-waits-for-control", liveness, usual, one("server/coord/coordinator.go", " || o.outlastClosing()", "")},
 	}
@@ -126,10 +124,10 @@ func restartMutants() []mutant {
 // multipartMutants break what uploads add to the rules.
 func multipartMutants() []mutant {
 	return []mutant{
-		{"abort-ignores-the-claim", safety, usual, one("server/coord/multipart.go", `return state.Meta.ETag != ""`, "return false")},
-		{"complete-outlives-its-upload", safety, usual, one("server/coord/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
-		{"tidy-ignores-the-manifest", safety, usual, one("server/coord/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
-		{"tidy-before-the-upload-ends", safety, usual, one("server/coord/tidy.go", "if state.Live {", "if false {")},
+		{"abort-ignores-the-claim", safety, usual, one("server/object/multipart.go", `return state.Meta.ETag != ""`, "return false")},
+		{"complete-outlives-its-upload", safety, usual, one("server/object/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
+		{"tidy-ignores-the-manifest", safety, usual, one("server/object/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
+		{"tidy-before-the-upload-ends", safety, usual, one("server/object/tidy.go", "if state.Live {", "if false {")},
 		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
 		{"uploads-never-tidied", liveness, usual, one("server/reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
 	}
@@ -138,13 +136,13 @@ func multipartMutants() []mutant {
 // teamMutants break the promises of docs/teams.md.
 func teamMutants() []mutant {
 	return []mutant{
-		{"teams-right-goes-by-name", teams, usual, one("server/coord/access.go", "c.access.RightOn(b) == config.NoRight",
-			"c.access.RightOn(b) == config.NoRight && (b == nil || b.ID <= 2)")},
-		{"teams-key-checked-only-at-the-door", teams, usual, one("server/coord/access.go", "case cfg.Key(c.access.ID) == nil:", "case false:")},
-		{"teams-configs-never-compared", teams, usual, one("server/coord/recency.go", "case left > recentFor/2:", "case true:")},
+		{"teams-right-goes-by-name", teams, usual, one("server/object/access.go", "key.RightOn(b) == config.NoRight",
+			"key.RightOn(b) == config.NoRight && (b == nil || b.ID <= 2)")},
+		{"teams-key-checked-only-at-the-door", teams, usual, one("server/object/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
+		{"teams-configs-never-compared", teams, usual, one("server/object/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1}", "sizeRow{Files: 1, Bytes: r.Size}")},
-		{"teams-writes-under-way-ignored", teams, usual, one("server/coord/quota.go", ".minus(rivals)", "")},
-		{"teams-replacement-counts-in-full", teams, usual, one("server/coord/quota.go", "if present.Live {", "if present.Live && false {")},
+		{"teams-writes-under-way-ignored", teams, usual, one("server/object/quota.go", ".minus(rivals)", "")},
+		{"teams-replacement-counts-in-full", teams, usual, one("server/object/quota.go", "if present.Live {", "if present.Live && false {")},
 		{"teams-split-count-lags", teams, usual, one("server/owner/measure.go", "if len(shares) > 0 {", "if false {")},
 	}
 }

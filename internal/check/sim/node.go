@@ -12,7 +12,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
@@ -38,13 +38,14 @@ type node struct {
 	process *world.Process
 	store   *records.Store
 	pieces  *pieces.Store
-	coord   *coord.Coordinator
+	coord   *object.Service
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
 	seen map[config.ServerID]wire.Sender
 
 	// shown is the end of the log that the server last showed. frozen is its disk while the store is closed.
-	shown  record.Position
-	frozen *records.Store
+	shown        record.Position
+	frozen       *records.Store
+	frozenPieces map[record.BlobID]bool
 	// scanned is the highest floor under which it has scanned for each key, since it got this disk.
 	scanned map[record.Key]record.WindowNum
 	fences  map[record.Key]fence
@@ -87,7 +88,7 @@ func (s *sim) insertDisk(n *node, d *disk.Mem) {
 }
 
 func (s *sim) connect(n *node, d *disk.Mem) {
-	n.disk, n.frozen, n.failing = d, nil, false
+	n.disk, n.frozen, n.frozenPieces, n.failing = d, nil, nil, false
 	d.SetCapacity(roomy)
 	d.SetSyncTime(s.syncTime)
 	d.OnSync(func() {
@@ -124,7 +125,7 @@ func (s *sim) boot(n *node) {
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)
 		}
-		n.coord = srv.Coordinator()
+		n.coord = srv.Objects()
 		if s.ownClocks {
 			n.coord.Now = p.Now
 		}
@@ -190,7 +191,7 @@ func (s *sim) kill(n *node) {
 	if n.store != nil {
 		n.shown = n.store.Head()
 	}
-	n.store, n.pieces, n.coord, n.frozen = nil, nil, nil, nil
+	n.store, n.pieces, n.coord, n.frozen, n.frozenPieces = nil, nil, nil, nil, nil
 	n.disk.Kill()
 	n.process.Kill()
 }
@@ -205,7 +206,7 @@ func (s *sim) cutPower(n *node) {
 	n.unplugged = s.isolate(n.name, true, true)
 	s.kill(n)
 	n.disk.PowerLoss()
-	n.frozen, s.changed = nil, true
+	n.frozen, n.frozenPieces, s.changed = nil, nil, true
 }
 
 // synced opens a copy of what is certainly on the disk, in a world of its own, as a boot after a power loss would.

@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 const (
@@ -50,7 +51,7 @@ func (s *sim) setQuota(q config.Quota) {
 func (p *prober) checkUsage() {
 	for _, bucket := range p.buckets() {
 		p.insist("an exact count of "+bucket, func(n *node, done then) {
-			p.on(n, func(co *coord.Coordinator) {
+			p.on(n, func(co *object.Service) {
 				u, err := co.Usage(bucket)
 				p.Logf("%s: usage of %s: %+v, error %v", n.name, bucket, u, err)
 				counted := err == nil && u.Certainty == wire.Counted
@@ -230,8 +231,8 @@ func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, se
 	}
 	s.checkSomeoneWon(quota, before, changes, servers)
 	for i, c := range changes {
-		s.reachIf(refusedWhenCalm, errors.Is(c.err, coord.ErrOverQuota))
-		if c.err != nil && (fits[i] == len(limits) || !errors.Is(c.err, coord.ErrOverQuota)) {
+		s.reachIf(refusedWhenCalm, errors.Is(c.err, object.ErrOverQuota))
+		if c.err != nil && (fits[i] == len(limits) || !errors.Is(c.err, object.ErrOverQuota)) {
 			s.failf(Quota, "%v adds %+v to %+v, under a quota of %+v, and got: %v", writeText{c.call}, c.adds, before, quota, c.err)
 		}
 	}

@@ -36,7 +36,7 @@ const (
 
 	abandonedAfterItsCheck Mark = "client left just after its write's check"
 	replacedUnseen         Mark = "write replaced before it learned its version"
-	blobReleased           Mark = "blob given up unsent"
+	blobReleased           Mark = "blob dropped"
 
 	uploadCompleted Mark = "multipart upload completed"
 	completedTwice  Mark = "Complete answered with another attempt's file"
@@ -51,7 +51,6 @@ const (
 	belowImplied    Mark = "refused below the mark by a former owner"
 	belowPromise    Mark = "refused below a promise"
 	writeBack       Mark = "write-back"
-	holdRestaged    Mark = "blob restaged by Hold"
 	partialScan     Mark = "scan read by name over several pages"
 	pagedScan       Mark = "scan of the log over several pages"
 	collected       Mark = "entries collected"
@@ -62,6 +61,10 @@ const (
 	configSnapshot  Mark = "config sent as a snapshot"
 	forgotTombstone Mark = "tombstone forgotten"
 	forgotInGrace   Mark = "tombstone forgotten after a grace period"
+
+	copyRedirected Mark = "copy refused under an old epoch"
+	slotMoved      Mark = "slot of a group moved"
+	memberGivenUp  Mark = "member of a group given up"
 
 	floorRose      Mark = "floor rose in a storm"
 	hastyWindow    Mark = "window fixed before the last had settled"
@@ -104,7 +107,7 @@ func Expected() []Mark {
 		indeterminateWrite, refusedAsFull, pagedListing, loneRecord, abandonedAfterItsCheck, blobReleased,
 		listedRoutes, listingMetSplit, tombstonesHidden, tombstonesAsked,
 		uploadCompleted, completedTwice, uploadAborted, abortLost, uploadLeft, partsRead, fileCopied,
-		redirected, belowMark, belowImplied, belowPromise, writeBack, holdRestaged, partialScan, pagedScan, collected,
+		redirected, belowMark, belowImplied, belowPromise, writeBack, copyRedirected, slotMoved, memberGivenUp, partialScan, pagedScan, collected,
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
 		closedServed, bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
@@ -201,6 +204,8 @@ func (s *sim) observe(p *world.Packet) {
 func (s *sim) observeReply(from *node, p *world.Packet) {
 	req, reply := p.Request, p.Reply
 	switch {
+	case reply.Status == wire.Redirect && req.PutCopy != nil:
+		s.reach(copyRedirected)
 	case reply.Status == wire.Redirect:
 		s.reach(redirected)
 	case reply.Status == wire.BelowPromise:
@@ -212,12 +217,8 @@ func (s *sim) observeReply(from *node, p *world.Packet) {
 			s.reachIf(belowImplied, r != nil && !slices.Contains(config.OwnersOf(r.Windows), from.id))
 		}
 	case reply.Status != wire.OK:
-	case req.Release != nil:
-		s.reach(blobReleased)
-	case req.List != nil:
-		s.observeListing(req.List, reply.List)
-	case req.Hold != nil:
-		s.reachIf(holdRestaged, reply.Missing == 0)
+	case req.Drop != nil:
+		s.reachIf(blobReleased, len(req.Drop.Blobs) > 0)
 	case req.Collect != nil:
 		s.reach(collected)
 	case req.Watch != nil:

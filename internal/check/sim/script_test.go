@@ -56,8 +56,8 @@ func named(nodes []*node, name string) bool {
 
 func queries() requests { return func(p *world.Packet) bool { return p.Request.Query != nil } }
 func commits() requests { return func(p *world.Packet) bool { return p.Request.Commit != nil } }
-func stages() requests  { return func(p *world.Packet) bool { return p.Request.Stage != nil } }
-func fetches() requests { return func(p *world.Packet) bool { return p.Request.Fetch != nil } }
+func stages() requests  { return func(p *world.Packet) bool { return p.Request.PutCopy != nil } }
+func fetches() requests { return func(p *world.Packet) bool { return p.Request.GetCopy != nil } }
 func scans() requests   { return func(p *world.Packet) bool { return p.Request.Scan != nil } }
 
 func pulls() requests {

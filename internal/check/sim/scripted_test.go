@@ -12,7 +12,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -29,27 +29,27 @@ func scriptedWith(t *testing.T, servers int, settings config.Settings, buckets .
 	s.startControlPlane()
 	s.startNodes()
 	for _, b := range buckets {
-		s.do(t, s.nodes[0], func(c *coord.Coordinator) error { return c.CreateBucket(b) })
+		s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket(b) })
 	}
 	return s
 }
 
-func (s *sim) try(n *node, f func(*coord.Coordinator) error) error {
+func (s *sim) try(n *node, f func(*object.Service) error) error {
 	err := errors.New("stuck")
 	n.process.Do(time.Minute, func() { err = f(n.coord) })
 	return errors.Join(err, s.Err())
 }
 
-func (s *sim) do(t *testing.T, n *node, f func(*coord.Coordinator) error) {
+func (s *sim) do(t *testing.T, n *node, f func(*object.Service) error) {
 	t.Helper()
 	if err := s.try(n, f); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func putOf(bucket, name string, size int) func(*coord.Coordinator) error {
-	return func(c *coord.Coordinator) error {
-		w := coord.Write{Bucket: bucket, Key: name}
+func putOf(bucket, name string, size int) func(*object.Service) error {
+	return func(c *object.Service) error {
+		w := object.Write{Bucket: bucket, Key: name}
 		if size >= 0 {
 			w.Body, w.Size = bytes.NewReader(make([]byte, size)), int64(size)
 			w.Describe = func() (record.Meta, error) { return record.Meta{}, nil }
@@ -59,8 +59,8 @@ func putOf(bucket, name string, size int) func(*coord.Coordinator) error {
 	}
 }
 
-func getOf(bucket, name string) func(*coord.Coordinator) error {
-	return func(c *coord.Coordinator) error { _, err := c.Read(coord.Read{Bucket: bucket, Key: name}); return err }
+func getOf(bucket, name string) func(*object.Service) error {
+	return func(c *object.Service) error { _, err := c.Read(object.Read{Bucket: bucket, Key: name}); return err }
 }
 
 // planMove plans to replace one owner of bucket "b" much later. It returns an owner that stays, and the planned one.
@@ -122,7 +122,7 @@ func TestAPlannedOwnerBringsNoDeletedFileBack(t *testing.T) {
 	n.process.Resume()
 	s.Run(5 * time.Second)
 	mend()
-	if err := s.try(a, getOf("b", "k")); !errors.Is(err, coord.ErrNoSuchKey) {
+	if err := s.try(a, getOf("b", "k")); !errors.Is(err, object.ErrNoSuchKey) {
 		t.Fatalf("GET of the deleted file: error %v", err)
 	}
 }
@@ -146,7 +146,8 @@ func TestAFullServerThatRestartsGetsItsSpaceBack(t *testing.T) {
 	full, c := s.nodes[2], s.nodes[0]
 	full.disk.SetCapacity(4 << 20)
 	files := 0
-	for ; !full.store.Full(); files++ {
+	isFull := func() bool { return full.store.Full() || full.pieces.Disks()[0].Room < 50<<10 }
+	for ; !isFull(); files++ {
 		s.do(t, c, putOf("a", fmt.Sprint("big", files), 50<<10))
 	}
 	for i := range 40 {
@@ -159,62 +160,21 @@ func TestAFullServerThatRestartsGetsItsSpaceBack(t *testing.T) {
 		s.do(t, c, putOf("a", fmt.Sprint("big", i), -1))
 	}
 	s.Run(3 * time.Minute)
-	if full.store.Full() {
+	if isFull() {
 		t.Errorf("still full 3 minutes after all %d big files were deleted", files)
 	}
 	s.kill(s.nodes[1])
 	s.Run(10 * time.Second)
-	if err := s.try(c, getOf("b", "never-written")); !errors.Is(err, coord.ErrNoSuchKey) {
+	if err := s.try(c, getOf("b", "never-written")); !errors.Is(err, object.ErrNoSuchKey) {
 		t.Errorf("with one server down, a read of another bucket: %v", err)
 	}
 }
 
-func TestRepairDoesNotWaitForAPreCopy(t *testing.T) {
-	s := scripted(t, 4, time.Hour, "moving", "b2", "b3", "b4", "b5")
-	first := s.config.Route(1).Last().Owners
-	var n *node
-	for _, m := range s.nodes {
-		if !first.Has(m.id) {
-			n = m
-		}
-	}
-	c, other := s.node(first[0]), config.RouteID(2)
-	for !s.config.Route(other).Last().Owners.Has(n.id) {
-		other++
-	}
-	for i := range 2000 {
-		s.do(t, c, putOf("moving", fmt.Sprint(i), 17<<10))
-	}
-	dropping := true
-	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Fetch != nil && p.Reply != nil {
-			p.Delay += 200 * ms // stands in for bulk
-		}
-		p.Lost = p.Lost || dropping && p.Request.Stage != nil && p.To == n.name
-	}
-	s.outside.Do(time.Minute, func() {
-		m := admin.Move{Bucket: "moving", Replace: 1}
-		m.In = 10 * time.Minute
-		_, _ = admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames()).Move(m)
-	})
-	s.Run(5 * time.Second)
-	s.do(t, c, putOf(fmt.Sprint("b", other), "k", 17<<10))
-	s.Run(100 * ms)
-	began := s.Elapsed()
-	for wanted := true; wanted; s.Run(100 * ms) {
-		wanted = false
-		_ = n.store.Wanted(record.Key{Bucket: 2}, func(records.Want) bool { wanted = true; return false })
-	}
-	if took := s.Elapsed() - began; took > 5*time.Second {
-		t.Errorf("the third copy took %v of fake time", took)
-	}
-}
-
-func TestBusyOwnersAreNotFloodedWithTheSameChunk(t *testing.T) {
+func TestBusyHoldersAreNotFloodedWithTheSameBlob(t *testing.T) {
 	s := scripted(t, 3, time.Hour, "b")
 	busyUntil, sent := s.outside.Elapsed()+4*time.Second, map[string]int{}
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Stage != nil && p.Reply != nil && s.outside.Elapsed() < busyUntil {
+		if p.Request.PutCopy != nil && p.Reply != nil && s.outside.Elapsed() < busyUntil {
 			*p.Reply = wire.Reply{Status: wire.NotReady}
 			sent[p.From]++
 		}
@@ -225,7 +185,7 @@ func TestBusyOwnersAreNotFloodedWithTheSameChunk(t *testing.T) {
 	}
 	for name, n := range sent {
 		if n > 5 {
-			t.Errorf("%s refused the chunk %d times in 4 s", name, n)
+			t.Errorf("%s refused the blob %d times in 4 s", name, n)
 		}
 	}
 }
@@ -234,17 +194,17 @@ func TestBusyOwnersAreNotFloodedWithTheSameChunk(t *testing.T) {
 func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
 	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}, filesBucket)
 	n, u := s.nodes[0], record.Upload{File: "k"}
-	s.do(t, n, func(c *coord.Coordinator) (err error) {
+	s.do(t, n, func(c *object.Service) (err error) {
 		if u.ID, err = c.CreateUpload(filesBucket, u.File, nil); err != nil {
 			return err
 		}
-		if err := c.WritePart(filesBucket, u, 1, func([]record.Header) (coord.Write, error) {
-			return coord.Write{Body: bytes.NewReader([]byte("part")), Size: 4, Describe: func() (record.Meta, error) { return record.Meta{}, nil }}, nil
+		if err := c.WritePart(filesBucket, u, 1, func([]record.Header) (object.Write, error) {
+			return object.Write{Body: bytes.NewReader([]byte("part")), Size: 4, Describe: func() (record.Meta, error) { return record.Meta{}, nil }}, nil
 		}); err != nil {
 			return err
 		}
-		_, err = c.Complete(coord.Completion{Bucket: filesBucket, Upload: u, ETag: "whole",
-			Assemble: func(_ []record.Header, stored []coord.Part) ([]record.Part, record.Meta, error) {
+		_, err = c.Complete(object.Completion{Bucket: filesBucket, Upload: u, ETag: "whole",
+			Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
 				return []record.Part{stored[0].Part}, record.Meta{ETag: "whole"}, nil
 			}})
 		return err

@@ -46,10 +46,15 @@ func (s *sim) recover() {
 	}
 }
 
-// tidy returns nil if the three owners of each file have its record and bytes, and no server has anything else.
+// tidy returns nil if the three owners of each file have its record, the three holders of each blob have that, and no server has anything else.
 func (s *sim) tidy() error {
 	if !s.everyRoute(func(r *config.Route) bool { return len(r.Planned) == 0 && r.Last().Owners == r.Windows[0].Owners }) {
 		return errors.New("a move has not completed")
+	}
+	for g := range s.config.Groups() {
+		if !g.IsComplete() {
+			return fmt.Errorf("a group has not completed: %+v", *g)
+		}
 	}
 	for _, n := range s.nodes {
 		if !n.serving() {
@@ -68,10 +73,7 @@ func (s *sim) tidy() error {
 }
 
 func (s *sim) onlyFiles(n *node) (extra error) {
-	err := n.store.Loose(record.Key{}, func(b records.LooseBlob) bool {
-		extra = fmt.Errorf("blob %x of %v, tagged %d, which no record names", b.ID[:2], b.Key, b.Tag)
-		return false
-	})
+	var err error
 	for id := record.BucketID(1); id <= s.config.LastBucket && err == nil && extra == nil; id++ {
 		err = n.store.Entries(record.Key{Bucket: id}, func(e *record.Entry) bool {
 			switch r := s.config.RouteOf(e.Key); {
@@ -107,10 +109,10 @@ func (s *sim) threeCopies(k record.Key) error {
 		switch held := s.recordOf(n.store, k); {
 		case held.Version != first.Version:
 			return fmt.Errorf("one owner has %v and %s has %v", recordText{&first}, n.name, recordText{&held})
-		case held.Live && !intact(n.store, k, &held, s.contentOf(s.valueOf(&held))):
+		case held.Live && held.IsInline() && !intact(n.store, k, &held, s.contentOf(s.valueOf(&held))):
 			// This read is also how the store finds rot, if its scrubber has not yet.
 			return fmt.Errorf("%s cannot read the bytes of %v", n.name, recordText{&held})
 		}
 	}
-	return nil
+	return s.threePieces(k, &first)
 }

@@ -38,7 +38,7 @@ func (r recordText) String() string {
 		text += fmt.Sprint(" origin ", versionText(r.Origin))
 	}
 	for _, b := range r.Blobs {
-		text += fmt.Sprintf(" blob %x", b.ID[:2])
+		text += " blob " + blobText(b.ID)
 	}
 	return text + ">"
 }
@@ -59,8 +59,11 @@ func (c writeText) String() string {
 func describeHoldings(held []holding) (text string) {
 	for _, h := range held {
 		text += fmt.Sprintf("    %s has %v", h.name, recordText{&h.Record})
-		for _, n := range h.hasBytes {
-			text += ", bytes on " + n.name
+		for _, holders := range h.copies {
+			text += ", a blob on"
+			for _, n := range holders {
+				text += " " + n.name
+			}
 		}
 		text += "\n"
 	}
@@ -157,12 +160,15 @@ func describeRequest(req *wire.Request) (text string) {
 		}
 	case req.Claim != nil:
 		text = fmt.Sprintf("claim %+v", *req.Claim)
-	case req.Stage != nil:
-		text = fmt.Sprintf("stage blob %x/%d tag %d", req.Stage.Chunk.Blob[:2], req.Stage.Chunk.Index, req.Stage.Tag)
-	case req.Hold != nil:
-		text = fmt.Sprintf("hold blob %x tag %d", req.Hold.Blobs[0].ID[:2], req.Hold.Tag)
-	case req.Fetch != nil:
-		text = fmt.Sprintf("fetch blob %x/%d", req.Fetch.Chunk.Blob[:2], req.Fetch.Chunk.Index)
+	case req.PutCopy != nil:
+		text = fmt.Sprintf("put blob %s under epoch %d", blobText(req.PutCopy.Blob), req.PutCopy.Epoch)
+	case req.GetCopy != nil:
+		text = "get blob " + blobText(req.GetCopy.Blob)
+	case req.Drop != nil:
+		text = "drop"
+		for _, id := range req.Drop.Blobs {
+			text += " " + blobText(id)
+		}
 	case req.Scan != nil:
 		text = "scan"
 		if req.Scan.Pull {

@@ -7,6 +7,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 func (s *sim) newWrite(k *key, remove, conditional bool) *call {
@@ -49,7 +50,7 @@ func (s *sim) answerWrite(c *call, version record.Version, err error) {
 		s.answer(c, history.OK, version)
 	case errors.Is(err, coord.ErrIndeterminate):
 		s.reach(indeterminateWrite)
-	case errors.Is(err, coord.ErrPrecondition):
+	case errors.Is(err, object.ErrPrecondition):
 		s.reach(conditionFailed)
 		s.answer(c, history.ConditionFailed, version)
 	default:
@@ -63,7 +64,7 @@ func (s *sim) condition(c *call) func(*record.Record) error {
 	}
 	return func(present *record.Record) error {
 		if s.valueOf(present) != c.Match {
-			return coord.ErrPrecondition
+			return object.ErrPrecondition
 		}
 		return nil
 	}
@@ -71,7 +72,7 @@ func (s *sim) condition(c *call) func(*record.Record) error {
 
 func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(record.Version, error)) {
 	process := n.process
-	w := coord.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c)}
+	w := object.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c)}
 	w.Abandoned = func() bool { return s.clientGone(n, process, c) }
 	if c.Kind == history.Put {
 		b := &body{value: c.Value, size: c.size, rt: process}
@@ -88,7 +89,7 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 		}
 	}
 	c.writers = append(c.writers, n)
-	s.serve(n, c, func(co *coord.Coordinator) error {
+	s.serve(n, c, func(co *object.Service) error {
 		s.Logf("%s: %v", n.name, writeText{c})
 		bucket, began := s.bucketID(c.key), s.Steps()
 		version, err := co.Write(w)
@@ -101,7 +102,7 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 			s.reachIf(replacedUnseen, version.IsZero())
 		case errors.Is(err, coord.ErrAbandoned):
 			s.reach(abandonedWrite)
-		case errors.Is(err, coord.ErrOverQuota):
+		case errors.Is(err, object.ErrOverQuota):
 			s.reachIf(refusedInStorm, s.storming)
 		case errors.Is(err, coord.ErrFull):
 			s.reach(refusedAsFull)
@@ -132,7 +133,7 @@ func (s *sim) writeReserved(n *node, c *call) {
 			s.reach(reservedTwice)
 		}
 	}
-	s.on(n, func(co *coord.Coordinator) {
+	s.on(n, func(co *object.Service) {
 		reservation, err := co.Reserve(c.Key.Bucket, c.Key.Name)
 		s.Logf("%s: reserve for %v: %v, error %v", n.name, writeText{c}, versionText(reservation.Version), err)
 		if err != nil {

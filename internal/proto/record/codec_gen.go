@@ -1119,8 +1119,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1148,12 +1148,12 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, z.Inline)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0002 := range z.Blobs {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OldBlobs)))
+	for za0002 := range z.OldBlobs {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Blobs[za0002].ID)[:])
-		o = msgp.AppendInt64(o, z.Blobs[za0002].Size)
+		o = msgp.AppendBytes(o, (z.OldBlobs[za0002].ID)[:])
+		o = msgp.AppendInt64(o, z.OldBlobs[za0002].Size)
 	}
 	if z.Manifest == nil {
 		o = msgp.AppendNil(o)
@@ -1163,6 +1163,13 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Manifest")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0004 := range z.Blobs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, (z.Blobs[za0004].ID)[:])
+		o = msgp.AppendInt64(o, z.Blobs[za0004].Size)
 	}
 	return
 }
@@ -1275,37 +1282,37 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs")
+			err = msgp.WrapError(err, "OldBlobs")
 			return
 		}
 		if zb0005 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Blobs) >= int(zb0005) {
-			z.Blobs = (z.Blobs)[:zb0005]
+		if cap(z.OldBlobs) >= int(zb0005) {
+			z.OldBlobs = (z.OldBlobs)[:zb0005]
 		} else {
-			z.Blobs = make([]Blob, zb0005)
+			z.OldBlobs = make([]Blob, zb0005)
 		}
-		for za0002 := range z.Blobs {
+		for za0002 := range z.OldBlobs {
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blobs", za0002)
+				err = msgp.WrapError(err, "OldBlobs", za0002)
 				return
 			}
 			for zb0006 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Blobs[za0002].ID)[:])
+				bts, err = msgp.ReadExactBytes(bts, (z.OldBlobs[za0002].ID)[:])
 				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0002, "ID")
+					err = msgp.WrapError(err, "OldBlobs", za0002, "ID")
 					return
 				}
 				if zb0006--; zb0006 == 0 {
 					break
 				}
-				z.Blobs[za0002].Size, bts, err = msgp.ReadInt64Bytes(bts)
+				z.OldBlobs[za0002].Size, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0002, "Size")
+					err = msgp.WrapError(err, "OldBlobs", za0002, "Size")
 					return
 				}
 				if zb0006--; zb0006 == 0 {
@@ -1342,6 +1349,57 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs")
+			return
+		}
+		if zb0007 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Blobs) >= int(zb0007) {
+			z.Blobs = (z.Blobs)[:zb0007]
+		} else {
+			z.Blobs = make([]Blob, zb0007)
+		}
+		for za0004 := range z.Blobs {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0004)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = msgp.ReadExactBytes(bts, (z.Blobs[za0004].ID)[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0004, "ID")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Blobs[za0004].Size, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0004, "Size")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1360,12 +1418,13 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + z.Meta.Msgsize() + msgp.BytesPrefixSize + len(z.Inline) + msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size))
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + z.Meta.Msgsize() + msgp.BytesPrefixSize + len(z.Inline) + msgp.ArrayHeaderSize + (len(z.OldBlobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size))
 	if z.Manifest == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Manifest.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size))
 	return
 }
 

@@ -34,7 +34,7 @@ type Manifest struct {
 type Part struct {
 	Number   uint16
 	Attempt  uint64 // random
-	Blob     Blob   // zero if the part is empty
+	Blob     Blob   // only its Size counts: the part's own record names its blobs
 	Checksum string // means nothing below the S3 layer
 }
 
@@ -50,17 +50,17 @@ func (m *Manifest) Names(id UploadID, p Part) bool {
 	return found && m.Parts[i].Attempt == p.Attempt
 }
 
-// Pieces yields the blobs that hold the bytes of a key's record, in order, each with the key that it is stored under.
+// Pieces yields the format-1 blobs that hold the bytes of a key's record, in order, each with the key that it is stored under.
 func (r *Record) Pieces(k Key) iter.Seq2[Key, Blob] {
 	return func(yield func(Key, Blob) bool) {
-		for _, b := range r.Blobs {
+		for _, b := range r.OldBlobs {
 			if !yield(k, b) {
 				return
 			}
 		}
 		if m := r.Manifest; m != nil {
 			for _, p := range m.Parts {
-				if !yield(Key{k.Bucket, Upload{k.Name, m.Upload}.PartName(p)}, p.Blob) {
+				if p.Blob.ID != (BlobID{}) && !yield(Key{k.Bucket, Upload{k.Name, m.Upload}.PartName(p)}, p.Blob) {
 					return
 				}
 			}

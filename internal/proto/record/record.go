@@ -111,7 +111,7 @@ const (
 	ChunkSize = 1 << 20
 )
 
-// Blob is a run of immutable bytes, stored as chunks.
+// Blob is a run of immutable bytes.
 type Blob struct {
 	ID   BlobID
 	Size int64
@@ -144,16 +144,21 @@ type Record struct {
 	Live bool // false in a tombstone
 	Size int64
 	Meta Meta
-	// The body is Inline if there are no Blobs and no Manifest. Reads that do not ask for the body leave Inline empty.
-	Inline   []byte `msg:",zerocopy"`
-	Blobs    []Blob
+	// The body is in at most one of these. Reads that do not ask for the body leave Inline empty.
+	Inline []byte `msg:",zerocopy"`
+	// OldBlobs is from format 1: one blob of any size, in chunks on the servers that owned the record.
+	OldBlobs []Blob
 	Manifest *Manifest
+	Blobs    []Blob
+}
+
+// IsInline reports whether the record's body, which may be empty, is part of it.
+func (r *Record) IsInline() bool {
+	return len(r.Blobs) == 0 && len(r.OldBlobs) == 0 && r.Manifest == nil
 }
 
 // LacksInline reports whether this is a copy of an inline record that was read without its body.
-func (r *Record) LacksInline() bool {
-	return len(r.Blobs) == 0 && r.Manifest == nil && int64(len(r.Inline)) != r.Size
-}
+func (r *Record) LacksInline() bool { return r.IsInline() && int64(len(r.Inline)) != r.Size }
 
 // Entry is all that a server keeps for a key: the highest record and the highest promise.
 type Entry struct {

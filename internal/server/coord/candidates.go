@@ -37,7 +37,7 @@ func (s *survey) candidates() iter.Seq[candidate] {
 	}
 	slices.SortFunc(all, func(a, b shown) int { return strings.Compare(a.Key.Name, b.Key.Name) })
 	return func(yield func(candidate) bool) {
-		for t := new(tally); len(all) > 0; *t = (tally{holders: t.holders[:0]}) {
+		for t := new(findings); len(all) > 0; *t = (findings{holders: t.holders[:0]}) {
 			n := 1
 			for n < len(all) && all[n].Key.Name == all[0].Key.Name {
 				n++
@@ -51,7 +51,7 @@ func (s *survey) candidates() iter.Seq[candidate] {
 }
 
 // weigh tallies the entries of one key.
-func (s *survey) weigh(entries []shown, t *tally) (c candidate) {
+func (s *survey) weigh(entries []shown, t *findings) (c candidate) {
 	c.Name = entries[0].Key.Name
 	r, anyLive := s.routeOf(c.Name), false
 	for _, e := range entries {

@@ -43,7 +43,7 @@ func (o *op) hold(blobs []record.Blob, holders []config.ServerID) error {
 
 // recommit commits a record that a query has shown, bytes included.
 func (o *op) recommit(r record.Record) error {
-	if err := o.hold(r.Blobs, o.holders()); err != nil {
+	if err := o.hold(r.OldBlobs, o.holders()); err != nil {
 		return err
 	}
 	return o.sendCommit(&wire.Commit{Record: r, WriteBack: true})

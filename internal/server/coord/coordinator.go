@@ -3,7 +3,6 @@ package coord
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -15,11 +14,10 @@ import (
 )
 
 const (
-	// patience is how long a request goes on without progress before it fails.
-	patience = 20 * time.Second
+	// Patience is how long a request goes on without progress before it fails.
+	Patience = 20 * time.Second
 	// configWait is how long to wait for a config that some other process is known to have.
 	configWait = time.Second
-	maxBackOff = time.Second
 )
 
 // Options are the parts of a booted server that a Coordinator needs.
@@ -32,28 +30,24 @@ type Options struct {
 	Now func() time.Time
 	// CatchUp waits for a config version that the controller has named.
 	CatchUp func(config.Version, time.Duration) (*config.Config, bool)
-	// CacheBytes bounds the cache of files' bytes. Zero is none.
-	CacheBytes uint64
 }
 
 // Coordinator runs requests. Its methods block, and are safe for concurrent use.
 type Coordinator struct {
 	Options
-	access *config.Key // nil unless As has confined it
-	// As copies a Coordinator, so all state is behind pointers.
-	recency *recency
-	meters  *meters
-	tidying *atomic.Int32
-	heldUp  *atomic.Int32 // uploads that are waiting for a chunk to be staged
-	cache   *chunkCache
+	guard Guard
 }
+
+// Guard says why a request may not use a bucket, or returns nil. It gets nil for a bucket that does not exist.
+type Guard func(*config.Config, *config.Bucket) error
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
-	c := &Coordinator{Options: o, tidying: new(atomic.Int32), recency: new(recency), meters: new(meters)}
-	c.cache, c.heldUp = newChunkCache(o.CacheBytes), new(atomic.Int32)
-	return c
+	return &Coordinator{o, func(*config.Config, *config.Bucket) error { return nil }}
 }
+
+// Guarded returns a Coordinator whose requests must get past a guard on every pass.
+func (c *Coordinator) Guarded(g Guard) *Coordinator { return &Coordinator{c.Options, g} }
 
 // Config returns this server's copy of the config.
 func (c *Coordinator) Config() *config.Config { return c.Feed.Current() }
@@ -85,17 +79,22 @@ type op struct {
 	// closing lets the request run under a closed window.
 	closing bool
 
-	counter  uint64 // the highest seen
-	setbacks int
+	counter uint64 // the highest seen
+	backoff env.Backoff
 }
 
-func (c *Coordinator) newOp(bucket string, key record.Key) *op {
-	o := &op{Coordinator: c, bucket: bucket, key: key}
-	o.progressed()
+func (c *Coordinator) newOp(ref Ref) *op {
+	o := &op{Coordinator: c, bucket: ref.bucket, key: ref.key}
+	return o.within(Patience)
+}
+
+// within sets the request's deadline.
+func (o *op) within(timeout time.Duration) *op {
+	o.deadline = o.Runtime.Elapsed() + timeout
 	return o
 }
 
-func (o *op) progressed() { o.deadline = o.Runtime.Elapsed() + patience }
+func (o *op) progressed() { o.within(Patience) }
 
 func (o *op) expired() bool { return o.Runtime.Elapsed() >= o.deadline }
 
@@ -136,7 +135,7 @@ func (o *op) findChain() (err error) {
 	o.config = o.Feed.Current()
 	if o.bucket != "" {
 		var b *config.Bucket
-		if o.config, b, err = o.findBucket(o.bucket); err != nil {
+		if o.config, b, err = o.FindBucket(o.bucket); err != nil {
 			return err
 		}
 		if b.ID != o.key.Bucket {
@@ -145,7 +144,7 @@ func (o *op) findChain() (err error) {
 			}
 			o.key.Bucket, o.opened = b.ID, 0
 		}
-	} else if err := o.denial(o.config, o.config.Bucket(o.key.Bucket)); err != nil {
+	} else if err := o.guard(o.config, o.config.Bucket(o.key.Bucket)); err != nil {
 		return err
 	}
 	if o.only != 0 {
@@ -171,8 +170,8 @@ func (o *op) run(pass func() error) error {
 			if o.pinned && o.Feed.Current().Route(o.chain.ID) == o.chain {
 				return err // neither the floor nor the servers to ask will change
 			}
-		case errors.Is(err, errBelowPromise), errors.Is(err, peers.ErrNoHolder):
-			o.backOff(o.Runtime.Elapsed() - began)
+		case errors.Is(err, errBelowPromise):
+			o.backoff.Wait(o.Runtime, o.Runtime.Elapsed()-began)
 		case !errors.Is(err, errAgain):
 			return err
 		}
@@ -180,12 +179,4 @@ func (o *op) run(pass func() error) error {
 			return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}
 	}
-}
-
-// backOff waits for a random and growing time, so that rival rounds do not keep displacing each other.
-// A round wins only if it is left alone for as long as it takes, so the unit is the time that the lost pass took.
-func (o *op) backOff(took time.Duration) {
-	o.setbacks = min(o.setbacks+1, 7)
-	limit := min(max(took, time.Millisecond)<<o.setbacks, maxBackOff)
-	env.Sleep(o.Runtime, time.Duration(o.Runtime.Uint64()%uint64(limit)))
 }

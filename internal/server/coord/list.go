@@ -15,7 +15,7 @@ type Selection struct {
 
 // List returns a page of Limit files, or fewer if it is the last. Each is as a read would have returned it.
 func (c *Coordinator) List(bucket string, s Selection) (Page, error) {
-	return c.newOp(bucket, record.Key{}).list(s)
+	return c.newOp(Named(bucket, "")).list(s)
 }
 
 // lister fills one page, in as many surveys as that takes. Its From moves on as it goes.
@@ -107,14 +107,19 @@ func (l *lister) confirm(c *candidate) (err error) {
 	if l.abandoned() {
 		return ErrAbandoned
 	}
-	r := reader{op: l.newOp("", record.Key{Bucket: l.key.Bucket, Name: c.Name})}
+	r := reader{op: l.newOp(ByID(record.Key{Bucket: l.key.Bucket, Name: c.Name}))}
 	r.closing = l.closing
 	c.Record, err = r.resolve()
 	c.Record.Inline = nil
 	return err
 }
 
-// each yields the live records that have a prefix, in order from a name on, each as a read would have returned it.
+// Each yields the live records of ref's bucket that have a prefix, in order from a name on, each as a read would have returned it.
+// Internal names are on the route of their file, which ref must then be on too.
+func (c *Coordinator) Each(ref Ref, prefix, from string, pageSize int, yield func(Listed) bool) error {
+	return c.newOp(ref).each(prefix, from, pageSize, yield)
+}
+
 func (o *op) each(prefix, from string, pageSize int, yield func(Listed) bool) error {
 	for {
 		page, err := o.list(Selection{Prefix: prefix, From: from, Limit: pageSize})

@@ -17,9 +17,6 @@ const (
 	reconsider = 50 * time.Millisecond
 	// outvoteWait is how long a commit that one owner has refused waits for the other two to take it.
 	outvoteWait = 250 * time.Millisecond
-	// firstRest doubles with each chunk that a server turns away. Sending a chunk costs both ends nearly as much as storing
-	// it, so prompt repeats would keep a busy cluster busy.
-	firstRest = 200 * time.Millisecond
 )
 
 // verdict is what a phase makes of an answer of status OK.
@@ -49,15 +46,14 @@ type call struct {
 	waiting bool
 	heard   bool
 	status  wire.Status // of its last answer
-	// rest is how long to leave the server alone if it refuses the last call, and restUntil is when that is over.
-	rest, restUntil time.Duration
 }
 
 // start asks the first eager servers.
 func (o *op) start(servers []config.ServerID, eager int, request func(rank int) wire.Request) *phase {
 	p := &phase{op: o, request: request, box: env.NewMailbox[peers.Answer](o.Runtime), calls: make([]call, len(servers))}
 	for i, id := range servers {
-		if p.calls[i].server = id; i < eager {
+		p.calls[i].server = id
+		if i < eager {
 			p.ask(i)
 		}
 	}
@@ -77,18 +73,15 @@ func (o *op) tell(servers []config.ServerID, req wire.Request) {
 func (p *phase) ask(i int) {
 	c, req := &p.calls[i], p.request(i)
 	timeout := firstTimeout << min(c.tries, 4)
-	if req.Stage != nil {
-		c.rest = firstRest << min(c.tries, 3)
-	}
 	c.tries++
 	c.waiting = true
 	p.op.Peers.Post(p.box, c.server, req, timeout)
 }
 
-// askIdle asks those that have not been heard, are neither being waited for nor resting, and have been asked at most tries times.
+// askIdle asks those that have not been heard, are not being waited for, and have been asked at most tries times.
 func (p *phase) askIdle(tries int) {
 	for i, c := range p.calls {
-		if !c.waiting && !c.heard && c.tries <= tries && p.op.Runtime.Elapsed() >= c.restUntil {
+		if !c.waiting && !c.heard && c.tries <= tries {
 			p.ask(i)
 		}
 	}
@@ -144,18 +137,23 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			continue
 		}
 		c := p.callTo(a.From)
-		if c.waiting, c.status = false, wire.Failed; a.Err == nil {
-			c.status, c.restUntil = a.Reply.Status, o.Runtime.Elapsed()+c.rest
+		c.waiting, c.status = false, wire.Failed
+		if a.Err == nil {
+			c.status = a.Reply.Status
 		}
 		v := useless
 		if err := a.Problem(); err == nil {
 			v = take(a.From, a.Reply)
-		} else if problem = err; a.Err == nil {
+		} else {
+			problem = err
+		}
+		if a.Err == nil {
 			if err := o.refused(a.Reply); err != nil {
 				return err
 			}
 		}
-		if c.heard = v != useless; v != needMore && v != enough {
+		c.heard = v != useless
+		if v != needMore && v != enough {
 			p.askIdle(0)
 		}
 		if v == wouldLike && !satisfied {
@@ -207,7 +205,8 @@ func (p *phase) quorum(good func(config.ServerID, *wire.Reply) bool) error {
 		if !good(id, r) {
 			return useless
 		}
-		if n++; n < config.Quorum {
+		n++
+		if n < config.Quorum {
 			return needMore
 		}
 		return enough

@@ -2,14 +2,15 @@ package coord
 
 import (
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
-// tally weighs the entries that servers have shown for one key.
-type tally struct {
+// findings weigh the entries that servers have shown for one key.
+type findings struct {
 	winner  record.Record
 	promise record.Version
 	holders []config.Voter // those that showed the winner
@@ -18,27 +19,28 @@ type tally struct {
 }
 
 // counter returns what a new version must count past. A file from format 1 has a date that is not its counter.
-func (t *tally) counter() uint64 {
+func (t *findings) counter() uint64 {
 	return max(t.winner.Version.Counter, uint64(max(t.winner.Meta.Modified, 0)), t.promise.Counter, t.proposed)
 }
 
-func (t *tally) add(voter config.Voter, e *record.Entry) {
+func (t *findings) add(voter config.Voter, e *record.Entry) {
 	t.promise = t.promise.Max(e.Promise)
 	switch order := e.Record.Version.Compare(t.winner.Version); {
 	case order > 0:
 		t.winner, t.holders = e.Record, append(t.holders[:0], voter)
 	case order == 0:
-		if t.holders = append(t.holders, voter); t.winner.LacksInline() {
+		t.holders = append(t.holders, voter)
+		if t.winner.LacksInline() {
 			t.winner = e.Record
 		}
 	}
 }
 
 // contested reports whether a round may be about to replace the winner.
-func (t *tally) contested() bool { return t.promise.Above(t.winner.Version) }
+func (t *findings) contested() bool { return t.promise.Above(t.winner.Version) }
 
 // confirmed reports whether the winner may be returned as it stands (rule 4).
-func (t *tally) confirmed(w *config.Window) bool {
+func (t *findings) confirmed(w *config.Window) bool {
 	return !t.contested() && w.Votes(t.holders) >= config.Quorum
 }
 
@@ -117,10 +119,10 @@ type question struct {
 	room bool
 }
 
-func (o *op) query(q question) (*tally, error) {
+func (o *op) query(q question) (*findings, error) {
 	under, key, window := o.under(), o.key, o.window
-	t := &tally{holders: make([]config.Voter, 0, 3)}
-	var room roomTally
+	t := &findings{holders: make([]config.Voter, 0, 3)}
+	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
 		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version}}
@@ -143,4 +145,17 @@ func (o *op) query(q question) (*tally, error) {
 	}
 	o.counter = max(o.counter, t.counter())
 	return t, err
+}
+
+// AskOwners sends a request to the servers that a query of a key would hear from, and returns their answers.
+// With an error, those are too few.
+func (c *Coordinator) AskOwners(k record.Key, req wire.Request, timeout time.Duration) (replies []*wire.Reply, err error) {
+	o := c.newOp(ByID(k)).within(timeout)
+	err = o.run(func() error {
+		replies = nil
+		return o.consult(func(bool, bool) wire.Request { return req },
+			func(_ config.Voter, r *wire.Reply) { replies = append(replies, r) },
+			func() verdict { return enough })
+	})
+	return replies, err
 }

@@ -50,46 +50,27 @@ func (r *reader) resolve() (winner record.Record, err error) {
 	return winner, err
 }
 
-// Confirmed returns a key's confirmed record, which may be a tombstone or absent, giving up after the timeout.
+// Get returns a confirmed record, which may be a tombstone or absent. It has its inline body only if that is asked for.
+func (c *Coordinator) Get(ref Ref, withBody bool) (record.Entry, error) {
+	r := reader{op: c.newOp(ref)}
+	if withBody {
+		r.inline = fromBest
+	}
+	winner, err := r.resolve()
+	return record.Entry{Key: r.key, Record: winner}, err
+}
+
+// Confirmed is Get for background work, which gives up after a timeout.
 func (c *Coordinator) Confirmed(k record.Key, timeout time.Duration) (record.Record, error) {
-	r := reader{op: c.newOp("", k)}
-	r.deadline = c.Runtime.Elapsed() + timeout
+	r := reader{op: c.newOp(ByID(k)).within(timeout)}
 	return r.resolve()
 }
 
 // Displace commits a key's winner again, above a version whose body has been lost. If that version was never confirmed,
 // no other server can supply it, and this is the only way to be rid of it.
 func (c *Coordinator) Displace(k record.Key, lost record.Version, timeout time.Duration) error {
-	r := reader{op: c.newOp("", k), inline: fromAll, displace: true}
-	r.deadline, r.counter, r.opened = c.Runtime.Elapsed()+timeout, lost.Counter, lost.Window
+	r := reader{op: c.newOp(ByID(k)).within(timeout), inline: fromAll, displace: true}
+	r.counter, r.opened = lost.Counter, lost.Window
 	_, err := r.resolve()
 	return err
-}
-
-// Read returns a file. The first of its bytes are in hand by then.
-func (c *Coordinator) Read(req Read) (*File, error) {
-	r := reader{op: c.newOp(req.Bucket, record.Key{Name: req.Key})}
-	if req.Range != nil {
-		r.inline = fromBest
-	}
-	file := &File{}
-	err := r.run(func() (err error) {
-		file.Body = nil // an earlier pass may have begun to read a file that has been replaced since
-		if file.Record, err = r.pass(); err != nil {
-			return err
-		}
-		if !file.Live {
-			return ErrNoSuchKey
-		}
-		if req.Range != nil {
-			if offset, length := req.Range(&file.Record); length > 0 {
-				file.Body, err = r.openFile(&file.Record, offset, length, req.ahead())
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return file, nil
 }

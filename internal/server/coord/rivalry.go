@@ -28,7 +28,7 @@ type rivalry struct {
 func (r *rivalry) giveWay(rt env.Runtime, promise record.Version) bool {
 	now := rt.Elapsed()
 	if promise != r.promise {
-		r.promise, r.since, r.yield = promise, now, min(max(2*r.yield, firstYield), maxBackOff)
+		r.promise, r.since, r.yield = promise, now, min(max(2*r.yield, firstYield), env.MaxBackoff)
 	}
 	stood := now - r.since
 	if stood >= r.yield {

@@ -26,7 +26,7 @@ var errPropose = errors.New("the write has yet to take effect")
 // beforeRounds makes the query that comes before each round of a conditional write, and leaves no promise.
 // It finds the counter to start from. If the winner is confirmed, that often ends the write as cheaply as a read.
 func (w *writer) beforeRounds() error {
-	t, err := w.query(question{intent: wire.Propose, room: w.value.Live && !w.sent, confirm: true})
+	t, err := w.query(question{intent: wire.Propose, room: w.needsRoom(), confirm: true})
 	if err != nil {
 		return err
 	}
@@ -37,13 +37,15 @@ func (w *writer) beforeRounds() error {
 		if underWay && w.giveWay(w.Runtime, t.promise) {
 			return errAgain
 		}
-	case !w.value.Version.Above(t.winner.Version): // so nothing that the write has sent can still win
+	case !w.Value.Version.Above(t.winner.Version): // so nothing that the write has sent can still win
 		if outcome := w.judge(&t.winner); !errors.Is(outcome, errPropose) {
-			w.sent = w.sent && errors.Is(outcome, errOvertaken)
+			if !errors.Is(outcome, errOvertaken) {
+				w.settle()
+			}
 			return outcome
 		}
 	}
-	w.rounds = true
+	w.next = runRound
 	return errAgain
 }
 
@@ -51,7 +53,9 @@ func (w *writer) beforeRounds() error {
 // Conditional writes go this way, and so does a plain write that has met a higher promise.
 func (w *writer) round() error {
 	// A conditional write that loses a round goes back to a plain query, which the rival's value usually ends.
-	w.rounds = w.If == nil
+	if w.If != nil {
+		w.next = lookFirst
+	}
 	ballot := w.choose(w.id, w.attempt)
 	winner, err := w.prepare(ballot)
 	if err != nil {
@@ -69,7 +73,7 @@ func (w *writer) round() error {
 	if err := w.recommit(winner); err != nil {
 		return err
 	}
-	w.sent = false
+	w.settle()
 	return outcome
 }
 
@@ -96,9 +100,9 @@ func (w *writer) judge(winner *record.Record) error {
 	ours := slices.IndexFunc(succession, func(v record.Version) bool { return v.Write == w.id })
 	switch {
 	case ours >= 0:
-		w.value.Origin = succession[ours]
+		w.Value.Origin = succession[ours]
 		return nil
-	case !w.pinned || !winner.Origin.Above(w.first):
+	case w.exposure == unsent || !winner.Origin.Above(w.first):
 		return w.test(winner)
 	case !succession[len(succession)-1].Above(w.first):
 		// Every value since ours was chosen is known, and ours is not among them.
@@ -106,7 +110,7 @@ func (w *writer) judge(winner *record.Record) error {
 	case w.If == nil && len(winner.Lineage) < keptLineage:
 		// The lineage is whole, so its oldest value had no condition.
 		return errReplaced
-	case !w.sent && w.Reserved != nil:
+	case w.exposure != inDoubt && w.Reserved != nil:
 		return ErrReservationExpired
 	}
 	return errOvertaken
@@ -127,7 +131,7 @@ func (w *writer) afterLosing(winner *record.Record) error {
 	switch {
 	case w.Reserved != nil:
 		return ErrReservationExpired // a new version would put it above writes that began after its reservation
-	case !errors.Is(outcome, errPropose), w.bytes == nil:
+	case !errors.Is(outcome, errPropose), w.Bytes == nil:
 		return outcome
 	case w.If != nil:
 		return ErrConflict
@@ -139,10 +143,7 @@ func (w *writer) afterLosing(winner *record.Record) error {
 func (w *writer) propose(ballot record.Version, succession []record.Version) error {
 	w.originate(ballot)
 	if w.If != nil {
-		w.value.Lineage = succession[:min(len(succession), keptLineage)]
-	}
-	if w.bytes != nil && w.sent {
-		w.bytes.doubt()
+		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
 	}
 	return w.commit()
 }

@@ -89,7 +89,7 @@ func (l *lister) plan() (s *survey, servers []config.ServerID, err error) {
 	for _, ref := range refs {
 		o := l.routes[ref.ID]
 		if o == nil {
-			o = l.newOp("", l.key)
+			o = l.newOp(ByID(l.key))
 			o.only, o.closing = ref.ID, l.closing
 			l.routes[ref.ID] = o
 		}

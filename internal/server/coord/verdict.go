@@ -37,7 +37,7 @@ type closing struct {
 // verdictOp returns a request for the verdict's record. That is a tombstone, so it counts for no quota and shows in
 // no listing. It is forgotten once the floor has passed the closed window, when the controller no longer honours it.
 func (c *Coordinator) verdictOp(cl closing, deadline time.Duration) *op {
-	o := c.newOp("", record.Key{Bucket: cl.bucket, Name: fmt.Sprint(record.FirstInternal, "v", cl.at)})
+	o := c.newOp(ByID(record.Key{Bucket: cl.bucket, Name: fmt.Sprint(record.FirstInternal, "v", cl.at)}))
 	o.closing, o.deadline = true, deadline
 	return o
 }
@@ -52,14 +52,14 @@ func (c *Coordinator) readFate(cl closing, deadline time.Duration) (fate, error)
 
 // decideFate proposes a verdict and returns the one that holds. That is undecided if nobody's has won yet.
 func (c *Coordinator) decideFate(cl closing, proposed fate, deadline time.Duration) (fate, error) {
-	w := c.verdictOp(cl, deadline).writer(Write{If: func(present *record.Record) error {
+	w := Write{If: func(present *record.Record) error {
 		if fate(present.Meta.ETag) != undecided {
 			return errDecided
 		}
 		return nil
-	}})
-	w.value.Meta.ETag = string(proposed)
-	if _, err := w.conclude(); err == nil {
+	}}
+	w.Value.Meta.ETag = string(proposed)
+	if _, err := c.verdictOp(cl, deadline).put(w); err == nil {
 		return proposed, nil
 	}
 	return c.readFate(cl, deadline)

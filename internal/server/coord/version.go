@@ -22,7 +22,7 @@ func (o *op) choose(id record.WriteID, attempt uint32) record.Version {
 // promised or committed before the call. So a write that begins later counts past it, however late its record is sent.
 //
 // The first query proposes a guess. If the owners know of nothing as high, that is the only round trip.
-func (o *op) announce(id record.WriteID, attempt uint32, q question) (record.Version, *tally, error) {
+func (o *op) announce(id record.WriteID, attempt uint32, q question) (record.Version, *findings, error) {
 	q.intent, q.version = wire.Propose, o.choose(id, attempt)
 	t, err := o.query(q)
 	if err != nil || q.version.Counter > t.counter() {

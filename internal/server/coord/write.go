@@ -9,89 +9,85 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-// writer is one attempt at a PUT or DELETE (rule 3).
+// exposure is how far a write's value has got. Only commit and settle advance it.
+//
+//	unsent ──► inDoubt ◄──► settled
+//	reserved ──┘
+type exposure uint8
+
+const (
+	// unsent: no record has left, so each pass may choose a new version under the newest floor.
+	unsent exposure = iota
+	// reserved: this attempt has sent nothing, but other attempts at the call may have sent its version.
+	reserved
+	// inDoubt: a record has been sent, and may win. A failure now is indeterminate.
+	inDoubt
+	// settled: a confirmed record has passed all that this attempt sent, and has shown whether that took effect.
+	settled
+)
+
+// step is what a write's next pass does.
+type step uint8
+
+const (
+	plainCommit step = iota // announce a version, or keep the one that was sent, and commit
+	lookFirst               // a conditional write's query, which leaves no promise
+	runRound                // a promise, and a commit under its ballot
+)
+
+// writer is one attempt at a write (rule 3).
 type writer struct {
 	*op
 	Write
 	id      record.WriteID
 	attempt uint32
-	bytes   *upload // nil for a tombstone or an inline body
 
-	// value is the record to write. Its Version is kept only while pinned.
-	value record.Record
-	// first is the lowest version under which any attempt may have sent the value. It is set exactly when pinned is.
+	exposure exposure
+	next     step
+	// first is the lowest version under which any attempt may have sent the value. It is zero exactly while unsent.
 	first record.Version
-	// sent says whether this attempt has sent the value, and not since learned that it lost.
-	sent bool
-	// everSent stays set. Until then no record names the bytes.
-	everSent bool
-	// rounds is set while the write has to go by ballots.
-	rounds bool
 	rivalry
-	// replaced is the manifest of the file that the write last saw, if that had one.
 	replaced *record.Manifest
 }
 
-// Write stores or deletes a file, and returns the version that readers will see. That is zero in one rare case:
-// the write was replaced by a concurrent one before it could learn under which version, if any, it had been seen.
-func (c *Coordinator) Write(req Write) (record.Version, error) {
-	w := c.newOp(req.Bucket, record.Key{Name: req.Key}).writer(req)
-	if r := req.Reserved; r != nil {
-		w.key.Bucket, w.id, w.first, w.floor, w.pinned = r.Bucket, r.Version.Write, r.Version, r.Floor, true
-		w.opened = r.Version.Window
-		version := r.Version
-		version.Attempt = w.attempt
-		w.originate(version)
-		if _, ok := c.Feed.Await(r.Config, configWait); !ok {
-			return record.Version{}, fmt.Errorf("%w: this server is behind on the config", ErrUnavailable)
+// Put replaces a record.
+func (c *Coordinator) Put(ref Ref, req Write) (Written, error) { return c.newOp(ref).put(req) }
+
+func (o *op) put(req Write) (Written, error) {
+	w := &writer{op: o, Write: req, id: o.newWriteID(), attempt: uint32(o.Runtime.Uint64())}
+	if w.If != nil {
+		w.next = lookFirst
+		if w.Call != "" {
+			w.id = callID(w.Call, &w.Value)
 		}
 	}
-	return w.write()
-}
-
-// writer returns an attempt at a write to the request's key.
-func (o *op) writer(req Write) *writer {
-	return &writer{op: o, Write: req, id: o.newWriteID(), attempt: uint32(o.Runtime.Uint64())}
-}
-
-func (w *writer) write() (record.Version, error) {
-	defer w.releaseUnsent()
-	if err := w.takeBody(); err != nil {
-		return record.Version{}, err
+	err := w.adoptReservation()
+	if err == nil {
+		err = w.run(w.pass)
 	}
-	return w.conclude()
-}
-
-// conclude commits the value, whose body has been taken.
-func (w *writer) conclude() (record.Version, error) {
-	room, err := w.takeRoom()
-	if err != nil {
-		return record.Version{}, err
-	}
-	defer room.end()
-	if w.Call != "" && w.If != nil {
-		w.id = callID(w.Call, &w.value)
-	}
-	err = w.run(w.pass)
 	switch {
 	case errors.Is(err, errReplaced):
-		return record.Version{}, nil
-	case err == nil:
-		if w.replaced != nil {
-			(&multipart{w.Coordinator, w.key.Bucket, record.Upload{File: w.key.Name, ID: w.replaced.Upload}}).tidySoon()
-		}
-		return w.value.Origin, nil
-	case w.sent:
+		w.Value.Origin, err = record.Version{}, nil
+	case err != nil && w.exposure == inDoubt:
 		err = fmt.Errorf("%w: %w", ErrIndeterminate, err)
 	case errors.Is(err, errBelowMark):
 		err = ErrReservationExpired
 	}
-	return record.Version{}, err
+	return Written{Key: w.key, Record: w.Value, Sent: w.hasSent(), Replaced: w.replaced}, err
+}
+
+func (w *writer) hasSent() bool { return w.exposure == inDoubt || w.exposure == settled }
+
+// settle notes that nothing which the attempt has sent so far can still win.
+func (w *writer) settle() {
+	if w.exposure == inDoubt {
+		w.exposure = settled
+	}
 }
 
 // Reserve chooses a version for a write that has yet to be sent, so that all its attempts can share it.
 func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
-	o, id := c.newOp(bucket, record.Key{Name: key}), c.newWriteID()
+	o, id := c.newOp(Named(bucket, key)), c.newWriteID()
 	err = o.run(func() error {
 		version, _, err := o.announce(id, 0, question{})
 		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, At: config.TimeOf(c.Now()), Config: o.config.Version}
@@ -100,77 +96,71 @@ func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
 	return r, err
 }
 
-func (w *writer) takeBody() (err error) {
-	if err := w.route(); err != nil || w.Body == nil {
-		return err
+func (w *writer) adoptReservation() error {
+	r := w.Reserved
+	if r == nil {
+		return nil
 	}
-	if w.Size > record.ChunkSize {
-		// This only spares the upload. The check that counts comes after the body, which may take hours.
-		if err := w.checkRoom(); err != nil {
-			return err
-		}
+	w.exposure, w.id, w.first = reserved, r.Version.Write, r.Version
+	w.key.Bucket, w.opened, w.floor, w.pinned = r.Bucket, r.Version.Window, r.Floor, true
+	version := r.Version
+	version.Attempt = w.attempt
+	w.originate(version)
+	if _, ok := w.Feed.Await(r.Config, configWait); !ok {
+		return fmt.Errorf("%w: this server is behind on the config", ErrUnavailable)
 	}
-	// A manifest can name only blobs, so no part is inline.
-	if w.Size == 0 || w.Size <= record.InlineLimit && !record.Internal(w.key.Name) {
-		w.value.Inline, err = readBody(w.Body, w.Size)
-		if w.Digest != nil {
-			w.Digest.Write(w.value.Inline)
-		}
-	} else if w.bytes, err = w.upload(w.Body, w.Size, w.Digest); err == nil {
-		w.value.Blobs = []record.Blob{w.bytes.blob}
-	}
-	if err != nil {
-		return err
-	}
-	w.value.Live, w.value.Size = true, w.Size
-	w.value.Meta, err = w.Describe()
-	w.progressed()
-	return err
+	return nil
 }
 
 // outlived reports whether a reservation is so old that owners may be about to refuse its floor.
-// It is better given up while nothing has been sent: a commit that only one owner takes has no clear outcome.
+// It is better given up while nothing is in doubt: a commit that only one owner takes has no clear outcome.
 func (w *writer) outlived() bool {
-	return w.Reserved != nil && !w.sent && w.floor < w.chain.Floor() &&
+	return w.Reserved != nil && w.exposure != inDoubt && w.floor < w.chain.Floor() &&
 		w.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.Grace/2
 }
 
 func (w *writer) pass() error {
-	switch {
-	case w.outlived():
+	if w.outlived() {
 		return ErrReservationExpired
-	case w.rounds:
-		w.stage()
-		return w.round()
-	case w.If != nil:
+	}
+	if w.next == lookFirst {
 		return w.beforeRounds()
 	}
-	w.stage()
+	if w.Bytes != nil {
+		w.Bytes.Send()
+	}
+	if w.next == runRound {
+		return w.round()
+	}
+	return w.plainPass()
+}
+
+func (w *writer) plainPass() error {
 	t, err := w.plainQuery()
 	if err != nil {
 		return err
 	}
 	w.replaced = t.winner.Manifest
-	if t.promise.Above(w.value.Version) {
-		w.rounds = w.pinned // otherwise it can simply choose a higher version
+	if t.promise.Above(w.Value.Version) {
+		if w.exposure != unsent { // otherwise it can simply choose a higher version
+			w.next = runRound
+		}
 		return errAgain
 	}
 	err = w.commit()
-	w.rounds = errors.Is(err, errBelowPromise)
+	if errors.Is(err, errBelowPromise) {
+		w.next = runRound
+	}
 	return err
 }
 
-// stage sends the bytes on their way, so that they travel while the query does.
-func (w *writer) stage() {
-	if w.bytes != nil {
-		w.bytes.begin()
-	}
-}
+// needsRoom reports whether the write is still free to fail for lack of room.
+func (w *writer) needsRoom() bool { return w.Value.Live && w.exposure != inDoubt }
 
 // plainQuery is the query of a write with no condition. It gives the value a version, unless it must keep the one that it has.
-func (w *writer) plainQuery() (*tally, error) {
-	q := question{room: w.value.Live && !w.sent}
-	if w.pinned {
+func (w *writer) plainQuery() (*findings, error) {
+	q := question{room: w.needsRoom()}
+	if w.exposure != unsent {
 		q.intent = wire.Propose
 		return w.query(q)
 	}
@@ -181,27 +171,29 @@ func (w *writer) plainQuery() (*tally, error) {
 
 // originate makes a version the one under which the value is first written.
 func (w *writer) originate(v record.Version) {
-	w.value.Version, w.value.Origin = v, v
+	w.Value.Version, w.Value.Origin = v, v
+	if w.Value.Live {
+		w.Value.Meta.Modified = v.Date()
+	}
 }
 
 // commit sends the value, once its bytes are safe.
-func (w *writer) commit() error {
-	if w.bytes != nil {
-		if err := w.bytes.seal(); err != nil {
+func (w *writer) commit() (err error) {
+	if w.Bytes != nil && !w.hasSent() {
+		// Later sends carry the floor of this one, so the sweep's marks refuse them in time.
+		if w.Value.Blobs, err = w.Bytes.Await(w.key, w.window.OpenEra); err != nil {
 			return err
 		}
+		w.progressed()
 	}
 	// Two owners have heard of the version by now. So however long this server is paused after the check,
 	// any write that begins once the client has gone counts past this one.
 	if w.Abandoned != nil && w.Abandoned() {
 		return ErrAbandoned
 	}
-	if !w.pinned {
-		w.pinned, w.first = true, w.value.Version
+	if w.exposure == unsent {
+		w.first = w.Value.Version
 	}
-	if w.value.Live {
-		w.value.Meta.Modified = w.value.Origin.Date()
-	}
-	w.sent, w.everSent = true, true
-	return w.send(w.value)
+	w.exposure, w.pinned = inDoubt, true
+	return w.send(w.Value)
 }

@@ -133,7 +133,7 @@ func (h *Handover) fetchKey(k record.Key) error {
 	} else if err != nil {
 		return err
 	}
-	for _, b := range e.Record.Blobs {
+	for _, b := range e.Record.OldBlobs {
 		missing, err := h.Owner.Chunks().Missing(k, b)
 		if err != nil {
 			return err

@@ -51,5 +51,5 @@ func (h *Handover) Hold(req *wire.Hold) *wire.Reply {
 // here keeps the floor, and so those servers, in place.
 func (h *Handover) wantsBlob(k record.Key, b record.Blob) bool {
 	e, err := h.Owner.LocalEntry(k, false)
-	return err == nil && slices.Contains(e.Record.Blobs, b)
+	return err == nil && slices.Contains(e.Record.OldBlobs, b)
 }

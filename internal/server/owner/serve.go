@@ -90,7 +90,7 @@ func (o *Owner) Locate(l *wire.Locate) *wire.Reply {
 		return Failure(err)
 	}
 	held := &wire.LocateReply{Version: e.Record.Version, HasBlobs: true}
-	for k, b := range (&record.Record{Blobs: l.Blobs, Manifest: l.Manifest}).Pieces(l.Key) {
+	for k, b := range (&record.Record{OldBlobs: l.Blobs, Manifest: l.Manifest}).Pieces(l.Key) {
 		missing, err := o.Store.Missing(k, b)
 		if err != nil {
 			return Failure(err)

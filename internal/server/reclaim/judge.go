@@ -26,7 +26,7 @@ func (j *judge) mayDrop(b owner.LooseBlob) (bool, error) {
 		if err := j.confirm(); err != nil {
 			return false, err
 		}
-		named := slices.ContainsFunc(j.confirmed.Blobs, func(c record.Blob) bool { return c.ID == b.ID })
+		named := slices.ContainsFunc(j.confirmed.OldBlobs, func(c record.Blob) bool { return c.ID == b.ID })
 		if !named && j.confirmed.Origin.Above(b.NamedBy) {
 			return true, nil
 		}

@@ -51,7 +51,7 @@ func audit(s *Store) (err error) {
 			sized[k.Bucket] = sizeRow{Files: was.Files + 1, Bytes: was.Bytes + r.Record.Size}
 		}
 		count(k, r.Body)
-		for _, b := range r.Record.Blobs {
+		for _, b := range r.Record.OldBlobs {
 			named[blobName{k, b.ID}] = true
 			if have[blobName{k, b.ID}] < b.Chunks() {
 				wanted[k] = true

@@ -66,14 +66,14 @@ func (s *Store) Submit(b Batch) *Ticket {
 
 func (w *write) addEntry(e record.Entry) error {
 	r, body := &e.Record, place{}
-	longest := max(len(r.Blobs), len(r.Meta.Headers), len(r.Lineage))
+	longest := max(len(r.OldBlobs), len(r.Meta.Headers), len(r.Lineage))
 	if r.Manifest != nil {
 		longest = max(longest, len(r.Manifest.Parts))
 	}
 	if longest > maxListLen || len(r.Inline) > record.InlineLimit ||
-		len(r.Inline) > 0 && (len(r.Blobs) > 0 || r.Manifest != nil || r.LacksInline()) {
+		len(r.Inline) > 0 && (len(r.OldBlobs) > 0 || r.Manifest != nil || r.LacksInline()) {
 		return fmt.Errorf("the record of %q is malformed: size %d, %d inline bytes, %d blobs, and a longest list of %d",
-			e.Key.Name, r.Size, len(r.Inline), len(r.Blobs), longest)
+			e.Key.Name, r.Size, len(r.Inline), len(r.OldBlobs), longest)
 	}
 	if f := &w.frame; len(r.Inline) > 0 {
 		body = place{journalLane, seglog.Pos(f.DataLen), uint32(len(r.Inline)), seglog.Sum(0, r.Inline)}

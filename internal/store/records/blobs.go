@@ -80,7 +80,7 @@ func (t *txn) stage(op *pieceOp, at place) {
 	k, id := op.Key, op.Blob
 	// This comes first, since it turns the blobs of a range-deleted record loose.
 	r := &t.entry(k).Record
-	named := slices.IndexFunc(r.Blobs, func(b record.Blob) bool { return b.ID == id })
+	named := slices.IndexFunc(r.OldBlobs, func(b record.Blob) bool { return b.ID == id })
 
 	old := t.blob(k, id)
 	next := old
@@ -94,7 +94,7 @@ func (t *txn) stage(op *pieceOp, at place) {
 	next.Tag = max(old.Tag, op.Tag)
 	t.setBlob(k, id, old, next)
 	t.setChunk(k, chunkKey(k, id, op.Index), was, at)
-	if named >= 0 && next.Chunks >= r.Blobs[named].Chunks() && t.hasBlobs(k, r) {
+	if named >= 0 && next.Chunks >= r.OldBlobs[named].Chunks() && t.hasBlobs(k, r) {
 		t.setMissing(k, false, 0)
 	}
 }

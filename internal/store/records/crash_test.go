@@ -225,7 +225,7 @@ func (c *crashRun) dropLoose() error {
 	})
 	for _, b := range all {
 		r := c.possible[0].entries[b.Key].Record
-		if slices.ContainsFunc(r.Blobs, func(named record.Blob) bool { return named.ID == b.ID }) {
+		if slices.ContainsFunc(r.OldBlobs, func(named record.Blob) bool { return named.ID == b.ID }) {
 			return fmt.Errorf("%v is loose, but its record names it", b)
 		}
 		if c.world.Chance(0.7) {

@@ -37,7 +37,7 @@ func (f file) put(s *Store) error {
 func replace(s *Store, e record.Entry) error {
 	old, err := s.Get(e.Key, false)
 	err = errors.Join(err, s.Submit(Batch{Commit: &e}).Wait())
-	for _, b := range old.Record.Blobs {
+	for _, b := range old.Record.OldBlobs {
 		err = errors.Join(err, s.DropBlob(LooseBlob{Key: e.Key, ID: b.ID, Tag: 1}, e.Record.Version))
 	}
 	return err

@@ -105,7 +105,7 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 		return
 	}
 	whole := t.rename(k, &old.Record, &next.Record, now) && !next.lostBody()
-	if !whole || old.lostBody() || len(old.Record.Blobs) > 0 {
+	if !whole || old.lostBody() || len(old.Record.OldBlobs) > 0 {
 		t.setMissing(k, !whole, now)
 	}
 }

@@ -56,13 +56,13 @@ func (t *txn) dropLoose(k record.Key, id record.BlobID, old blobRow) {
 func (t *txn) rename(k record.Key, old, next *record.Record, now record.Seq) (whole bool) {
 	whole = true
 	kept := make(map[record.BlobID]bool)
-	for _, b := range next.Blobs {
+	for _, b := range next.OldBlobs {
 		kept[b.ID] = true
 		was := t.blob(k, b.ID)
 		t.setBlob(k, b.ID, was, blobRow{Tag: was.Tag, Chunks: was.Chunks, NamedBy: was.NamedBy})
 		whole = whole && was.Chunks >= b.Chunks()
 	}
-	for _, b := range old.Blobs {
+	for _, b := range old.OldBlobs {
 		if kept[b.ID] {
 			continue
 		}
@@ -75,7 +75,7 @@ func (t *txn) rename(k record.Key, old, next *record.Record, now record.Seq) (wh
 
 // noteNamed marks the loose blobs of a record that has lost to a higher one.
 func (t *txn) noteNamed(k record.Key, r *record.Record) {
-	for _, b := range r.Blobs {
+	for _, b := range r.OldBlobs {
 		if old := t.blob(k, b.ID); old.Loose {
 			next := old
 			next.NamedBy = old.NamedBy.Max(r.Origin)

@@ -53,7 +53,7 @@ func (s *Store) Has(k record.Key, id record.BlobID, index uint32) (bool, error) 
 
 // Heal rewrites the inline body of a key's record, if that still has e's version.
 func (s *Store) Heal(e record.Entry) *Ticket {
-	if r := &e.Record; len(r.Blobs) > 0 || r.LacksInline() || r.Size == 0 {
+	if r := &e.Record; len(r.OldBlobs) > 0 || r.LacksInline() || r.Size == 0 {
 		return finished(fmt.Errorf("the record of %q has no inline body to heal with", e.Key.Name))
 	}
 	return s.submitPiece(movedLane, &pieceOp{Kind: moveBody, Key: e.Key, Version: e.Record.Version}, e.Record.Inline)
@@ -71,7 +71,7 @@ func (t *txn) setMissing(k record.Key, missing bool, now record.Seq) {
 // hasBlobs reports whether the store has every chunk that a record names. It looks from the end, where a fetch in
 // order leaves the gap, so that fetching many blobs does not cost their number squared.
 func (t *txn) hasBlobs(k record.Key, r *record.Record) bool {
-	for _, b := range slices.Backward(r.Blobs) {
+	for _, b := range slices.Backward(r.OldBlobs) {
 		if t.blob(k, b.ID).Chunks < b.Chunks() {
 			return false
 		}

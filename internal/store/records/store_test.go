@@ -253,7 +253,7 @@ func TestMalformedWritesAreRefused(t *testing.T) {
 	}
 	r.commit(blobEntry(key(1), version(1), make([]record.Blob, maxListLen)...))
 	r.must(r.boot())
-	expect(r, "blobs", []int{len(r.get(key(1)).Record.Blobs)}, maxListLen)
+	expect(r, "blobs", []int{len(r.get(key(1)).Record.OldBlobs)}, maxListLen)
 }
 
 func TestCloseFinishesQueuedWrites(t *testing.T) {

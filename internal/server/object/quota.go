@@ -1,4 +1,4 @@
-package coord
+package object
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -168,9 +169,9 @@ func (c charge) end() {
 	}
 }
 
-func (c *Coordinator) measureFor(m *meter, id record.BucketID) measurement {
-	return m.measure.await(c.Runtime, func() measurement {
-		cfg := c.Feed.Current()
+func (s *Service) measureFor(m *meter, id record.BucketID) measurement {
+	return m.measure.await(s.Runtime, func() measurement {
+		cfg := s.Feed.Current()
 		m.mu.Lock()
 		seen := measurement{ended: m.ended, servers: int64(cfg.ServerCount())}
 		m.mu.Unlock()
@@ -179,23 +180,29 @@ func (c *Coordinator) measureFor(m *meter, id record.BucketID) measurement {
 			if len(b.Routes) > 1 {
 				grace = splitGrace
 			}
-			seen.usage = c.measure(cfg, []*config.Bucket{b}, grace)[0]
+			seen.usage = s.measure(cfg, []*config.Bucket{b}, grace)[0]
 		}
 		return seen
 	})
 }
 
-// metered returns the meter of the write's bucket, or nil if no quota concerns the write, and the most that it adds.
-func (w *writer) metered() (*meter, growth) {
-	// Neither a delete, nor a Complete, nor a change to an upload's record adds anything.
-	if w.Body == nil || w.If != nil && record.Internal(w.key.Name) {
-		return nil, growth{}
-	}
+// quota is one write's dealings with its bucket's quota.
+type quota struct {
+	*Service
+	key  record.Key
+	size int64
+}
+
+// quotaOf is for a write of a file or a part. Neither a delete, nor a Complete, nor a change to an upload's record adds anything.
+func (s *Service) quotaOf(k record.Key, size int64) quota { return quota{s, k, size} }
+
+// metered returns the meter of the write's bucket, or nil if that has no quota, and the most that the write adds.
+func (w quota) metered() (*meter, growth) {
 	b := w.Feed.Current().Bucket(w.key.Bucket)
 	if b == nil || b.Quota == (config.Quota{}) {
 		return nil, growth{}
 	}
-	g := growth{files: 1, bytes: max(w.Size, 1), records: 1} // a full bucket takes no empty file either
+	g := growth{files: 1, bytes: max(w.size, 1), records: 1} // a full bucket takes no empty file either
 	if record.IsPart(w.key.Name) {
 		g.files = 0
 	}
@@ -203,19 +210,18 @@ func (w *writer) metered() (*meter, growth) {
 }
 
 // checkRoom fails if the write could not fit now. It takes no room.
-func (w *writer) checkRoom() error {
+func (w quota) checkRoom() error {
 	m, g := w.metered()
 	if m == nil || m.allows(g) {
 		return nil
 	}
-	defer w.progressed()
 	_, err := w.addition(m, g, w.measureFor(m, w.key.Bucket))
 	return err
 }
 
 // takeRoom holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
 // so it depends on no control plane, and a handover or restart loses nothing that lasts longer than a write.
-func (w *writer) takeRoom() (charge, error) {
+func (w quota) takeRoom() (charge, error) {
 	m, g := w.metered()
 	switch {
 	case m == nil:
@@ -223,13 +229,12 @@ func (w *writer) takeRoom() (charge, error) {
 	case m.spend(g):
 		return charge{func() { m.end(g) }}, nil
 	}
-	defer w.progressed()
 	return w.claimRoom(m, g)
 }
 
 // claimRoom claims first and counts second. So any other write is among the claims, or is in the count,
 // or will hear of this one. Rivals that keep each other out all withdraw, and try again after random waits.
-func (w *writer) claimRoom(m *meter, most growth) (charge, error) {
+func (w quota) claimRoom(m *meter, most growth) (charge, error) {
 	began := w.Runtime.Elapsed()
 	count := func() measurement {
 		seen := w.measureFor(m, w.key.Bucket)
@@ -238,7 +243,8 @@ func (w *writer) claimRoom(m *meter, most growth) (charge, error) {
 		}
 		return seen
 	}
-	for likely := m.likelyFits(most); !w.expired(); likely = false {
+	var backoff env.Backoff
+	for likely := m.likelyFits(most); w.Runtime.Elapsed()-began < coord.Patience; likely = false {
 		g, tried := most, w.Runtime.Elapsed()
 		if !likely {
 			// A write that cannot fit makes no claim, which could keep out one that can.
@@ -253,20 +259,20 @@ func (w *writer) claimRoom(m *meter, most growth) (charge, error) {
 			return charge{func() { w.releaseOnceCounted(claim) }}, nil
 		}
 		claim.Open()
-		w.backOff(w.Runtime.Elapsed() - tried)
+		backoff.Wait(w.Runtime, w.Runtime.Elapsed()-tried)
 	}
-	return charge{}, fmt.Errorf("%w: other writes hold the rest of the quota", ErrUnavailable)
+	return charge{}, fmt.Errorf("%w: other writes hold the rest of the quota", coord.ErrUnavailable)
 }
 
 // addition returns what the write adds beyond the file that it replaces, or an error if that cannot fit.
-func (w *writer) addition(m *meter, g growth, seen measurement) (growth, error) {
+func (w quota) addition(m *meter, g growth, seen measurement) (growth, error) {
 	// If no owner has answered, this read also waits for them, as the write would.
-	present, err := w.Confirmed(w.key, patience)
+	present, err := w.Confirmed(w.key, coord.Patience)
 	if err != nil {
 		return g, err
 	}
 	if present.Live {
-		g = growth{bytes: max(w.Size-present.Size, 0)}
+		g = growth{bytes: max(w.size-present.Size, 0)}
 	}
 	if seen.Certainty == wire.Unknown {
 		return g, nil
@@ -276,7 +282,7 @@ func (w *writer) addition(m *meter, g growth, seen measurement) (growth, error) 
 
 // releaseOnceCounted ends the claim of a write that has ended. A split bucket's count has only two thirds of the write
 // until the third owner has it too.
-func (w *writer) releaseOnceCounted(claim *env.Latch) {
+func (w quota) releaseOnceCounted(claim *env.Latch) {
 	if b := w.Feed.Current().Bucket(w.key.Bucket); b == nil || len(b.Routes) == 1 {
 		claim.Open()
 		return

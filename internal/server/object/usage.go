@@ -1,4 +1,4 @@
-package coord
+package object
 
 import (
 	"maps"
@@ -19,17 +19,17 @@ const (
 )
 
 // Usage measures one bucket.
-func (c *Coordinator) Usage(bucket string) (wire.BucketUsage, error) {
-	cfg, b, err := c.findBucket(bucket)
+func (s *Service) Usage(bucket string) (wire.BucketUsage, error) {
+	cfg, b, err := s.FindBucket(bucket)
 	if err != nil {
 		return wire.BucketUsage{}, err
 	}
-	return c.measure(cfg, []*config.Bucket{b}, measureTimeout)[0].BucketUsage, nil
+	return s.measure(cfg, []*config.Bucket{b}, measureTimeout)[0].BucketUsage, nil
 }
 
 // Tally answers an operator.
-func (c *Coordinator) Tally(t *wire.Tally) *wire.Reply {
-	cfg, err := c.Latest()
+func (s *Service) Tally(t *wire.Tally) *wire.Reply {
+	cfg, err := s.Latest()
 	if err != nil {
 		return wire.Fail(err)
 	}
@@ -41,7 +41,7 @@ func (c *Coordinator) Tally(t *wire.Tally) *wire.Reply {
 		}
 		buckets = append(buckets, b)
 	}
-	for _, u := range c.measure(cfg, buckets, measureTimeout) {
+	for _, u := range s.measure(cfg, buckets, measureTimeout) {
 		reply.Usage = append(reply.Usage, u.BucketUsage)
 	}
 	return reply
@@ -67,7 +67,7 @@ type reading struct {
 }
 
 // measure asks each owner of the buckets once. Once two have answered for every route, it gives the others only grace.
-func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grace time.Duration) []usage {
+func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace time.Duration) []usage {
 	questions, readings := map[config.ServerID]*wire.Measure{}, map[config.RouteID][]reading{}
 	for _, b := range buckets {
 		for _, ref := range b.Routes {
@@ -83,13 +83,13 @@ func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grac
 			}
 		}
 	}
-	answers := env.NewMailbox[peers.Answer](c.Runtime)
+	answers := env.NewMailbox[peers.Answer](s.Runtime)
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
-		c.Peers.Post(answers, id, wire.Request{Measure: questions[id]}, measureTimeout)
+		s.Peers.Post(answers, id, wire.Request{Measure: questions[id]}, measureTimeout)
 	}
-	deadline, unheard := c.Runtime.Elapsed()+measureTimeout, len(readings)
+	deadline, unheard := s.Runtime.Elapsed()+measureTimeout, len(readings)
 	for range questions {
-		a, ok := answers.Take(deadline - c.Runtime.Elapsed())
+		a, ok := answers.Take(deadline - s.Runtime.Elapsed())
 		if !ok {
 			break
 		}
@@ -97,7 +97,7 @@ func (c *Coordinator) measure(cfg *config.Config, buckets []*config.Bucket, grac
 			continue
 		}
 		if unheard -= credit(cfg, readings, a); unheard == 0 {
-			deadline = min(deadline, c.Runtime.Elapsed()+grace)
+			deadline = min(deadline, s.Runtime.Elapsed()+grace)
 		}
 		if len(readings) == 1 && usageOf(cfg, buckets[0], readings).Certainty == wire.Counted {
 			break

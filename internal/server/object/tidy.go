@@ -1,10 +1,11 @@
-package coord
+package object
 
 import (
 	"errors"
 	"sync/atomic"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -17,24 +18,24 @@ const (
 
 // Expired reports whether an open upload with this record has been sent nothing for upload-expiry.
 // Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
-func (c *Coordinator) Expired(id record.UploadID, state *record.Record) bool {
-	now := c.Peers.Clock.Read()
-	return now.Era != 0 && id.Abandoned(state, now.Now.Std(), c.Config().Settings.UploadExpiry)
+func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
+	now := s.Peers.Clock.Read()
+	return now.Era != 0 && id.Abandoned(state, now.Now.Std(), s.Config().Settings.UploadExpiry)
 }
 
 // Tidy ends an upload that has expired. If the upload has ended, it deletes the parts that its file does not name.
 // Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
-func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
-	m := &multipart{c, bucket, u}
+func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
+	m := &multipart{s, bucket, u}
 	state, err := m.read(m.Name())
 	if err != nil {
 		return err
 	}
 	if state.Live {
-		if !c.Expired(u.ID, &state) {
+		if !s.Expired(u.ID, &state) {
 			return nil
 		}
-		_, err := m.swap(state.Origin, Write{})
+		_, err := m.swap(state.Origin, coord.Write{})
 		if errors.Is(err, errChanged) {
 			return nil // it has been renewed, claimed or ended meanwhile
 		} else if err != nil {
@@ -56,11 +57,11 @@ func (c *Coordinator) Tidy(bucket record.BucketID, u record.Upload) error {
 		return err
 	}
 	var failure atomic.Pointer[error]
-	env.Each(c.Runtime, unnamed, partDeleters, func(name string) {
+	env.Each(s.Runtime, unnamed, partDeleters, func(name string) {
 		if failure.Load() != nil {
 			return
 		}
-		if _, err := m.op(name).writer(Write{}).write(); err != nil {
+		if err := m.remove(name); err != nil {
 			failure.Store(&err)
 		}
 	})

@@ -1,4 +1,4 @@
-package coord
+package object
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
 )
@@ -29,51 +30,51 @@ type recency struct {
 
 // Recent returns a config that has all that some other servers knew at most recentFor ago. It needs no control plane,
 // and it waits only in a server that has been idle, paused or cut off. One that reaches no other has no quorum anyway.
-func (c *Coordinator) Recent() (*config.Config, error) {
-	now := c.Runtime.Elapsed()
-	switch left := time.Duration(c.recency.until.Load()) - now; {
+func (s *Service) Recent() (*config.Config, error) {
+	now := s.Runtime.Elapsed()
+	switch left := time.Duration(s.recency.until.Load()) - now; {
 	case left > recentFor/2:
 	case left > 0:
-		c.recency.compare.join(c.Runtime, c.compareConfigs)
+		s.recency.compare.join(s.Runtime, s.compareConfigs)
 	default:
-		for !c.recency.compare.await(c.Runtime, c.compareConfigs) {
-			if c.Runtime.Elapsed()-now >= patience {
-				return nil, fmt.Errorf("%w: no other server can confirm that this one knows the access keys", ErrUnavailable)
+		for !s.recency.compare.await(s.Runtime, s.compareConfigs) {
+			if s.Runtime.Elapsed()-now >= coord.Patience {
+				return nil, fmt.Errorf("%w: no other server can confirm that this one knows the access keys", coord.ErrUnavailable)
 			}
-			env.Sleep(c.Runtime, 100*time.Millisecond)
+			env.Sleep(s.Runtime, 100*time.Millisecond)
 		}
 	}
-	return c.Feed.Current(), nil
+	return s.Feed.Current(), nil
 }
 
 // compareConfigs asks servers at random, so that a few which hear only each other are soon set right.
-func (c *Coordinator) compareConfigs() bool {
-	began := c.Runtime.Elapsed()
+func (s *Service) compareConfigs() bool {
+	began := s.Runtime.Elapsed()
 	var others []config.ServerID
-	for s := range c.Feed.Current().Servers() {
-		if s.ID != c.Peers.Self {
-			others = append(others, s.ID)
-			last, i := len(others)-1, c.Runtime.Uint64()%uint64(len(others))
+	for server := range s.Feed.Current().Servers() {
+		if server.ID != s.Peers.Self {
+			others = append(others, server.ID)
+			last, i := len(others)-1, s.Runtime.Uint64()%uint64(len(others))
 			others[last], others[i] = others[i], others[last]
 		}
 	}
 	few := min(compareWith, len(others))
-	newest := c.newestConfigAmong(others[:few])
+	newest := s.newestConfigAmong(others[:few])
 	if newest == 0 {
-		newest = c.newestConfigAmong(others[few:])
+		newest = s.newestConfigAmong(others[few:])
 	}
-	if _, ok := c.Feed.Await(newest, controlPatience); !ok || newest == 0 {
+	if _, ok := s.Feed.Await(newest, coord.ControlPatience); !ok || newest == 0 {
 		return false
 	}
-	c.recency.until.Store(int64(began + recentFor))
+	s.recency.until.Store(int64(began + recentFor))
 	return true
 }
 
 // newestConfigAmong returns 0 if none of the servers answers.
-func (c *Coordinator) newestConfigAmong(servers []config.ServerID) (newest config.Version) {
-	answers := env.NewMailbox[peers.Answer](c.Runtime)
+func (s *Service) newestConfigAmong(servers []config.ServerID) (newest config.Version) {
+	answers := env.NewMailbox[peers.Answer](s.Runtime)
 	for _, id := range servers {
-		c.Peers.Post(answers, id, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
+		s.Peers.Post(answers, id, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
 	}
 	for wait, left := compareTimeout, len(servers); left > 0; left-- {
 		a, ok := answers.Take(wait)

@@ -1,4 +1,4 @@
-package coord
+package object
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -30,13 +31,13 @@ var errCompleted = errors.New("the file has been written")
 
 // Complete claims the upload, writes the file and ends the upload. It moves no bytes, and returns the file's record.
 // It may be repeated, for as long as the upload has not ended or the file has not been replaced.
-func (c *Coordinator) Complete(req Completion) (record.Record, error) {
-	m, _, err := c.findUpload(req.Bucket, req.Upload)
+func (s *Service) Complete(req Completion) (record.Record, error) {
+	m, _, err := s.findUpload(req.Bucket, req.Upload)
 	var file record.Record
 	if err == nil {
 		file, err = m.complete(&req)
 	}
-	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, errCompleted) || errors.Is(err, ErrIndeterminate) {
+	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, errCompleted) || errors.Is(err, coord.ErrIndeterminate) {
 		return file, err
 	}
 	if file, err = m.read(m.File); err != nil {
@@ -61,7 +62,7 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 	if err != nil {
 		return record.Record{}, err
 	}
-	w := m.op(m.File).writer(Write{Abandoned: req.Abandoned, Call: req.Call, If: func(present *record.Record) error {
+	written, err := m.put(m.ref(m.File), coord.Write{Value: held.file, Abandoned: req.Abandoned, Call: req.Call, If: func(present *record.Record) error {
 		if present.Manifest.Of(m.ID) {
 			return errCompleted
 		}
@@ -75,23 +76,21 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 		_, err := m.state()
 		return err
 	}})
-	w.value = held.file
-	_, err = w.conclude()
 	switch {
-	case errors.Is(err, ErrIndeterminate):
+	case errors.Is(err, coord.ErrIndeterminate):
 	case err == nil, errors.Is(err, errCompleted):
 		// The file is stored whether or not this succeeds. An upload that is left claimed expires like any other.
-		_, _ = m.op(m.Name()).writer(Write{}).write()
+		_ = m.remove(m.Name())
 		m.tidySoon()
 	case held.alone:
 		// If this fails, the upload stays claimed, and can still be completed or aborted.
 		_, _ = m.swap(held.origin, bodiless(record.Meta{Headers: held.headers}))
 	}
-	return w.value, err
+	return written.Record, err
 }
 
 func (m *multipart) claim(req *Completion) (*claim, error) {
-	for o := m.op(m.Name()); !o.expired(); {
+	for giveUp := m.Runtime.Elapsed() + coord.Patience; m.Runtime.Elapsed() < giveUp; {
 		stored, state, err := m.parts(1, math.MaxUint16)
 		if err != nil {
 			return nil, err
@@ -112,7 +111,7 @@ func (m *multipart) claim(req *Completion) (*claim, error) {
 			return held, err
 		}
 	}
-	return nil, fmt.Errorf("%w: %s", ErrUnavailable, errChanged.Error())
+	return nil, fmt.Errorf("%w: %s", coord.ErrUnavailable, errChanged.Error())
 }
 
 const (
@@ -122,24 +121,25 @@ const (
 )
 
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
-func (c *Coordinator) Abort(bucket string, u record.Upload) error {
-	m, state, err := c.findUpload(bucket, u)
-	for began := c.Runtime.Elapsed(); err == nil; state, err = m.state() {
-		waited := c.Runtime.Elapsed() - began
-		if waited > patience {
-			return fmt.Errorf("%w: %s", ErrUnavailable, errChanged.Error())
+func (s *Service) Abort(bucket string, u record.Upload) error {
+	m, state, err := s.findUpload(bucket, u)
+	for began := s.Runtime.Elapsed(); err == nil; state, err = m.state() {
+		waited := s.Runtime.Elapsed() - began
+		if waited > coord.Patience {
+			return fmt.Errorf("%w: %s", coord.ErrUnavailable, errChanged.Error())
 		}
 		if claimed(&state) && waited < claimWait {
-			env.Sleep(c.Runtime, max(claimPoll, waited/4))
+			env.Sleep(s.Runtime, max(claimPoll, waited/4))
 			continue
 		}
-		if _, err := m.swap(state.Origin, Write{}); errors.Is(err, errChanged) {
+		if _, err := m.swap(state.Origin, coord.Write{}); errors.Is(err, errChanged) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if m.tidySoon(); claimed(&state) {
-			return fmt.Errorf("%w: the upload has ended, but a stalled Complete may have written its file", ErrIndeterminate)
+		m.tidySoon()
+		if claimed(&state) {
+			return fmt.Errorf("%w: the upload has ended, but a stalled Complete may have written its file", coord.ErrIndeterminate)
 		}
 		return nil
 	}

@@ -1,10 +1,10 @@
-package coord
+package object
 
 import (
-	"bytes"
 	"errors"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 )
 
 // A multipart upload is a set of ordinary records on its file's route, so the rules carry it through every handover.
@@ -29,63 +29,77 @@ type OpenUpload struct {
 
 // multipart is one call's handle on an upload. It names the bucket by id, so all its steps meet the same bucket.
 type multipart struct {
-	*Coordinator
+	*Service
 	bucket record.BucketID
 	record.Upload
 }
 
 // findUpload returns the upload's record. With ErrNoSuchUpload the handle is still good.
-func (c *Coordinator) findUpload(bucket string, u record.Upload) (*multipart, record.Record, error) {
-	o := c.newOp(bucket, record.Key{Name: u.Name()})
-	state, err := o.uploadState()
-	return &multipart{c, o.key.Bucket, u}, state, err
+func (s *Service) findUpload(bucket string, u record.Upload) (*multipart, record.Record, error) {
+	found, err := s.Get(coord.Named(bucket, u.Name()), false)
+	if err == nil && !found.Record.Live {
+		err = ErrNoSuchUpload
+	}
+	return &multipart{s, found.Key.Bucket, u}, found.Record, err
 }
 
-func (o *op) uploadState() (record.Record, error) {
-	r, err := (&reader{op: o}).resolve()
+func (m *multipart) key(name string) record.Key { return record.Key{Bucket: m.bucket, Name: name} }
+
+func (m *multipart) ref(name string) coord.Ref { return coord.ByID(m.key(name)) }
+
+func (m *multipart) read(name string) (record.Record, error) {
+	found, err := m.Get(m.ref(name), false)
+	return found.Record, err
+}
+
+func (m *multipart) remove(name string) error {
+	_, err := m.Put(m.ref(name), coord.Write{})
+	return err
+}
+
+// state returns the upload's record, unless the upload has ended.
+func (m *multipart) state() (record.Record, error) {
+	r, err := m.read(m.Name())
 	if err == nil && !r.Live {
 		err = ErrNoSuchUpload
 	}
 	return r, err
 }
 
-func (m *multipart) op(name string) *op { return m.newOp("", record.Key{Bucket: m.bucket, Name: name}) }
-
-func (m *multipart) read(name string) (record.Record, error) {
-	return (&reader{op: m.op(name)}).resolve()
-}
-
-// state returns the upload's record, unless the upload has ended.
-func (m *multipart) state() (record.Record, error) { return m.op(m.Name()).uploadState() }
-
 func claimed(state *record.Record) bool { return state.Meta.ETag != "" }
 
 // bodiless is a write of a live record with no bytes.
-func bodiless(meta record.Meta) Write {
-	return Write{Body: bytes.NewReader(nil), Describe: func() (record.Meta, error) { return meta, nil }}
+func bodiless(meta record.Meta) coord.Write {
+	return coord.Write{Value: record.Record{Live: true, Meta: meta}}
 }
 
 // swap makes a write to the upload's record, if that is still the one that was written as from.
-func (m *multipart) swap(from record.Version, w Write) (record.Version, error) {
+func (m *multipart) swap(from record.Version, w coord.Write) (record.Version, error) {
 	w.If = func(present *record.Record) error {
 		if !present.Live || present.Origin != from {
 			return errChanged
 		}
 		return nil
 	}
-	return m.op(m.Name()).writer(w).write()
+	written, err := m.Put(m.ref(m.Name()), w)
+	return written.Record.Origin, err
 }
 
 // CreateUpload begins a multipart upload, and keeps the headers for its Complete.
-func (c *Coordinator) CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error) {
-	u := record.Upload{File: key, ID: record.NewUploadID(c.Peers.ClusterTime(), c.Runtime.Uint64())}
-	_, err := c.newOp(bucket, record.Key{Name: u.Name()}).writer(bodiless(record.Meta{Headers: headers})).write()
+func (s *Service) CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error) {
+	u := record.Upload{File: key, ID: record.NewUploadID(s.Peers.ClusterTime(), s.Runtime.Uint64())}
+	_, b, err := s.FindBucket(bucket)
+	if err != nil {
+		return u.ID, err
+	}
+	open := &content{key: record.Key{Bucket: b.ID, Name: u.Name()}, value: bodiless(record.Meta{Headers: headers}).Value}
+	_, err = s.commit(coord.Named(bucket, u.Name()), open, &Write{})
 	return u.ID, err
 }
 
 // WritePart stores a part. prepare is given the upload's headers, and returns the part's Body, Size, Digest, Describe and Abandoned.
-func (c *Coordinator) WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (Write, error)) error {
-	m, state, err := c.findUpload(bucket, u)
+func (s *Service) WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (Write, error)) error {
+	m, state, err := s.findUpload(bucket, u)
 	if err != nil {
 		return err
 	} else if claimed(&state) {
@@ -96,17 +110,17 @@ func (c *Coordinator) WritePart(bucket string, u record.Upload, number uint16, p
 		return err
 	}
 	defer m.keepAlive(state)()
-	w := m.op(u.PartName(record.Part{Number: number, Attempt: c.Runtime.Uint64()})).writer(req)
-	defer w.releaseUnsent()
-	if err := w.takeBody(); err != nil {
+	key := m.key(u.PartName(record.Part{Number: number, Attempt: s.Runtime.Uint64()}))
+	content, err := s.store(key, &req)
+	if err != nil {
 		return err
 	}
+	defer content.end()
 	// The body may have taken hours.
 	if _, err := m.state(); err != nil {
 		return err
 	}
-	w.progressed()
-	_, err = w.conclude()
+	_, err = s.commit(coord.ByID(key), content, &req)
 	return err
 }
 
@@ -114,11 +128,10 @@ const partsPage = 1024
 
 // eachPart yields the parts whose names have a prefix, superseded ones included.
 func (m *multipart) eachPart(prefix, from string, yield func(Part) bool) error {
-	return m.op(m.Name()).each(prefix, from, partsPage, func(f Listed) bool {
+	return m.Each(m.ref(m.Name()), prefix, from, partsPage, func(f coord.Listed) bool {
 		p := Part{Meta: f.Record.Meta, Origin: f.Record.Origin}
-		if _, p.Part = record.ParseInternal(f.Name); len(f.Record.Blobs) > 0 {
-			p.Blob = f.Record.Blobs[0]
-		}
+		_, p.Part = record.ParseInternal(f.Name)
+		p.Blob.Size = f.Record.Size
 		return yield(p)
 	})
 }
@@ -146,8 +159,8 @@ func (m *multipart) parts(from uint16, limit int) (parts []Part, state record.Re
 }
 
 // Parts returns up to limit parts from a number on, and the upload's headers.
-func (c *Coordinator) Parts(bucket string, u record.Upload, from uint16, limit int) ([]Part, []record.Header, error) {
-	m, _, err := c.findUpload(bucket, u)
+func (s *Service) Parts(bucket string, u record.Upload, from uint16, limit int) ([]Part, []record.Header, error) {
+	m, _, err := s.findUpload(bucket, u)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -156,8 +169,8 @@ func (c *Coordinator) Parts(bucket string, u record.Upload, from uint16, limit i
 }
 
 // Uploads returns the first uploads, up to a limit above 0, whose files have a prefix, in order of file and then of id from one on.
-func (c *Coordinator) Uploads(bucket, prefix string, from record.Upload, limit int) (uploads []OpenUpload, err error) {
-	err = c.newOp(bucket, record.Key{}).each(record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f Listed) bool {
+func (s *Service) Uploads(bucket, prefix string, from record.Upload, limit int) (uploads []OpenUpload, err error) {
+	err = s.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
 		u, _ := record.ParseInternal(f.Name)
 		uploads = append(uploads, OpenUpload{u, f.Record.Meta.Headers})
 		return len(uploads) < limit

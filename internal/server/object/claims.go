@@ -1,4 +1,4 @@
-package coord
+package object
 
 import (
 	"sync"
@@ -22,23 +22,19 @@ const (
 
 // claim asks for room, and holds it until the latch is opened.
 // It returns at least the sum of the other writes' claims. If the keepers do not answer, the quota goes by the count alone.
-func (c *Coordinator) claim(bucket record.BucketID, g growth) (ended *env.Latch, rivals growth) {
-	claim := wire.Claim{Bucket: bucket, ID: c.Runtime.Uint64(), Files: g.files, Bytes: g.bytes, Records: g.records}
-	o := c.newOp("", keepersKey(bucket))
-	o.deadline = c.Runtime.Elapsed() + claimTimeout
-	_ = o.run(func() error {
-		rivals = growth{}
-		return o.consult(func(bool, bool) wire.Request { return wire.Request{Claim: &claim} },
-			// Two keepers may know different claims, so their sums are added. Counting one twice only delays a write.
-			func(_ config.Voter, r *wire.Reply) { rivals = rivals.plus(growthOf(r.Claimed)) },
-			func() verdict { return enough })
-	})
+func (s *Service) claim(bucket record.BucketID, g growth) (ended *env.Latch, rivals growth) {
+	claim := wire.Claim{Bucket: bucket, ID: s.Runtime.Uint64(), Files: g.files, Bytes: g.bytes, Records: g.records}
+	replies, _ := s.AskOwners(keepersKey(bucket), wire.Request{Claim: &claim}, claimTimeout)
+	for _, r := range replies {
+		// Two keepers may know different claims, so their sums are added. Counting one twice only delays a write.
+		rivals = rivals.plus(growthOf(r.Claimed))
+	}
 	ended = new(env.Latch)
-	c.Runtime.Go(func() {
-		for !ended.Wait(c.Runtime, claimRenewal) {
-			c.tellKeepers(claim)
+	s.Runtime.Go(func() {
+		for !ended.Wait(s.Runtime, claimRenewal) {
+			s.tellKeepers(claim)
 		}
-		c.tellKeepers(wire.Claim{Bucket: claim.Bucket, ID: claim.ID})
+		s.tellKeepers(wire.Claim{Bucket: claim.Bucket, ID: claim.ID})
 	})
 	return ended, rivals
 }
@@ -46,21 +42,21 @@ func (c *Coordinator) claim(bucket record.BucketID, g growth) (ended *env.Latch,
 // keepersKey is a key of the route whose owners keep a bucket's claims.
 func keepersKey(bucket record.BucketID) record.Key { return record.Key{Bucket: bucket} }
 
-func (c *Coordinator) tellKeepers(claim wire.Claim) {
-	r := c.Feed.Current().RouteOf(keepersKey(claim.Bucket))
+func (s *Service) tellKeepers(claim wire.Claim) {
+	r := s.Feed.Current().RouteOf(keepersKey(claim.Bucket))
 	if r == nil {
 		return
 	}
 	for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
-		c.Peers.Send(id, wire.Request{Claim: &claim}, claimTimeout, func(*wire.Reply, error) {})
+		s.Peers.Send(id, wire.Request{Claim: &claim}, claimTimeout, func(*wire.Reply, error) {})
 	}
 }
 
 func growthOf(c *wire.Claim) growth { return growth{c.Files, c.Bytes, c.Records} }
 
 // KeepClaim makes, renews or releases another server's claim, and answers with the sum of the bucket's other claims.
-func (c *Coordinator) KeepClaim(claim *wire.Claim) *wire.Reply {
-	g := c.meters.claims.put(claim, c.Runtime.Elapsed())
+func (s *Service) KeepClaim(claim *wire.Claim) *wire.Reply {
+	g := s.meters.claims.put(claim, s.Runtime.Elapsed())
 	return &wire.Reply{Claimed: &wire.Claim{Files: g.files, Bytes: g.bytes, Records: g.records}}
 }
 

@@ -1,4 +1,4 @@
-package coord
+package object
 
 import (
 	"sync"

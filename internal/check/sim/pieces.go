@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/pieces"
+)
+
+// inSyncedPieces opens a copy of a server's pieces that has only what is certainly on the disk, in a world of its own,
+// and lets look read it. It does not if the disk is corrupt.
+func (s *sim) inSyncedPieces(n *node, look func(*pieces.Store)) {
+	w := world.New(0)
+	defer w.Close()
+	copied, p := n.disk.Synced(rand.New(rand.NewPCG(0, 0))), w.NewProcess(n.name)
+	copied.SetCapacity(roomy)
+	copied.SetSyncTime(0)
+	err := errors.New("it takes too long")
+	p.Do(time.Minute, func() {
+		var st *pieces.Store
+		st, err = pieces.Open(pieces.Options{
+			Runtime: p, Disks: []pieces.Disk{pieces.Memory(n.name, p, copied.Folder(piecesFolder))},
+			Log: quiet(), EraseWithin: func() time.Duration { return time.Hour }, Tuning: pieces.Small(),
+		})
+		if err == nil {
+			look(st)
+		}
+	})
+	if err != nil && !n.rotten {
+		s.failf(Restart, "after a power loss the pieces of %s would not open: %v", n.name, errors.Join(err, w.Err()))
+	}
+}
+
+// blobsOf returns the blobs that a store holds. It may block.
+func blobsOf(st *pieces.Store) map[record.BlobID]bool {
+	held := map[record.BlobID]bool{}
+	for _, g := range st.Groups() {
+		entries, _ := st.List(g, record.BlobID{}, math.MaxInt32) // a disk that cannot be read holds nothing
+		for _, e := range entries {
+			held[e.ID] = true
+		}
+	}
+	return held
+}
+
+// hasPiece reports whether a server holds a blob, whether it is up or not.
+func (s *sim) hasPiece(n *node, id record.BlobID) bool {
+	if n.pieces != nil {
+		if has, err := n.pieces.Peek(id); err == nil {
+			return has
+		}
+		// Its disk has failed a sync. The server is about to stop, and will come back with what is synced.
+		n.frozenPieces = nil
+	}
+	if n.frozenPieces == nil {
+		n.frozenPieces = map[record.BlobID]bool{}
+		s.inSyncedPieces(n, func(st *pieces.Store) { n.frozenPieces = blobsOf(st) })
+	}
+	return n.frozenPieces[id]
+}
+
+// copies are, for each blob of a file, the servers that a read could get it from.
+type copies [][]*node
+
+// survive reports whether every blob is on some server other than one.
+func (c copies) survive(destroyed *node) bool {
+	return !slices.ContainsFunc(c, func(holders []*node) bool {
+		return !slices.ContainsFunc(holders, func(n *node) bool { return n != destroyed })
+	})
+}
+
+// copiesOf takes a part whose record is gone for a blob that nobody has.
+func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
+	for part := range s.partsOf(k, file) {
+		if part == nil {
+			c = append(c, nil)
+			continue
+		}
+		for _, b := range part.Blobs {
+			var holders []*node
+			for _, id := range s.config.Group(b.ID.Group()).Members() {
+				if n := s.node(id); !s.clearedToStop(n) && s.hasPiece(n, b.ID) {
+					holders = append(holders, n)
+				}
+			}
+			c = append(c, holders)
+		}
+	}
+	return c
+}
+
+// partsOf yields the records that name a file's blobs: its own, or its parts'. It yields nil for a part that no owner has,
+// or that any owner has deleted.
+func (s *sim) partsOf(k record.Key, file *record.Record) func(func(*record.Record) bool) {
+	return func(yield func(*record.Record) bool) {
+		if file.Manifest == nil {
+			yield(file)
+			return
+		}
+		for _, p := range file.Manifest.Parts {
+			at := record.Key{Bucket: k.Bucket, Name: record.Upload{File: k.Name, ID: file.Manifest.Upload}.PartName(p)}
+			latest := new(record.Record)
+			for _, id := range config.OwnersOf(s.config.RouteOf(k).Windows) {
+				if st := s.view(s.node(id)); st != nil {
+					if held := s.recordOf(st, at); held.Version.Above(latest.Version) {
+						latest = &held
+					}
+				}
+			}
+			if !latest.Live {
+				latest = nil
+			}
+			if !yield(latest) {
+				return
+			}
+		}
+	}
+}
+
+// readable reports whether a store gives the right bytes for a blob that starts at an offset in a put's content. It may block.
+func readable(st *pieces.Store, b record.Blob, content history.Value, offset int64) bool {
+	piece, err := st.Get(b.ID)
+	got := &verifier{value: content, offset: offset}
+	_, _ = got.Write(piece.Data)
+	return err == nil && !got.wrong && got.offset == offset+b.Size
+}
+
+// checkBlobsSynced is checkSynced for the blobs of a put's record.
+func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
+	var offset int64
+	for _, b := range r.Blobs {
+		found, excused := 0, 0
+		for _, id := range s.config.Group(b.ID.Group()).Members() {
+			n := s.node(id)
+			ok := false
+			s.inSyncedPieces(n, func(st *pieces.Store) { ok = readable(st, b, c.content, offset) })
+			if ok {
+				found++
+			} else if n.rotten || n.lostStep > began {
+				excused = 1
+			}
+		}
+		if found+excused < config.Quorum {
+			s.failf(Synced, "%v was acknowledged with blob %v synced on %d servers", writeText{c}, blobText(b.ID), found)
+		}
+		offset += b.Size
+	}
+}
+
+// threePieces returns nil if every holder can read each of a file's blobs. That is also how a store finds rot, if its scrubber has not yet.
+func (s *sim) threePieces(k record.Key, file *record.Record) error {
+	content, offset := s.contentOf(s.valueOf(file)), int64(0)
+	for part := range s.partsOf(k, file) {
+		if part == nil {
+			return errors.New("a part is missing")
+		}
+		for _, b := range part.Blobs {
+			for _, id := range s.config.Group(b.ID.Group()).Holders {
+				n, ok := s.node(id), false
+				if st := n.pieces; st != nil {
+					n.process.Do(time.Minute, func() { ok = readable(st, b, content, offset) })
+				}
+				if !ok {
+					return fmt.Errorf("%s cannot read blob %v", n.name, blobText(b.ID))
+				}
+			}
+			offset += b.Size
+		}
+	}
+	return nil
+}
+
+// unhealed reports whether a server has lost pieces of a group, or has been given up, and the group has not made that good.
+func (n *node) unhealed(g *config.Group) bool {
+	lost := n.rotten || n.unregistered != nil || config.Epoch(n.lostAt) > g.Complete
+	return g.HasMember(n.id) && lost || slices.Contains(g.GivenUp, n.id)
+}
+
+// slotMoved ends the run if the controller has given up on one member while another's lost disk is not made good.
+// Those are two faults.
+func (s *sim) slotMoved(m config.SlotMove) {
+	s.reach(slotMoved)
+	if !m.GiveUp {
+		return
+	}
+	s.reach(memberGivenUp)
+	g := s.config.Group(m.Group)
+	for _, n := range s.nodes {
+		if n.unhealed(g) && !slices.Contains(g.GivenUp, n.id) {
+			s.reach(knownLimit)
+			s.Fail(errKnownLimit)
+		}
+	}
+}
+
+func blobText(id record.BlobID) string {
+	return fmt.Sprintf("g%d.e%d.%x", id.Group(), id.Era(), id[8:10])
+}

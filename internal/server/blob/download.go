@@ -1,0 +1,85 @@
+package blob
+
+import (
+	"io"
+
+	"baton.example/baton/internal/sys/env"
+)
+
+// readAhead is how many extents are on their way while one is being written.
+const readAhead = HeldBlobs - 1
+
+// download streams extents.
+type download struct {
+	*Client
+	// left are the extents that are not yet in hand. The first of them have been asked for.
+	left   []Extent
+	asked  []Pending
+	inHand []byte
+}
+
+// Open returns one or more extents as a stream, with the first of them fetched. With oneBlob, it asks for no others yet.
+// If it fails, the file may have been replaced, which only its record can tell.
+func (c *Client) Open(extents []Extent, oneBlob bool) (io.WriterTo, error) {
+	d := &download{Client: c, left: extents}
+	d.askAhead(!oneBlob)
+	return d, d.receive()
+}
+
+// askAhead asks for the next extent, and with more for those after it too.
+func (d *download) askAhead(more bool) {
+	wanted := 1
+	if more {
+		wanted = readAhead
+	}
+	for len(d.asked) < min(wanted, len(d.left)) {
+		d.asked = append(d.asked, d.fetch(d.left[len(d.asked)]))
+	}
+}
+
+// receive takes the next extent in hand.
+func (d *download) receive() (err error) {
+	if d.inHand, err = d.asked[0](); err != nil {
+		return err
+	}
+	d.asked[0] = nil
+	d.asked, d.left = d.asked[1:], d.left[1:]
+	return nil
+}
+
+// insist is receive in the middle of a stream, which cannot turn to a newer file. Each try goes by the newest config.
+func (d *download) insist() error {
+	var backoff env.Backoff
+	for giveUp := d.Runtime.Elapsed() + patience; ; d.asked[0] = d.fetch(d.left[0]) {
+		began := d.Runtime.Elapsed()
+		err := d.receive()
+		if err == nil || d.Runtime.Elapsed() >= giveUp {
+			return err
+		}
+		backoff.Wait(d.Runtime, d.Runtime.Elapsed()-began)
+	}
+}
+
+// WriteTo follows the blobs from holder to holder.
+func (d *download) WriteTo(w io.Writer) (written int64, err error) {
+	for client := pacedWriter(w); ; {
+		if client.KeepingUp() {
+			d.askAhead(true)
+		}
+		n, err := w.Write(d.inHand)
+		written += int64(n)
+		d.inHand = nil
+		if err != nil || len(d.left) == 0 {
+			return written, err
+		}
+		if len(d.asked) == 0 {
+			if err := client.CatchUp(); err != nil {
+				return written, err
+			}
+			d.askAhead(client.KeepingUp())
+		}
+		if err := d.insist(); err != nil {
+			return written, err
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package blob
+
+import (
+	"fmt"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+)
+
+// Extent is the bytes [From, To) of a blob.
+type Extent struct {
+	Blob     record.Blob
+	From, To int64
+	// Cache says that the blob is worth keeping in memory.
+	Cache bool
+	// Fetch, when set, starts to read bytes that are in no group.
+	Fetch func() Pending
+}
+
+// Pending waits for bytes that have been asked for.
+type Pending func() ([]byte, error)
+
+// cachedFileBytes is the size of the largest file that is cached. Larger ones are streamed once, as a rule.
+const cachedFileBytes = 4 * record.MaxBlobSize
+
+// AppendExtents appends the extents that make up a range of a record's blobs.
+func AppendExtents(extents []Extent, r *record.Record, offset, length int64) []Extent {
+	for _, b := range r.Blobs {
+		if n := min(length, b.Size-offset); n > 0 {
+			extents = append(extents, Extent{Blob: b, From: offset, To: offset + n, Cache: r.Size <= cachedFileBytes})
+			length -= n
+		}
+		offset = max(offset-b.Size, 0)
+	}
+	return extents
+}
+
+// fetch starts to read an extent from the members of its group (rule B3).
+func (c *Client) fetch(e Extent) Pending {
+	if e.Fetch != nil {
+		return e.Fetch()
+	}
+	if whole := c.cache.get(e); whole != nil {
+		return func() ([]byte, error) { return whole[e.From:e.To], nil }
+	}
+	// A blob is made under a config that has its group, and its era is that config's version.
+	cfg, _ := c.Feed.Await(config.Version(e.Blob.ID.Era()), configWait)
+	g := cfg.Group(e.Blob.ID.Group())
+	if g == nil {
+		return func() ([]byte, error) {
+			return nil, fmt.Errorf("%w: group %d is not known yet", peers.ErrNoHolder, e.Blob.ID.Group())
+		}
+	}
+	get := wire.Request{GetCopy: &wire.GetCopy{Blob: e.Blob.ID, From: e.From, To: e.To}}
+	race := c.Peers.Race(get, g.Members(), config.Owners(g.Holders[:config.Copies]))
+	return func() (data []byte, err error) {
+		err = race.Wait(func(reply *wire.Reply) (err error) {
+			data, err = e.checked(reply)
+			return err
+		})
+		if err == nil {
+			c.cache.put(e, data)
+		}
+		return data, err
+	}
+}
+
+// checked returns the extent's bytes out of a holder's answer, if they have the checksums that the blob's writer made.
+func (e Extent) checked(reply *wire.Reply) ([]byte, error) {
+	blocks := record.Blocks{Size: int(e.Blob.Size), First: int(e.From / record.BlockSize), Sums: reply.Sums, Data: reply.Payload}
+	if err := blocks.Check(e.Blob.ID); err != nil {
+		return nil, err
+	}
+	data, ok := blocks.Slice(int(e.From), int(e.To-e.From))
+	if !ok {
+		return nil, fmt.Errorf("%d bytes came, which do not reach byte %d", len(reply.Payload), e.To)
+	}
+	return data, nil
+}

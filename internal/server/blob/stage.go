@@ -1,0 +1,211 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// copyTimeout doubles with each time that a blob is sent again, so a slow holder is heard in the end.
+	copyTimeout = 2 * time.Second
+	// firstRest doubles likewise. Sending a copy costs both ends nearly as much as storing it,
+	// so prompt repeats would keep a busy cluster busy.
+	firstRest = 200 * time.Millisecond
+	// lookEvery is how often a blob that is held up looks for a fitter group or a newer epoch.
+	lookEvery = 50 * time.Millisecond
+	// hastyMoves is how often a blob may be sent elsewhere without a rest.
+	hastyMoves = 3
+	// configWait is how long to wait for a config that a holder is known to have.
+	configWait  = time.Second
+	dropTimeout = 10 * time.Second
+)
+
+// staging is one blob on its way to a group (rule B1). Its data never changes, and is not reused: calls outlive the upload.
+type staging struct {
+	*Client
+	key       record.Key
+	data      []byte
+	preferOwn bool
+
+	// These belong to the attempt under one epoch of one group. group is nil before the first.
+	id      record.BlobID
+	sums    record.Sums
+	group   *config.Group
+	answers *env.Mailbox[peers.Answer]
+	copies  [config.Copies]copyState
+
+	rounds    int
+	restUntil time.Duration
+	problem   error
+}
+
+type copyState uint8
+
+const (
+	unsent copyState = iota // or refused, or lost
+	underWay
+	refusedAsFull
+	acknowledged
+)
+
+func (s *staging) count(state copyState) (n int) {
+	for _, c := range s.copies {
+		if c == state {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *staging) blob() record.Blob { return record.Blob{ID: s.id, Size: int64(len(s.data))} }
+
+func (s *staging) durable() bool { return s.count(acknowledged) >= config.Quorum }
+
+// send starts the first attempt, if there is a group for it.
+func (s *staging) send() {
+	if s.group != nil {
+		return
+	}
+	cfg := s.Feed.Current()
+	if g, _ := s.choose(cfg, s.preferOwn); g != nil {
+		s.restart(cfg, g)
+	}
+}
+
+// restart makes a new blob in a group, and gives up any earlier one.
+func (s *staging) restart(cfg *config.Config, g *config.Group) {
+	if s.group != nil {
+		s.release([]record.Blob{s.blob()})
+	}
+	s.id = record.NewBlobID(g.ID, cfg.Era(), s.Runtime.Uint64())
+	s.sums = record.SumBlob(s.id, s.data)
+	s.enter(g)
+}
+
+// enter sends the copies under the group's epoch. What was acknowledged under another epoch counts for nothing.
+func (s *staging) enter(g *config.Group) {
+	s.group, s.answers, s.copies = g, env.NewMailbox[peers.Answer](s.Runtime), [config.Copies]copyState{}
+	s.sendMissing()
+}
+
+func (s *staging) sendMissing() {
+	put := wire.Request{PutCopy: &wire.PutCopy{Blob: s.id, Epoch: s.group.Epoch, Key: s.key, Sums: s.sums}, Payload: s.data}
+	answers, timeout := s.answers, copyTimeout<<min(s.rounds, 3)
+	s.restUntil = s.Runtime.Elapsed() + firstRest<<min(s.rounds, 3)
+	s.rounds++
+	for slot, id := range s.group.Holders[:config.Copies] {
+		if s.copies[slot] == unsent || s.copies[slot] == refusedAsFull {
+			s.copies[slot] = underWay
+			s.call(id, put, timeout, func(reply *wire.Reply, err error) {
+				answers.Put(peers.Answer{From: id, Reply: reply, Err: err})
+			})
+		}
+	}
+}
+
+// await returns once two holders have acknowledged the blob under one epoch. The third copy is never cancelled.
+func (s *staging) await() error {
+	began := s.Runtime.Elapsed()
+	defer func() { s.Peers.Pacer.Observe(s.Runtime.Elapsed() - began) }()
+	s.send()
+	for s.group == nil || !s.collect() {
+		if s.Runtime.Elapsed()-began >= patience {
+			return errors.Join(ErrUnavailable, s.problem)
+		}
+		if err := s.reconsider(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collect takes answers until the blob is durable, and then reports true, or until it is time to reconsider.
+func (s *staging) collect() bool {
+	look := s.Runtime.Elapsed() + lookEvery
+	for !s.durable() {
+		a, ok := s.answers.Take(look - s.Runtime.Elapsed())
+		if !ok {
+			return false
+		}
+		s.take(a)
+		if s.count(acknowledged)+s.count(underWay) < config.Quorum {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *staging) take(a peers.Answer) {
+	slot := 0
+	for s.group.Holders[slot] != a.From {
+		slot++
+	}
+	problem := a.Problem()
+	if problem == nil {
+		s.copies[slot] = acknowledged
+		return
+	}
+	s.copies[slot], s.problem = unsent, problem
+	switch {
+	case a.Err != nil:
+	case a.Reply.Status == wire.Full:
+		s.copies[slot] = refusedAsFull
+	case a.Reply.Status == wire.Redirect:
+		s.Feed.Await(a.Reply.From.Config, configWait)
+	}
+}
+
+// reconsider follows a wait in which the blob did not become durable. It moves the blob to a fitter group if there is one,
+// and otherwise sends again what is missing. Copies that are merely slow are left alone.
+func (s *staging) reconsider() error {
+	cfg := s.Feed.Current()
+	best, fit := s.choose(cfg, s.preferOwn)
+	switch {
+	case best == nil:
+		s.problem = errors.New("the cluster has no group yet")
+		s.Feed.Await(cfg.Version+1, configWait)
+		return nil
+	case s.group == nil:
+		s.restart(cfg, best)
+		return nil
+	}
+	present, rested := cfg.Group(s.group.ID), s.Runtime.Elapsed() >= s.restUntil
+	switch {
+	case !rested && s.rounds > hastyMoves:
+	case fit.unfit < s.judge(present).unfit:
+		s.restart(cfg, best)
+	case s.count(underWay)+s.count(acknowledged) == config.Copies:
+	case present.Epoch != s.group.Epoch:
+		s.enter(present)
+	case s.count(refusedAsFull) >= config.Quorum:
+		return fmt.Errorf("%w: %w", ErrFull, s.problem)
+	case rested:
+		s.sendMissing()
+	}
+	return nil
+}
+
+// release drops blobs that no record has named (rule B4). A member that misses the message drops them in its sweep.
+func (c *Client) release(blobs []record.Blob) {
+	cfg := c.Feed.Current()
+	var members []config.ServerID
+	drops := map[config.ServerID]*wire.Drop{}
+	for _, b := range blobs {
+		for _, id := range cfg.Group(b.ID.Group()).Members() {
+			if drops[id] == nil {
+				members, drops[id] = append(members, id), new(wire.Drop)
+			}
+			drops[id].Blobs = append(drops[id].Blobs, b.ID)
+		}
+	}
+	for _, id := range members {
+		c.Peers.Send(id, wire.Request{Drop: drops[id]}, dropTimeout, func(*wire.Reply, error) {})
+	}
+}

@@ -1,0 +1,90 @@
+package object
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
+)
+
+// HeadBucket returns nil if the bucket exists. It needs no control plane.
+func (s *Service) HeadBucket(name string) error { return s.ProbeBucket(name, coord.Patience) }
+
+// change asks the controller to act on a bucket. If no answer comes, it may have acted all the same.
+func (s *Service) change(b wire.BucketChange) (*wire.Reply, error) {
+	reply, _, err := s.AskController(&wire.Request{Bucket: &b})
+	if err != nil {
+		err = fmt.Errorf("%w: %w", coord.ErrIndeterminate, err)
+	}
+	return reply, err
+}
+
+// CreateBucket returns once this server can serve the bucket. Any other server finds it when it is first asked.
+// Some clients create their bucket before every upload, so the owners may say that it exists, without the control plane.
+func (s *Service) CreateBucket(name string) error {
+	if s.Config().BucketNamed(name) != nil && s.ProbeBucket(name, coord.ControlPatience) == nil {
+		return ErrBucketExists
+	}
+	reply, err := s.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
+	switch {
+	case err != nil:
+		return err
+	case reply.Status == wire.Exists:
+		return ErrBucketExists
+	case reply.Status == wire.Full:
+		return coord.ErrFull
+	}
+	return nil
+}
+
+// SetCORS replaces a bucket's rules.
+func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
+	for {
+		_, b, err := s.FindBucket(bucket)
+		if err != nil {
+			return err
+		}
+		// Absent means that the bucket was deleted, which the config shows by now.
+		if reply, err := s.change(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules}); err != nil || reply.Status != wire.Absent {
+			return err
+		}
+	}
+}
+
+// DeleteBucket deletes an empty bucket. The controller closes it, its owners condemn it, and the controller deletes it.
+func (s *Service) DeleteBucket(name string) error {
+	for giveUp := s.Runtime.Elapsed() + coord.Patience; s.Runtime.Elapsed() < giveUp; {
+		// A bucket that is plainly in use is not closed at all.
+		id, err := s.CheckEmpty(name)
+		if err != nil {
+			return err
+		}
+		if err := s.deleteIfEmpty(id); !errors.Is(err, coord.ErrReopened) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the bucket keeps being reopened", coord.ErrUnavailable)
+}
+
+func (s *Service) deleteIfEmpty(id record.BucketID) error {
+	closed, err := s.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
+	if err != nil {
+		return err
+	}
+	if closed.Status != wire.OK {
+		return coord.ErrReopened
+	}
+	if err := s.Condemn(id, closed.Version); err != nil {
+		// If this is lost, the controller reopens the bucket by itself.
+		_, _ = s.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
+		return err
+	}
+	reply, err := s.change(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
+	if err == nil && reply.Status == wire.Conflict {
+		return coord.ErrReopened
+	}
+	return err
+}

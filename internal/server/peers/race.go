@@ -1,0 +1,67 @@
+package peers
+
+import (
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+// Race is a request for bytes that any of several servers may have.
+type Race struct {
+	peers   *Peers
+	request wire.Request
+	box     *env.Mailbox[Answer]
+	unasked []config.ServerID
+	waiting int
+}
+
+// Race asks the quickest of the servers. Those in likely are asked before others that are about as quick.
+func (p *Peers) Race(request wire.Request, servers []config.ServerID, likely config.Owners) *Race {
+	r := &Race{peers: p, request: request, box: env.NewMailbox[Answer](p.Runtime), unasked: slices.Clone(servers)}
+	p.rank(r.unasked, likely)
+	r.askNext()
+	return r
+}
+
+func (r *Race) askNext() {
+	if len(r.unasked) == 0 {
+		return
+	}
+	p, to, began := r.peers, r.unasked[0], r.peers.Runtime.Elapsed()
+	r.unasked = r.unasked[1:]
+	r.waiting++
+	p.Send(to, r.request, fetchTimeout, func(reply *wire.Reply, err error) {
+		if err == nil && reply.Status == wire.OK {
+			p.fetches.observe(p.Runtime.Elapsed() - began)
+		}
+		r.box.Put(Answer{to, reply, err})
+	})
+}
+
+// Wait returns once take has accepted an answer. It asks one more server whenever one fails or is slow.
+func (r *Race) Wait(take func(*wire.Reply) error) error {
+	problem := wire.ErrTimeout
+	for r.waiting > 0 {
+		patience := r.peers.fetches.after()
+		if len(r.unasked) == 0 {
+			patience = fetchTimeout
+		}
+		a, answered := r.box.Take(patience)
+		if answered {
+			r.waiting--
+			if problem = a.Problem(); problem == nil {
+				problem = take(a.Reply)
+			}
+			if problem == nil {
+				return nil
+			}
+		} else if len(r.unasked) == 0 {
+			break
+		}
+		r.askNext()
+	}
+	return fmt.Errorf("%w: %w", ErrNoHolder, problem)
+}
