@@ -11,6 +11,7 @@ import (
 // A group stays dirty until a review finds nothing to do, so a write that fails loses nothing.
 func (d *draft) reviewGroups() {
 	t := d.term
+	d.endAbandonedExcuses()
 	t.holdings.collect(t.dirtyGroups)
 	if len(d.delta.Boots) > 0 {
 		return // a boot begins epochs, which this draft cannot see
@@ -22,6 +23,8 @@ func (d *draft) reviewGroups() {
 		switch g := t.holdings.of(d.config.Group(id)); {
 		case slices.ContainsFunc(g.Members(), g.hasLostDisk):
 			d.delta.RenewGroups = append(d.delta.RenewGroups, id)
+		case len(g.Former) > 0 && countFunc(g.Holders, d.resting) > 1:
+			// Both may be stopped, so the former holders must keep their pieces for now.
 		case !g.IsComplete() && g.countFinished() == len(g.Holders):
 			d.delta.CompleteGroups = append(d.delta.CompleteGroups, config.GroupEpoch{Group: id, Epoch: g.Epoch})
 		default:

@@ -149,7 +149,7 @@ func (d *groupDraft) usableServers() []bool {
 	}
 	tests := []func(config.ServerID) bool{working, lasting, func(config.ServerID) bool { return true }}
 	if slices.ContainsFunc(d.groups, func(g group) bool {
-		return !g.Closed && countFunc(g.Holders, working) >= need && d.sets.SpansZones(g.copyHolders())
+		return !g.Closed && countFunc(g.Holders, working) >= need && (d.sets.SpansZones(g.copyHolders()) || d.isStandIn(g))
 	}) {
 		tests = tests[1:]
 	}
@@ -177,7 +177,7 @@ func countFunc(servers []config.ServerID, test func(config.ServerID) bool) (n in
 
 // movesForFree reports whether a group is healthy and empty. A blob that arrives meanwhile is repaired like any other.
 func (d *groupDraft) movesForFree(g group) bool {
-	return g.IsComplete() && d.health.CountUp(g.copyHolders()) == config.Copies && (d.config.LastBucket == 0 || g.isEmpty())
+	return g.IsComplete() && !d.isStandIn(g) && d.health.CountUp(g.copyHolders()) == config.Copies && (d.config.LastBucket == 0 || g.isEmpty())
 }
 
 // sizeLimit is the size at which a group is closed.
@@ -221,7 +221,7 @@ func (d *groupDraft) openOrClose(groups []group, change int) (lacking int) {
 }
 
 func (d *draft) setClosed(g group, closed bool) {
-	if g.Closed != closed {
+	if g.Closed != closed && (!closed || !d.isStandIn(g)) {
 		d.delta.CloseGroups = append(d.delta.CloseGroups, config.GroupClosing{Group: g.ID, Closed: closed})
 	}
 }

@@ -14,7 +14,7 @@ import (
 // startOfTime is a start that has passed, however far the clocks are put back.
 const startOfTime config.Time = 1
 
-// chooseBatch picks waiting servers of which no two share a route, and which leave every route a borrower.
+// chooseBatch picks waiting servers of which no two share a route or a group, and which leave every route a borrower.
 // A server is passed over while a route whose bytes it may hold is on loan: that route has no two other holders to spare.
 func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 	size = min(cmp.Or(size, max(1, len(r.Turns)/batchShare)), r.serversUp()-len(config.Owners{}))
@@ -44,6 +44,13 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 			continue
 		}
 		batch = append(batch, id)
+		for g := range r.config.Groups() {
+			if g.HasMember(id) {
+				for _, peer := range g.Members() {
+					busy[peer] = true
+				}
+			}
+		}
 		for route := range r.term.servers[id].routes {
 			for _, peer := range r.config.Route(route).Last().Owners {
 				busy[peer] = true
@@ -59,6 +66,10 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 	proven := make(map[config.RouteID]record.WindowNum, len(proofs))
 	for _, p := range proofs {
 		proven[p.Route] = p.Window
+	}
+	groupsCanSpare := r.groupsCanSpare(batch)
+	if len(r.at(config.Lent)) == 0 {
+		return
 	}
 	var owned []*config.Route
 	consulted := 0
@@ -83,7 +94,7 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 	case len(r.state.Unproven) > 0:
 		r.waitFor("two other servers to hold all that %s has (routes left: %d, such as bucket %q)", r.names(batch),
 			len(r.state.Unproven), r.config.Bucket(r.config.Route(r.state.Unproven[0].Under.Route).Span.Bucket).Name)
-	default:
+	case groupsCanSpare:
 		r.set(batch, config.Stopping)
 	}
 }

@@ -52,7 +52,7 @@ func (d *draft) redeploy(step *admin.RedeployStep) (*admin.RedeployState, error)
 	case !mine && (old != nil && !claims || unfinished && d.driverSilence() < driverGone):
 		return &admin.RedeployState{Rival: &admin.Rival{Operator: old.Operator, Steps: d.term.driver.steps}}, nil
 	case mine || unfinished:
-		r.Turns, r.Ended = slices.Clone(old.Turns), old.Ended
+		r.Turns, r.Ended, r.StandIn = slices.Clone(old.Turns), old.Ended, old.StandIn
 	case step.Action != admin.StepClaim:
 		return nil, errors.New("no redeploy is under way")
 	default:
@@ -72,7 +72,7 @@ func (d *draft) redeploy(step *admin.RedeployStep) (*admin.RedeployState, error)
 	case step.Action == admin.StepAdvance:
 		r.advance(step)
 	}
-	if mine && r.Ended == old.Ended && slices.Equal(r.Turns, old.Turns) {
+	if mine && r.Ended == old.Ended && r.StandIn == old.StandIn && slices.Equal(r.Turns, old.Turns) {
 		d.delta.Redeploy = nil
 	}
 	return r.describe(), nil
@@ -122,13 +122,13 @@ func (r *rollout) advance(step *admin.RedeployStep) {
 		switch {
 		case t.Stage == config.Lent && t.Stopped != 0 && isDown:
 			r.set([]config.ServerID{t.Server}, config.Stopping) // a failed restart left it down, so there is nothing to stop
-		case t.Stage == config.Waiting && (isDown || leaves) && len(r.term.servers[t.Server].routes) == 0:
+		case t.Stage == config.Waiting && (isDown || leaves) && !r.isInUse(t.Server):
 			t.Stage = config.Skipped
 		}
 	}
 	var missing []config.ServerID
 	for s := range r.config.Servers() {
-		if r.health[s.ID] != place.Up && len(r.term.servers[s.ID].routes) > 0 {
+		if r.health[s.ID] != place.Up && r.isInUse(s.ID) {
 			missing = append(missing, s.ID)
 		}
 	}
@@ -150,6 +150,11 @@ func (r *rollout) advance(step *admin.RedeployStep) {
 	}
 }
 
+// isInUse reports whether any route or group needs the server.
+func (r *rollout) isInUse(id config.ServerID) bool {
+	return len(r.term.servers[id].routes) > 0 || slices.ContainsFunc(slices.Collect(r.config.Groups()), func(g *config.Group) bool { return g.HasMember(id) })
+}
+
 func (r *rollout) at(stage config.Stage) (servers []config.ServerID) {
 	for _, t := range r.Turns {
 		if t.Stage == stage {
@@ -163,8 +168,12 @@ func (r *rollout) set(servers []config.ServerID, stage config.Stage) {
 	for i := range r.Turns {
 		if t := &r.Turns[i]; slices.Contains(servers, t.Server) {
 			t.Stage = stage
-			if stage == config.Stopping {
+			switch stage {
+			case config.Stopping:
 				t.Stopped = r.config.Server(t.Server).Boot
+			case config.Waiting:
+				t.Stopped, t.Excused = 0, false
+			default:
 			}
 		}
 	}

@@ -79,6 +79,7 @@ func (f *fleet) stop(id config.ServerID) {
 	f.atOnce = max(f.atOnce, len(f.stopped))
 	f.silence(true, id)
 	f.checkUnused(id)
+	f.checkSpared(id)
 }
 
 func (f *fleet) checkUnused(id config.ServerID) {

@@ -127,10 +127,17 @@ func (r *redeployer) start() {
 			r.Logf("operator: abort the redeploy: error %v", err)
 			r.reachIf(redeployAborted, err == nil)
 		}
+		waiting := ""
 		result, err := client.Redeploy(context.Background(), admin.Redeploy{
 			Restart: func(t admin.Turn) error { return r.restart(p, r.node(t.ID)) },
 			Orphans: func() bool { return r.running > 0 },
-			Batch:   1 + r.IntN(3), Timeout: redeployLimit,
+			Progress: func(state *admin.RedeployState) {
+				if state.Waiting != waiting {
+					waiting = state.Waiting
+					r.Logf("operator: the redeploy waits for %s", waiting)
+				}
+			},
+			Batch: 1 + r.IntN(3), Timeout: redeployLimit,
 		})
 		r.Logf("operator: redeploy: %+v, error %v", result, err)
 		if err != nil {

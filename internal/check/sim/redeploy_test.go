@@ -9,6 +9,16 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
+// bootWriter follows putLone, since a redeploy waits for any holder that is down.
+func (s *script) bootWriter() {
+	for _, n := range s.nodes {
+		if !n.serving() {
+			s.boot(n)
+			s.until("the boot", n.serving)
+		}
+	}
+}
+
 // A write failed with its record on the lender alone, and the loan's pulls missed it. The proof needs two owners to
 // read the lender's log to its end, and no floor can rise during a loan to drop the record.
 func TestALoneRecordOnTheLenderHoldsUpNoRedeploy(t *testing.T) {
@@ -18,6 +28,7 @@ func TestALoneRecordOnTheLenderHoldsUpNoRedeploy(t *testing.T) {
 	s.put()
 	unread := s.block(scans().to(lender))
 	s.putLone(lender, false)
+	s.bootWriter()
 
 	r := &redeployer{sim: s.sim, began: s.config.Version}
 	r.start()
@@ -74,6 +85,7 @@ func TestAProofCoversALoneRecord(t *testing.T) {
 	noBytes := s.block(fetches())
 	unread := s.block(scans().to(c))
 	lone := s.putLone(c, false)
+	s.bootWriter()
 
 	r := &redeployer{sim: s.sim, began: s.config.Version, holdFrom: 1}
 	r.start()

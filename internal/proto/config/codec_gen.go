@@ -4990,26 +4990,42 @@ func (z *QuotaChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Redeploy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Driver"
-	o = append(o, 0x84, 0xa6, 0x44, 0x72, 0x69, 0x76, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Driver)
-	// string "Operator"
-	o = append(o, 0xa8, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
-	o = msgp.AppendString(o, z.Operator)
-	// string "Turns"
-	o = append(o, 0xa5, 0x54, 0x75, 0x72, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Turns)))
-	for za0001 := range z.Turns {
-		o, err = z.Turns[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Driver"
+		o = append(o, 0xa6, 0x44, 0x72, 0x69, 0x76, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Driver)
+		// string "Operator"
+		o = append(o, 0xa8, 0x4f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
+		o = msgp.AppendString(o, z.Operator)
+		// string "Turns"
+		o = append(o, 0xa5, 0x54, 0x75, 0x72, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Turns)))
+		for za0001 := range z.Turns {
+			o, err = z.Turns[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Turns", za0001)
+				return
+			}
+		}
+		// string "Ended"
+		o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Ended)
+		// string "StandIn"
+		o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x49, 0x6e)
+		o, err = z.StandIn.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Turns", za0001)
+			err = msgp.WrapError(err, "StandIn")
 			return
 		}
 	}
-	// string "Ended"
-	o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Ended)
 	return
 }
 
@@ -5076,6 +5092,12 @@ func (z *Redeploy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Ended")
 				return
 			}
+		case "StandIn":
+			bts, err = z.StandIn.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StandIn")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5094,7 +5116,7 @@ func (z *Redeploy) Msgsize() (s int) {
 	for za0001 := range z.Turns {
 		s += z.Turns[za0001].Msgsize()
 	}
-	s += 6 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 8 + z.StandIn.Msgsize()
 	return
 }
 
@@ -6652,18 +6674,36 @@ func (z Time) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Turn) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Turn) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Server"
-	o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-	o = msgp.AppendUint32(o, uint32(z.Server))
-	// string "Stage"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
-	o = msgp.AppendUint8(o, uint8(z.Stage))
-	// string "Stopped"
-	o = append(o, 0xa7, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.Stopped))
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Excused == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Server"
+		o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+		o = msgp.AppendUint32(o, uint32(z.Server))
+		// string "Stage"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
+		o = msgp.AppendUint8(o, uint8(z.Stage))
+		// string "Stopped"
+		o = append(o, 0xa7, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Stopped))
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Excused"
+			o = append(o, 0xa7, 0x45, 0x78, 0x63, 0x75, 0x73, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Excused)
+		}
+	}
 	return
 }
 
@@ -6719,6 +6759,12 @@ func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Stopped = Version(zb0004)
 			}
+		case "Excused":
+			z.Excused, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Excused")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6732,8 +6778,8 @@ func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Turn) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint32Size + 6 + msgp.Uint8Size + 8 + msgp.Uint64Size
+func (z *Turn) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 6 + msgp.Uint8Size + 8 + msgp.Uint64Size + 8 + msgp.BoolSize
 	return
 }
 

@@ -3,6 +3,7 @@ package holder
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -19,6 +20,7 @@ var (
 	errBehind   = errors.New("this server has not heard of the epoch")
 	errOldEpoch = errors.New("the group has a later epoch")
 	errNoSlot   = errors.New("this server has no slot in the group")
+	errExcused  = errors.New("this server is about to be restarted")
 	errDropped  = errors.New("the blob has been dropped")
 )
 
@@ -30,7 +32,8 @@ func replyTo(err error) *wire.Reply {
 		return &wire.Reply{}
 	case errors.Is(err, errOldEpoch):
 		status = wire.Redirect
-	case errors.Is(err, errBehind), errors.Is(err, pieces.ErrBusy), errors.Is(err, pieces.ErrDiskFailed), errors.Is(err, pieces.ErrClosed):
+	case errors.Is(err, errBehind), errors.Is(err, errExcused),
+		errors.Is(err, pieces.ErrBusy), errors.Is(err, pieces.ErrDiskFailed), errors.Is(err, pieces.ErrClosed):
 		status = wire.NotReady
 	case errors.Is(err, pieces.ErrFull):
 		status = wire.Full
@@ -82,6 +85,10 @@ func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
 	reply := replyTo(h.within(put.Blob.Group(), put.Epoch, func(g *config.Group) error {
 		if !g.HasHolder(h.Peers.Self) {
 			return errNoSlot
+		}
+		// An excuse that comes later begins an epoch, so this answer would not count.
+		if slices.Contains(h.Peers.Feed.Current().Excused(), h.Peers.Self) {
+			return errExcused
 		}
 		return h.store(pieces.Piece{ID: put.Blob, Key: put.Key, Sums: put.Sums, Data: data})
 	}))
