@@ -11,8 +11,8 @@ import (
 	"baton.example/baton/internal/server/object"
 )
 
-// need is the right that an operation needs on the bucket in its path. The zero need is no need at all, and
-// a server refuses to start with it, so no operation can be added without one.
+// need is the right that an operation requires on the bucket in its path. The zero value is invalid, and a server refuses to
+// start if an operation has it, so nobody can add an operation and forget its right.
 type need int
 
 const (
@@ -50,7 +50,7 @@ func (q *request) authorize(op *operation) error {
 	return nil
 }
 
-// require gives one answer for a bucket that is another's and for one that does not exist.
+// require gives the same error for another team's bucket as for one that does not exist, so that names are not revealed.
 func (q *request) require(n need, b *config.Bucket) error {
 	switch right := q.access.RightOn(b); {
 	case n == needsKey, n == needsRead && right >= config.Read, n == needsWrite && right >= config.Write, right == config.Admin:
@@ -61,7 +61,7 @@ func (q *request) require(n need, b *config.Bucket) error {
 	return object.ErrDenied
 }
 
-// bucketIn finds the request's bucket in a later config, in which its name may have gone to another team.
+// bucketIn finds the request's bucket in a later config. There the name may belong to another team's new bucket.
 func (q *request) bucketIn(cfg *config.Config) (*config.Bucket, error) {
 	b := cfg.BucketNamed(q.bucket)
 	if err := q.require(needsRead, b); err != nil {

@@ -15,15 +15,15 @@ import (
 const (
 	// streamingBytes is the most that one body counts for: a longer one passes through a few chunks at a time.
 	streamingBytes = blob.HeldBlobs * record.ChunkSize
-	// freeBytes is the size up to which a body costs about as much as its connection, and is bounded with those.
-	// Small requests therefore never queue behind large ones.
+	// freeBytes is the size up to which a body is not charged to a budget. Such a body takes about as much memory as its
+	// connection, so the limit on connections bounds it. Small requests therefore never queue behind large ones.
 	freeBytes = 16 << 10
 	// spoolBufferBytes is what a slow download passes through, from the spool to its socket.
 	spoolBufferBytes = 8 << 10
 )
 
-// budgets bound the memory of the bodies that go one way. Slow clients have their own, so that quick ones never
-// queue behind them, here or at the owners' disks.
+// budgets bound the memory of bodies in one direction, uploads or downloads. Slow clients have a separate budget, so that quick
+// ones never queue behind them, here or at the owners' disks.
 type budgets struct{ quick, slow *budget }
 
 func newBudgets(l limits) budgets {

@@ -18,9 +18,9 @@ type download struct {
 	span       byteRange
 	part       uint16 // if not zero, the part to read, counted from 1 whatever numbers the upload gave
 
-	memory  share
-	unpaid  int64 // the bytes picked beyond those that pick got memory for
-	refusal error // why pick got no memory
+	memory     share
+	unreserved int64 // the bytes of the response for which no memory has been reserved yet
+	refusal    error // why pick got no memory
 }
 
 // getObject serves GetObject and HeadObject.
@@ -116,12 +116,13 @@ func (d *download) pick(r *record.Record) (offset, length int64) {
 	if d.refusal != nil {
 		return 0, 0
 	}
-	d.unpaid = max(length-record.ChunkSize, 0)
+	d.unreserved = max(length-record.ChunkSize, 0)
 	return offset, length
 }
 
-// oneChunk takes the memory to read ahead if that means no waiting, and reports true if it has not.
-func (d *download) oneChunk() bool { return !d.memory.tryGrow(d.unpaid) }
+// oneChunk tries to reserve memory for reading ahead, without waiting. It reports true if there is none, and the download must
+// go one chunk at a time.
+func (d *download) oneChunk() bool { return !d.memory.tryGrow(d.unreserved) }
 
 func (d *download) send(file *object.File, overrides []record.Header) error {
 	status, offset, length := d.plan(&file.Record)
@@ -158,7 +159,8 @@ func (d *download) send(file *object.File, overrides []record.Header) error {
 		if !d.abandoned() {
 			d.Log.Warn("download cut short", "bucket", d.bucket, "sent", n, "of", length, "error", err)
 		}
-		// The status has gone out. Only a broken connection can still tell the client that this is not the file.
+		// The status has already been sent. Breaking the connection is the only way left to tell the client that the body is
+		// incomplete.
 		panic(http.ErrAbortHandler)
 	}
 	return nil

@@ -65,7 +65,7 @@ type scheme struct {
 	Type      string `xml:"ChecksumType,omitempty"`
 }
 
-// schemeOf parts an upload's headers into its scheme and those that its file will have.
+// schemeOf splits an upload's headers into its checksum scheme and the headers that its file will have.
 func schemeOf(headers []record.Header) (s scheme, rest []record.Header) {
 	for _, h := range headers {
 		switch h.Name {

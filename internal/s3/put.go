@@ -8,7 +8,7 @@ import (
 	"baton.example/baton/internal/server/object"
 )
 
-// newWrite returns what a PUT and a DELETE share. As it stands, it is a delete.
+// newWrite returns the part of a write that PUT and DELETE share. Until it is given a body, it is a delete.
 func (q *request) newWrite() (w object.Write, err error) {
 	w = object.Write{Bucket: q.bucket, Key: q.key, Abandoned: q.abandoned}
 	if w.If, err = q.writeCondition(); err != nil {
@@ -27,7 +27,8 @@ func (q *request) newWrite() (w object.Write, err error) {
 	return w, err
 }
 
-// requireLength refuses an upload that says nothing of its body. HTTP takes that for an empty one, which would empty the file.
+// requireLength refuses an upload that has no length. HTTP would treat its body as empty, and the file would be overwritten
+// with nothing.
 func (q *request) requireLength() error {
 	if q.r.ContentLength == 0 && q.r.Header["Content-Length"] == nil {
 		return &apiError{http.StatusLengthRequired, "MissingContentLength", "The request needs Content-Length, which is 0 for an empty body."}

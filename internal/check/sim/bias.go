@@ -14,8 +14,8 @@ import (
 // biases steer a storm towards the states that the rules exist for. Uniform faults all but never get there: every
 // write reaches three owners, repair evens out the rest within a second, and every pull fences every old owner.
 type biases struct {
-	// shunned tends to miss queries and pulls, so it stays unfenced.
-	shunned *node
+	// straggler tends to miss queries and pulls, so it stays unfenced.
+	straggler *node
 	// idler does no pre-copy or repair.
 	idler *node
 	// laggard hears of no new config until lagsUntil, and coordinates more than its share of the requests.
@@ -49,15 +49,15 @@ type spread struct {
 	until        time.Duration
 }
 
-// fixed is told of each new window. It shuns one of the owners before it, and sends clients to the boundary.
+// fixed is told of each new window. It makes an owner of the previous window the straggler, and sends clients to the boundary.
 func (s *sim) fixed(before *config.Route, f config.Fix) {
 	if !s.storming || before == nil {
 		return
 	}
-	if old := before.Last().Owners; !old.Has(s.shunned.id) {
-		s.shun(old)
+	if old := before.Last().Owners; !old.Has(s.straggler.id) {
+		s.pickStraggler(old)
 	}
-	s.lag(world.Pick(s.World, s.shunned, world.Pick(s.World, s.nodes...)), s.pLagAtFix)
+	s.lag(world.Pick(s.World, s.straggler, world.Pick(s.World, s.nodes...)), s.pLagAtFix)
 	opens := max(f.Start.Std().Sub(s.Now())-s.skew/2, 0)
 	for s.Chance(s.pBoundary) {
 		s.during(opens+s.UpTo(s.skew+time.Second)-s.UpTo(200*ms), s.request)
@@ -71,7 +71,7 @@ func (s *sim) completed(before *config.Route) {
 	}
 	floor := before.Last().Owners
 	if s.Chance(0.5) {
-		s.shun(floor)
+		s.pickStraggler(floor)
 	}
 	holders := config.OwnersOf(append(plannedWindows(before), before.Windows...))
 	if s.idler != nil && slices.Contains(holders, s.idler.id) {
@@ -88,7 +88,7 @@ func (s *sim) completed(before *config.Route) {
 
 // planned is told of a plan whose owners begin to pre-copy. One of them sometimes stops soon after.
 func (s *sim) planned(p config.Planned) {
-	if s.Chance(s.pShun) {
+	if s.Chance(s.pStraggle) {
 		s.during(s.Between(0, 500*ms), func() { s.idler = s.node(p.Owners[s.IntN(len(p.Owners))]) })
 	}
 }
@@ -100,9 +100,9 @@ func (s *sim) lag(n *node, chance float64) {
 	}
 }
 
-func (s *sim) shun(among config.Owners) {
-	s.shunned = s.node(among[s.IntN(len(among))])
-	s.Logf("%s is shunned", s.shunned.name)
+func (s *sim) pickStraggler(among config.Owners) {
+	s.straggler = s.node(among[s.IntN(len(among))])
+	s.Logf("%s is the straggler", s.straggler.name)
 }
 
 // stall sometimes keeps a server's task from running for a long time.
@@ -177,7 +177,7 @@ func (s *sim) steerRequest(p *world.Packet) {
 	case req.Query != nil && s.Elapsed() < s.starved[asker{p.From, req.Query.Key}]:
 		p.Reset = true
 	case req.Query != nil, req.List != nil, req.Scan != nil && req.Scan.Pull:
-		if p.To == s.shunned.name && s.Chance(s.pShun) {
+		if p.To == s.straggler.name && s.Chance(s.pStraggle) {
 			s.drop(p)
 		}
 	case req.Scan != nil:
@@ -241,8 +241,8 @@ func (s *sim) drawSpread(coordinator *node, owners config.Owners, pLone float64)
 		sp.only = one
 		if owners.Has(coordinator.id) {
 			sp.only = coordinator.id // its own copy does not cross the network
-		} else if owners.Has(s.shunned.id) && s.Chance(0.6) {
-			sp.only = s.shunned.id
+		} else if owners.Has(s.straggler.id) && s.Chance(0.6) {
+			sp.only = s.straggler.id
 		}
 		// With luck this rots the only copy of the record's body, and no retry or later write hides that.
 		rots := slices.Contains(s.faults, rot) && sp.only != coordinator.id && s.Chance(0.5)

@@ -156,7 +156,7 @@ func (s *sim) answer(c *call, outcome history.Outcome, version record.Version) {
 	}
 }
 
-// checkBucketKept holds that the bucket which nobody deletes is never missed. The history would take that for a refusal.
+// checkBucketKept verifies that the bucket which nobody deletes is never missed. The history would take that for a refusal.
 func (s *sim) checkBucketKept(k *key, err error) {
 	if k.Bucket == filesBucket && errors.Is(err, coord.ErrNoSuchBucket) {
 		s.failf(History, "a request for %v was told that there is no such bucket", k.Key)

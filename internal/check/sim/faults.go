@@ -39,7 +39,7 @@ const (
 // storm runs clients and the operator under the profile's faults and biases.
 func (s *sim) storm() {
 	s.Logf("the storm begins")
-	s.storming, s.ledger.Unsure, s.ledger.Slow, s.shunned = true, s.pUnsure, s.slowLedger, s.victim()
+	s.storming, s.ledger.Unsure, s.ledger.Slow, s.straggler = true, s.pUnsure, s.slowLedger, s.victim()
 	for _, u := range s.prepared {
 		s.endUpload(u, s.length)
 	}

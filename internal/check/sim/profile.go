@@ -46,11 +46,11 @@ type profile struct {
 	pHasty, pLoan, pUndo, pSplit, pDrain float64
 
 	// The network and the scheduler.
-	pLoss, pSlow, pRepeat, pStall, pDoze        float64
-	pShun, pLone, pPartial, pNoRepair, pNoFetch float64
-	pSlowScan, pSlowConfig, pLoneCrash          float64
-	pLagAtFix, pLagAtFloor                      float64
-	pSilent                                     float64 // that a message is lost without the caller being told
+	pLoss, pSlow, pRepeat, pStall, pDoze            float64
+	pStraggle, pLone, pPartial, pNoRepair, pNoFetch float64
+	pSlowScan, pSlowConfig, pLoneCrash              float64
+	pLagAtFix, pLagAtFloor                          float64
+	pSilent                                         float64 // that a message is lost without the caller being told
 
 	// Faults.
 	slowLedger       time.Duration // keeps windows unsettled for longer
@@ -92,8 +92,8 @@ func drawProfile(w *world.World) profile {
 		pDrain: chance(0, 0, 0, 0.3),
 
 		pLoss: chance(0, 0, 0.02, 0.1), pSlow: chance(0, 0.01, 0.05, 0.15), pRepeat: chance(0, 0.02, 0.2), pStall: chance(0, 0.001, 0.01),
-		pDoze: chance(0, 0.1, 0.4),
-		pShun: chance(0, 0.7, 0.95), pLone: chance(0, 0.2, 0.6), pPartial: chance(0, 0.3, 0.9), pNoRepair: chance(0, 0.9, 1),
+		pDoze:     chance(0, 0.1, 0.4),
+		pStraggle: chance(0, 0.7, 0.95), pLone: chance(0, 0.2, 0.6), pPartial: chance(0, 0.3, 0.9), pNoRepair: chance(0, 0.9, 1),
 		pNoFetch:  chance(0, 0, 0.9),
 		pSlowScan: chance(0, 0.1, 0.3), pSlowConfig: chance(0, 0, 0.1), pLagAtFix: chance(0, 0.2, 0.7), pLagAtFloor: chance(0, 0.7),
 		pLoneCrash: chance(0, 0.2, 0.9), pSilent: chance(0, 0.2, 1),
@@ -104,7 +104,7 @@ func drawProfile(w *world.World) profile {
 	if w.Chance(0.6) { // a quiet network and a few writes, most of them partial and at a boundary
 		p.writes, p.think, p.files = 3+w.IntN(10), span(500*ms, 2*time.Second), world.Pick(w, 1, 1, 2, 3)
 		p.pLoss, p.pSlow, p.pStall = 0, chance(0, 0.01), 0
-		p.pShun, p.pLone, p.pPartial, p.pNoRepair = chance(0.7, 0.95), chance(0.3, 0.6), 0.9, chance(0, 0.9, 1)
+		p.pStraggle, p.pLone, p.pPartial, p.pNoRepair = chance(0.7, 0.95), chance(0.3, 0.6), 0.9, chance(0, 0.9, 1)
 		p.pBoundary, p.pSilent = chance(0.5, 0.75), chance(0, 0.2)
 	}
 	pFault := 0.25
@@ -114,7 +114,7 @@ func drawProfile(w *world.World) profile {
 		p.prefilled, p.writes, p.think, p.files, p.pRead, p.pDelete = true, 40, span(300*ms, time.Second), 1+w.IntN(3), 0.3, 0.5
 		p.churn, p.pHasty, p.pLoan, p.pUndo, p.pDrain, p.slowLedger = span(400*ms, 1500*ms), 0.05, 0, 0, 0, 0
 		p.pLoss, p.pSlow, p.pStall, p.pSilent, p.pSlowConfig, p.pNoFetch, p.pSlowScan = 0, 0, 0, 0, 0, 0, chance(0, 0, 0.1)
-		p.pLagAtFix, p.pLagAtFloor, p.pShun, p.pLoneCrash, p.pJolt, p.pUnsure, pFault = 0, 0.7, 0.7, 0, 0, 0, 0.03
+		p.pLagAtFix, p.pLagAtFloor, p.pStraggle, p.pLoneCrash, p.pJolt, p.pUnsure, pFault = 0, 0.7, 0.7, 0, 0, 0, 0.03
 		if p.ahead > 0 {
 			p.pNoRepair, p.pLone = 0, chance(0, 0.2)
 		}

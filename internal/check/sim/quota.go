@@ -16,7 +16,7 @@ import (
 
 const (
 	quotaRounds = 12
-	// lull lets the last owner take a write that two have acknowledged.
+	// lull is a pause that lets the third owner receive a write that two have acknowledged.
 	lull = 100 * ms
 )
 
@@ -47,7 +47,7 @@ func (s *sim) setQuota(q config.Quota) {
 	})
 }
 
-// checkUsage holds that a calm cluster comes to count each bucket, and that the count is what reads have found.
+// checkUsage verifies that a calm cluster comes to count each bucket, and that the count is what reads have found.
 func (p *prober) checkUsage() {
 	for _, bucket := range p.buckets() {
 		p.insist("an exact count of "+bucket, func(n *node, done then) {
@@ -205,7 +205,7 @@ func (s *sim) drawChange(k *key, room int64) *change {
 	return c
 }
 
-// checkQuota holds a round to docs/teams.md. The history holds that a refused write changed nothing.
+// checkQuota checks a round against docs/teams.md. The history checks that a refused write changed nothing.
 func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, servers int) {
 	after, fits := s.held(filesBucket), make([]int, len(changes))
 	limits := []func(config.Quota) int64{func(q config.Quota) int64 { return q.Files }, func(q config.Quota) int64 { return q.Bytes }}
@@ -238,7 +238,7 @@ func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, se
 	}
 }
 
-// checkSomeoneWon holds that rivals do not all keep each other out: if nothing was stored, nothing fitted.
+// checkSomeoneWon checks that concurrent writes do not all block each other: if none was stored, none may have fitted.
 func (s *sim) checkSomeoneWon(quota, before config.Quota, changes []*change, servers int) {
 	fits := func(need, held, limit int64) bool { return limit == 0 || need <= 0 || held+need <= limit }
 	for _, c := range changes {
