@@ -20,13 +20,14 @@ type choices struct {
 	version config.Version
 	// own are those of which this server is a holder. Writing to one saves a third of the traffic.
 	open, own []*config.Group
+	excused   []config.ServerID
 }
 
 func (c *Client) currentChoices(cfg *config.Config) *choices {
 	if known := c.choices.Load(); known != nil && known.version == cfg.Version {
 		return known
 	}
-	fresh := &choices{version: cfg.Version}
+	fresh := &choices{version: cfg.Version, excused: cfg.Excused()}
 	var closed []*config.Group
 	for g := range cfg.Groups() {
 		if g.Closed {
@@ -85,7 +86,7 @@ func (c *Client) choose(cfg *config.Config, preferOwn bool) (best *config.Group,
 }
 
 func (c *Client) judge(g *config.Group) fitness {
-	f, due := c.holders.judge(g, c.Runtime.Elapsed())
+	f, due := c.holders.judge(g, c.currentChoices(c.Feed.Current()).excused, c.Runtime.Elapsed())
 	for _, id := range due {
 		c.call(id, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
 	}

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -96,10 +97,14 @@ type fitness struct {
 }
 
 // judge also returns the unfit holders that are due for a probe, which the caller must send.
-func (h *holders) judge(g *config.Group, now time.Duration) (f fitness, probe []config.ServerID) {
+func (h *holders) judge(g *config.Group, excused []config.ServerID, now time.Duration) (f fitness, probe []config.ServerID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, id := range g.Holders[:config.Copies] {
+		if slices.Contains(excused, id) {
+			f.unfit++
+			continue
+		}
 		s := h.of(id)
 		f.wait = max(f.wait, s.expectedWait(now))
 		if s.room > 0 && (f.room == 0 || s.room < f.room) {
