@@ -77,12 +77,11 @@ func TestWhichHeadersHideAStatement(t *testing.T) {
 }
 
 func TestNoHeaderHidesAStatement(t *testing.T) {
-	notYet := []string{"../internal/server/", "../internal/store/", "../internal/control/", "../internal/sys/pace/"}
-	already := []string{"../internal/store/seglog/", "../internal/control/ledger/"}
+	notYet := []string{"control", "control/place", "server/coord", "server/object", "store/pieces", "store/records"}
 	files := token.NewFileSet()
 	must(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
-		within := func(folder string) bool { return strings.HasPrefix(path, folder) }
-		if err != nil || filepath.Ext(path) != ".go" || slices.ContainsFunc(notYet, within) && !slices.ContainsFunc(already, within) {
+		folder := strings.TrimPrefix(filepath.Dir(path), "../internal/")
+		if err != nil || filepath.Ext(path) != ".go" || slices.Contains(notYet, folder) {
 			return err
 		}
 		file, err := parser.ParseFile(files, path, nil, parser.ParseComments)

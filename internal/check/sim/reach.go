@@ -219,6 +219,8 @@ func (s *sim) observeReply(from *node, p *world.Packet) {
 	case reply.Status != wire.OK:
 	case req.Drop != nil:
 		s.reachIf(blobReleased, len(req.Drop.Blobs) > 0)
+	case req.List != nil:
+		s.observeListing(req.List, reply.List)
 	case req.Collect != nil:
 		s.reach(collected)
 	case req.Watch != nil:
