@@ -47,6 +47,10 @@ type File interface {
 	Allocate(size int64) error
 	// Punch turns a range into zeros, and gives the whole pages in it back to the device. The size stays.
 	Punch(off, length int64) error
+	// Uncache takes a range out of the page cache, as far as it is synced. Like NoReadAhead, it is only advice.
+	Uncache(off, length int64)
+	// NoReadAhead makes each read fetch only the pages that it asks for.
+	NoReadAhead()
 	Truncate(size int64) error
 	Size() (int64, error)
 	Sync() error

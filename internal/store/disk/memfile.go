@@ -205,4 +205,6 @@ func (f memFile) Sync() error {
 	})
 }
 
-func (f memFile) Close() error { return nil }
+func (f memFile) Uncache(_, _ int64) {}
+func (f memFile) NoReadAhead()       {}
+func (f memFile) Close() error       { return nil }

@@ -125,6 +125,13 @@ func (f osFile) Punch(off, length int64) error {
 	})
 }
 
+func (f osFile) Uncache(off, length int64) { f.advise(off, length, unix.FADV_DONTNEED) }
+func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
+
+func (f osFile) advise(off, length int64, advice int) {
+	_ = unix.Fadvise(int(f.Fd()), off, length, advice) // nothing but speed depends on it
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -39,6 +39,7 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 		if err != nil {
 			return err
 		}
+		f.NoReadAhead()
 		d.files = append(d.files, &dataFile{File: f})
 		d.files[n].dirty.Store(true) // the last run may have left writes in the page cache
 	}
@@ -137,6 +138,15 @@ func (d *dataFiles) punch(e extent) error {
 	f, offset := d.locate(e.Start)
 	defer f.dirty.Store(true)
 	return f.Punch(offset, e.Pages.bytes())
+}
+
+// uncache precedes an overwrite. The page cache holds a large write in large folios, and a later write to part of one
+// dirties, and is counted as writing, all of it.
+func (d *dataFiles) uncache(extents ...extent) {
+	for _, e := range extents {
+		f, offset := d.locate(e.Start)
+		f.Uncache(offset, e.Pages.bytes())
+	}
 }
 
 // sync has one caller at a time, since the kernel reports a failure to only one of several.

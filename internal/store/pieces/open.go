@@ -18,6 +18,9 @@ func (v *volume) open(tuning Tuning) error {
 	if err != nil {
 		return err
 	}
+	if !v.tuning.KeepCached {
+		v.data.uncache(extent{0, logStart + v.data.LogPages})
+	}
 	var displaced []Piece
 	torn, err := v.recover(frames)
 	if errors.Is(err, ErrCorrupt) {
@@ -55,7 +58,11 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
 	}
-	if err := v.data.open(v.dir, v.space.capacity); err != nil {
+	dir := v.dir
+	if v.tuning.Direct {
+		dir = disk.Direct(dir)
+	}
+	if err := v.data.open(dir, v.space.capacity); err != nil {
 		return err
 	}
 	return v.data.write([]extent{{0, 1}}, v.data.sealed())

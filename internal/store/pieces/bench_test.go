@@ -1,0 +1,122 @@
+package pieces
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+var liveBytes = flag.Int("live", 2<<30, "the bytes that BenchmarkOverwrite keeps stored")
+
+var variant = flag.String("variant", "", "direct, keep-cached or two-syncs")
+
+// cost returns the process's CPU time, and the bytes that it has caused to be written to a device.
+func cost(b *testing.B) (time.Duration, int64) {
+	var u syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Oublock * 512
+}
+
+// BenchmarkOverwrite fills a store, and then measures replacing random pieces of 150 to 450 KB, with reads of others.
+// Give it a count that overwrites everything several times: -benchtime 30000x.
+func BenchmarkOverwrite(b *testing.B) {
+	for _, c := range []struct{ callers, reads int }{{1, 0}, {32, 0}, {32, 3}} {
+		b.Run(fmt.Sprintf("callers=%d,reads=%d", c.callers, c.reads), func(b *testing.B) {
+			if b.N > 1 { // the trial run would only fill a store for nothing
+				benchmarkOverwrite(b, c.callers, c.reads)
+			}
+		})
+	}
+}
+
+// benchCaller keeps a group of its own at a constant number of pieces.
+type benchCaller struct {
+	store  *Store
+	group  record.GroupID
+	data   []byte
+	live   []Info
+	stored int64
+	waits  []time.Duration
+}
+
+func (c *benchCaller) put() (Info, error) {
+	p := Piece{ID: record.NewBlobID(c.group, 1, rand.Uint64()), Data: c.data[:150_000+rand.IntN(300_000)]}
+	p.Key.Name, p.Sums = "projects/0123456789abcdef/page.fig", record.SumBlob(p.ID, p.Data)
+	began := time.Now()
+	err := c.store.Put(p)
+	c.waits = append(c.waits, time.Since(began))
+	c.stored += int64(len(p.Data))
+	return Info{ID: p.ID, Size: len(p.Data)}, err
+}
+
+func (c *benchCaller) overwrite(reads int) (err error) {
+	old := &c.live[rand.IntN(len(c.live))]
+	drop := c.store.Drop(old.ID)
+	*old, err = c.put()
+	for range reads {
+		_, readErr := c.store.Get(c.live[rand.IntN(len(c.live))].ID)
+		err = errors.Join(err, readErr)
+	}
+	return errors.Join(err, drop.Wait())
+}
+
+func benchmarkOverwrite(b *testing.B, count, reads int) {
+	dir := b.TempDir()
+	s := openReal(b, Tuning{Direct: *variant == "direct", KeepCached: *variant == "keep-cached", TwoSyncs: *variant == "two-syncs"}, 24*time.Hour, dir)
+	callers := make([]*benchCaller, count)
+	for i := range callers {
+		callers[i] = &benchCaller{store: s, group: record.GroupID(i), data: piece(1, 1, 450_000).Data}
+	}
+	repeat := func(times int, step func(*benchCaller) error) {
+		var wg sync.WaitGroup
+		for _, c := range callers {
+			c.stored, c.waits = 0, nil
+			wg.Go(func() {
+				for range max(times/count, 1) {
+					if err := step(c); err != nil {
+						b.Error(err)
+						return
+					}
+				}
+			})
+		}
+		wg.Wait()
+	}
+	repeat(*liveBytes/300_000, func(c *benchCaller) error {
+		info, err := c.put()
+		c.live = append(c.live, info)
+		return err
+	})
+	cpuBefore, writtenBefore := cost(b)
+	b.ResetTimer()
+	repeat(b.N, func(c *benchCaller) error { return c.overwrite(reads) })
+	b.StopTimer()
+	cpu, written := cost(b)
+
+	var stored, live float64
+	var waits []time.Duration
+	for _, c := range callers {
+		stored, waits = stored+float64(c.stored), append(waits, c.waits...)
+		for _, info := range c.live {
+			live += float64(info.Size)
+		}
+	}
+	slices.Sort(waits)
+	var file syscall.Stat_t
+	must(b, syscall.Stat(filepath.Join(dir, piecesDir, dataName(0)), &file))
+	b.ReportMetric(stored/1e6/b.Elapsed().Seconds(), "MB/s")
+	b.ReportMetric(float64(written-writtenBefore)/stored, "written/byte")
+	b.ReportMetric(float64(file.Blocks*512)/live, "used/byte")
+	b.ReportMetric((cpu-cpuBefore).Seconds()*1e9/stored, "cpu-ms/MB")
+	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
+}
