@@ -71,10 +71,12 @@ func (t *txn) publish() {
 	defer v.mu.Unlock()
 	v.state, v.epochs = t.state, t.epochs
 	for g, row := range t.groups {
+		v.space.stored -= v.groups[g].Bytes
 		if row == nil {
 			delete(v.groups, g)
 		} else {
 			v.groups[g] = *row
+			v.space.stored += row.Bytes
 		}
 	}
 	if v.space.started && len(t.freed) > 0 {

@@ -18,6 +18,7 @@ type faults struct {
 	rig         *rig
 	rows, reads int
 	readTime    time.Duration
+	flushTime   time.Duration
 	badPage     page // cannot be read, unless it is 0
 	indexErr    error
 }
@@ -76,6 +77,13 @@ type faultyIndex struct {
 func (x faultyIndex) Get(key []byte, use func([]byte)) error {
 	x.faults.rows++
 	return errors.Join(x.faults.indexErr, x.Index.Get(key, use))
+}
+
+func (x faultyIndex) Flush() error {
+	if d := x.faults.flushTime; d > 0 {
+		env.Sleep(x.faults.rig.process, d)
+	}
+	return x.Index.Flush()
 }
 
 func (x faultyIndex) Range(from, to []byte) disk.Range {
@@ -169,6 +177,32 @@ func TestTheScrubberIsPacedAndGoesOnAfterARestart(t *testing.T) {
 	if f.reads < pageRows || f.reads > pageRows+20 {
 		t.Fatalf("the rest of the pass took %d reads", f.reads)
 	}
+}
+
+func TestTheLogWaitsForASlowIndex(t *testing.T) {
+	r := started(t, 1)
+	r.withFaults().flushTime = time.Second
+	for n := range uint64(30) {
+		r.put(piece(1, n, 9))
+	}
+	head, err := r.Head(1)
+	r.mems[0], r.wrap = r.mems[0].Synced(r.world.Rand), nil
+	must(t, errors.Join(err, r.boot()))
+	if !r.Continues(1, head) {
+		t.Fatal("frames that the index needed were overwritten")
+	}
+}
+
+func TestWhatAFailedSyncLeftInThePageCacheIsStoredBeforeItIsShown(t *testing.T) {
+	r, p := started(t, 1), piece(1, 1, 9000)
+	r.world.Run(tick)
+	r.mems[0].FailSync()
+	r.fails(ErrDiskFailed, func() error { return r.Put(p) })
+	must(t, r.boot())
+	r.holds(p)
+	r.mems[0].PowerLoss()
+	must(t, r.boot())
+	r.holds(p)
 }
 
 func TestAFailedDiskCostsOnlyItsGroups(t *testing.T) {

@@ -177,6 +177,10 @@ func (v *volume) reset(state stateRow, epochs record.Epochs, groups map[record.G
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.state, v.epochs, v.groups, v.free = state, epochs, groups, free
+	v.space.stored = 0
+	for _, g := range groups {
+		v.space.stored += g.Bytes
+	}
 }
 
 // onIndexFailure leaves damage to recovery until the volume has started, since the index can still be rebuilt.

@@ -22,7 +22,6 @@ func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ erro
 	state := stateRow{Salt: v.data.Salt}
 	if len(frames) > 0 {
 		state.Applied = frames[len(frames)-1].Number
-		v.log.Error("rebuilding the index of pieces, which reads the whole disk", "error", cause)
 	}
 	if err := v.watched(func() error { return v.emptyIndex(state) }); err != nil {
 		return nil, err
@@ -31,6 +30,9 @@ func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ erro
 		all, err := v.data.written(n)
 		if err != nil {
 			return nil, err
+		}
+		if all.Pages > 0 {
+			v.log.Error("rebuilding the index of pieces", "file", dataName(n), "bytes", all.Pages.bytes(), "cause", cause)
 		}
 		for at := all.Start; at < all.end(); at += scanPages {
 			err := v.watched(func() error {

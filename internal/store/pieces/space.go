@@ -28,6 +28,7 @@ type space struct {
 
 	free, capacity int64 // of the device
 	reserve, slack int64
+	stored         int64 // the Bytes of all groups
 }
 
 type pinnedExtents struct {
@@ -79,9 +80,10 @@ func (s *space) unpin(oldestCall uint64) (released bool) {
 }
 
 // hasExcess reports whether warm pages should go back to the file system now, whatever their age.
+// Together with the pieces' padding, they may take a tenth of the pieces' bytes.
 func (s *space) hasExcess(used page) bool {
 	if s.free < s.reserve+s.reserve/4 {
 		return s.warm.pages > 0
 	}
-	return s.warm.pages.bytes() > used.bytes()/10+s.slack
+	return s.warm.pages.bytes() > max(s.stored+s.stored/10-used.bytes(), 0)+s.slack
 }

@@ -130,6 +130,7 @@ func TestHeavyTailedSizesDoNotFragment(t *testing.T) {
 			used -= totalPages(live[i])
 			live[i], live = live[len(live)-1], live[:len(live)-1]
 		}
+		s.stored = used.bytes()
 		for s.hasExcess(used) {
 			punch()
 		}
@@ -153,7 +154,7 @@ func TestHeavyTailedSizesDoNotFragment(t *testing.T) {
 
 func TestDiskUseFollowsThePiecesDown(t *testing.T) {
 	r := started(t, 1)
-	const count, size = 200, 100_000
+	const count, size = 1000, 18_500 // of which padding takes a tenth
 	for n := range uint64(count) {
 		r.put(piece(1, n, size))
 	}

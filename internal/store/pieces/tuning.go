@@ -14,7 +14,7 @@ type Tuning struct {
 	// Reserve is the free space that pieces leave on a device: 1/20 of it, between 48 MiB and 3 GiB.
 	// That is half as much again as the record store leaves, so records go on when pieces have stopped.
 	Reserve int64
-	// Slack is the free space that a disk keeps for overwriting, beyond a tenth of its pieces: 32 MiB.
+	// Slack is the free space that a disk keeps for overwriting, beyond 1.1 times its pieces: 32 MiB.
 	Slack int64
 	// QueueBytes bounds the pieces that wait for one disk: 64 MiB.
 	QueueBytes int64
