@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
 )
 
 var liveBytes = flag.Int("live", 2<<30, "the bytes that BenchmarkOverwrite keeps stored")
@@ -119,4 +121,28 @@ func benchmarkOverwrite(b *testing.B, count, reads int) {
 	b.ReportMetric((cpu-cpuBefore).Seconds()*1e9/stored, "cpu-ms/MB")
 	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
+}
+
+// BenchmarkOpen measures a start, and the heap after it, against the number of pieces.
+func BenchmarkOpen(b *testing.B) {
+	for _, count := range []int{5_000, 500_000} {
+		b.Run(fmt.Sprint("pieces=", count), func(b *testing.B) {
+			dir := b.TempDir()
+			s := openReal(b, Tuning{}, time.Hour, dir)
+			env.Each(env.Real(0), rand.Perm(count), 256, func(n int) {
+				if err := s.Put(piece(record.GroupID(n%50), uint64(n+1), 100)); err != nil {
+					b.Error(err)
+				}
+			})
+			for b.Loop() {
+				must(b, s.Close())
+				s = openReal(b, Tuning{}, time.Hour, dir)
+			}
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+			b.ReportMetric(float64(s.volumes[0].index.Size())/float64(count), "index-B/piece")
+		})
+	}
 }
