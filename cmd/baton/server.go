@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,6 @@ import (
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/store/disk"
-	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/memory"
@@ -35,7 +35,8 @@ const gcPercent = 50
 type serverFlags struct {
 	daemonFlags
 	leave                         stopFlags
-	name, zone, dir               string
+	name, zone                    string
+	dirs                          []string
 	listen, peerListen, advertise string
 	controls, domains             []string
 	cache                         byteSize
@@ -64,7 +65,7 @@ func serverCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the server's name, which it keeps across restarts and new disks")
 	flags.StringVar(&f.zone, "zone", "", "its failure domain; a route's owners are in different zones")
-	flags.StringVar(&f.dir, "dir", "", "the directory for all its state")
+	flags.StringArrayVar(&f.dirs, "dir", nil, "a directory `DIR` for its state; repeat it for each disk: all hold file bytes, and the first the records too")
 	flags.StringVar(&f.listen, "listen", "", "HOST:PORT for S3 clients")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "HOST:PORT for other servers")
 	flags.StringSliceVar(&f.controls, "controls", nil, "the control members' addresses")
@@ -112,7 +113,7 @@ func openStore(rt env.Runtime, dir string, plan memory.Plan, log *slog.Logger) (
 }
 
 func (f *serverFlags) run(ctx context.Context) (err error) {
-	if f.name == "" || f.zone == "" || f.dir == "" || len(f.controls) == 0 {
+	if f.name == "" || f.zone == "" || len(f.dirs) == 0 || slices.Contains(f.dirs, "") || len(f.controls) == 0 {
 		return errors.New("--name, --zone, --dir and --controls must not be empty")
 	}
 	if !(f.weight >= 0.01 && f.weight <= 1000) {
@@ -163,21 +164,22 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 
 	rt := env.Real(f.clockOffset)
-	st, err := openStore(rt, f.dir, f.plan, log)
+	if err := f.checkDirs(); err != nil {
+		return err
+	}
+	st, err := openStore(rt, f.dirs[0], f.plan, log)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
-	watch.WatchDisk(st)
 	erasure := &server.Erasure{}
-	held, err := pieces.Open(pieces.Options{
-		Runtime: rt, Disks: pieces.Dirs(f.dir), Log: log, EraseWithin: erasure.Within, Tuning: pieces.Tuning{QueueBytes: f.plan.PieceQueue},
-	})
+	held, err := f.openPieces(rt, log, erasure)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, held.Close()) }()
-	f.watchdog = disk.Watch(f.dir, log)
+	watch.WatchDisk(allDisks{st, held})
+	f.watchdog = disk.Watch(f.dirs[0], log)
 	defer f.watchdog.Close()
 	watch.UnreadyWhile(f.watchdog.Stalled)
 	requests := watch.Requests()
@@ -208,7 +210,8 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	starting()
 	defer exitSoon(log)
 	watch.WatchConfig(node.Objects().Config)
-	go deleteDamagedWhenFull(ctx, f.dir, node, log)
+	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)
+	go deleteDamagedWhenFull(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
 }
 
@@ -219,7 +222,7 @@ func (f *serverFlags) serveS3(
 	if err != nil {
 		return err
 	}
-	spooled, err := spool.Open(f.dir)
+	spooled, err := spool.Open(f.dirs[0])
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func TestNoSourceOfASettingLosesInSilence(t *testing.T) {
 func TestTheImagesDirectoryYieldsToAFile(t *testing.T) {
 	defaultDir = "/data"
 	defer func() { defaultDir = "" }()
-	for file, want := range map[string]string{"zone: a\n": "/data", "dir: /disk\n": "/disk"} {
+	for file, want := range map[string]string{"zone: a\n": "[/data]", "dir: /disk\n": "[/disk]", "dir: [/b, /a]\n": "[/b,/a]"} {
 		cmd, path := serverCommand(), filepath.Join(t.TempDir(), "baton.yaml")
 		err := errors.Join(os.WriteFile(path, []byte(file), 0o600), cmd.ParseFlags([]string{"--config", path}), cmd.PreRunE(cmd, nil))
 		if got := cmd.Flag("dir").Value.String(); err != nil || got != want {
@@ -86,7 +86,7 @@ func TestArgumentsThatCouldBeMisreadAreRefused(t *testing.T) {
 	t.Setenv("BATON_CLUSTER", "")
 	const accepted = "name the cluster with"
 	for line, want := range map[string]string{
-		"server --dir a --dir b":              `--dir takes one value, and is given both "a" and "b"`,
+		"server --zone a --zone b":            `--zone takes one value, and is given both "a" and "b"`,
 		"control --dir=a --set x=1 --dir b":   "--dir takes one value",
 		"quota B --bytes 1GB --bytes 2GB":     "--bytes takes one value",
 		"status --json --json=false":          "--json takes one value",

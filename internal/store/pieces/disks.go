@@ -1,10 +1,12 @@
 package pieces
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,39 +44,55 @@ func (d memoryDisk) openIndex(bool, *slog.Logger, func(error)) (disk.Index, erro
 }
 
 const (
-	piecesDir = "pieces"
-	indexDir  = "index" // within piecesDir
-	// indexCache is shared out among the disks.
-	indexCache = 128 << 20
+	piecesDir         = "pieces"
+	indexDir          = "index" // within piecesDir
+	defaultIndexCache = 128 << 20
+	// leastIndexCache leaves each index room for its memtables.
+	leastIndexCache = 8 << 20
 	// indexRoom is the free space that the index waits for, once the device has refused it.
 	indexRoom = 1 << 20
 )
 
-// Dirs returns a real disk for each directory. The store keeps to a folder "pieces" in each, which it locks.
-func Dirs(dirs ...string) []Disk {
-	disks := make([]Disk, len(dirs))
-	for i, dir := range dirs {
-		disks[i] = &realDisk{dir: dir, all: dirs}
+// Directories are real disks. The store keeps to a folder "pieces" in each, which it locks.
+type Directories struct {
+	Paths []string
+	// Owner, if set, is the server's name. It is noted on each disk, for CheckDirs.
+	Owner string
+	// IndexCache is shared out among the disks: 128 MiB if it is zero.
+	IndexCache int64
+}
+
+// Dirs returns Directories' Disks, with the defaults.
+func Dirs(paths ...string) []Disk { return Directories{Paths: paths}.Disks() }
+
+// Disks serves one Open.
+func (dirs Directories) Disks() []Disk {
+	// The first disk to open reads this, before any has written that the others exist.
+	known := sync.OnceValue(func() mounts { return knownMounts(dirs.Paths) })
+	disks := make([]Disk, len(dirs.Paths))
+	for i, dir := range dirs.Paths {
+		disks[i] = &realDisk{dir: dir, all: dirs, known: known}
 	}
 	return disks
 }
 
 type realDisk struct {
 	dir   string
-	all   []string
+	all   Directories
+	known func() mounts
 	files disk.FS
 }
 
 func (d *realDisk) name() string { return d.dir }
 
 func (d *realDisk) openFiles() (_ disk.FS, err error) {
-	if err := d.checkMounted(); err != nil {
+	if err := d.known().checkPresent(d.dir, d.dir == d.all.Paths[0]); err != nil {
 		return nil, err
 	}
 	if d.files, err = disk.OpenDir(filepath.Join(d.dir, piecesDir)); err != nil {
 		return nil, err
 	}
-	if err := d.rememberMounts(); err != nil {
+	if err := errors.Join(d.rememberMounts(), d.rememberOwner()); err != nil {
 		return nil, errors.Join(err, d.files.Close())
 	}
 	return d.files, nil
@@ -87,7 +105,8 @@ func (d *realDisk) openIndex(discard bool, log *slog.Logger, fail func(error)) (
 			return nil, err
 		}
 	}
-	return disk.OpenPebble(vfs.OnDiskFull(vfs.Default, d.awaitRoom), path, indexCache/int64(len(d.all)), log, func(err error) {
+	cache := max(cmp.Or(d.all.IndexCache, defaultIndexCache)/int64(len(d.all.Paths)), leastIndexCache)
+	return disk.OpenPebble(vfs.OnDiskFull(vfs.Default, d.awaitRoom), path, cache, log, func(err error) {
 		fail(err)
 		if !errors.Is(err, ErrCorrupt) {
 			select {} // Pebble would panic if this returned, and the other disks must go on

@@ -1,20 +1,22 @@
 package pieces
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A disk that did not mount leaves an empty directory, and so does one that was emptied or replaced on purpose.
-// To tell them apart, each disk remembers where the others were mounted.
+// A disk that did not mount leaves an empty directory. So each disk remembers which others there are, and where they were mounted.
 const (
 	mountsName = "mounts.json"
+	ownerName  = "owner"
 	// otherDiskTimeout keeps a disk that hangs from holding up the start of another.
 	otherDiskTimeout = 2 * time.Second
 )
@@ -22,25 +24,76 @@ const (
 // mounts maps each directory to the mount point of its file system.
 type mounts map[string]string
 
-func (d *realDisk) checkMounted() error {
-	if isPrepared(d.dir) {
-		return nil
+// knownMounts returns what the disks remember of each other.
+func knownMounts(dirs []string) mounts {
+	known := mounts{}
+	for _, dir := range dirs {
+		maps.Copy(known, promptly(func() mounts { return readMounts(dir) }))
 	}
-	for _, other := range d.all {
-		was := promptly(func() string { return readMounts(other)[d.dir] })
-		if was != "" && mountPoint(was) != was {
-			return fmt.Errorf("%s is not mounted: mount it, or create %s to use the file system that is there now",
-				was, filepath.Join(d.dir, piecesDir))
-		}
+	return known
+}
+
+// checkPresent fails for a directory that was in use and is now missing or empty. The first may be so while its file system is
+// still mounted, since a server cannot do without it and must be able to start on a new one.
+func (known mounts) checkPresent(dir string, first bool) error {
+	was, folder := known[absolute(dir)], filepath.Join(dir, piecesDir)
+	switch {
+	case was == "" || isPrepared(dir):
+		return nil
+	case mountPoint(was) != was:
+		return fmt.Errorf("%s is not mounted: mount it, or create %s to use the file system that is there now", was, folder)
+	case !first:
+		return fmt.Errorf("it held pieces, and is now missing or empty: mount its disk, or create %s to use what is there now", folder)
 	}
 	return nil
 }
 
+// CheckDirs refuses a list of directories with which a server must not start. It writes nothing.
+// records is the folder that only the first may have. A disk that hangs passes, and fails when it is opened.
+func CheckDirs(owner string, dirs []string, records string) error {
+	seen := map[string]string{}
+	for i, dir := range dirs {
+		resolved := cmp.Or(promptly(func() string { return resolve(dir) }), absolute(dir))
+		if earlier, twice := seen[resolved]; twice {
+			return fmt.Errorf("%s and %s are the same directory", earlier, dir)
+		}
+		seen[resolved] = dir
+		if i == 0 {
+			continue
+		}
+		if promptly(func() bool { return exists(filepath.Join(dir, records)) }) {
+			return fmt.Errorf("%s holds a server's records, so it must come first", dir)
+		}
+		// This server would drop the other's pieces, as it does those of any group in which it has no slot.
+		if other := promptly(func() string { return readOwner(dir) }); other != "" && other != owner {
+			return fmt.Errorf("%s holds the pieces of the server %q: to discard them, empty %s", dir, other, filepath.Join(dir, piecesDir))
+		}
+	}
+	return knownMounts(dirs).checkPresent(dirs[0], true)
+}
+
+func (d *realDisk) rememberOwner() error {
+	if d.all.Owner == "" || readOwner(d.dir) == d.all.Owner {
+		return nil
+	}
+	return createFile(d.files, ownerName, []byte(d.all.Owner+"\n"))
+}
+
+// readOwner returns nothing if the file is missing, or was torn by a crash.
+func readOwner(dir string) string {
+	content, _ := os.ReadFile(filepath.Join(dir, piecesDir, ownerName))
+	if name, whole := strings.CutSuffix(string(content), "\n"); whole {
+		return name
+	}
+	return ""
+}
+
 func (d *realDisk) rememberMounts() error {
 	before, now := readMounts(d.dir), mounts{}
-	for _, dir := range d.all {
+	for _, given := range d.all.Paths {
+		dir := absolute(given)
 		now[dir] = before[dir]
-		if dir != d.dir && (before[dir] == "" || promptly(func() bool { return isPrepared(dir) })) {
+		if given != d.dir && (before[dir] == "" || promptly(func() bool { return isPrepared(dir) })) {
 			now[dir] = promptly(func() string { return mountPoint(dir) })
 		}
 	}
@@ -64,14 +117,27 @@ func readMounts(dir string) (m mounts) {
 	return m
 }
 
-func isPrepared(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, piecesDir))
+func isPrepared(dir string) bool { return exists(filepath.Join(dir, piecesDir)) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
 	return err == nil
+}
+
+func absolute(path string) string {
+	whole, _ := filepath.Abs(path) // it is empty without a working directory
+	return cmp.Or(whole, path)
+}
+
+// resolve returns nothing for a directory that does not exist.
+func resolve(dir string) string {
+	resolved, _ := filepath.EvalSymlinks(absolute(dir))
+	return resolved
 }
 
 // mountPoint returns the nearest of path and its ancestors that is on another device than its parent.
 func mountPoint(path string) string {
-	path, _ = filepath.Abs(path) // without a working directory, it is empty and the result is "."
+	path = absolute(path)
 	for parent := filepath.Dir(path); parent != path; path, parent = parent, filepath.Dir(parent) {
 		var own, above unix.Stat_t
 		if unix.Stat(path, &own) == nil && unix.Stat(parent, &above) == nil && own.Dev != above.Dev {

@@ -39,6 +39,8 @@ type Plan struct {
 	PeerCalls  int64 // other servers' requests in progress, with the bytes that they fetch
 	PieceQueue int64 // pieces on their way to all the disks together
 	Repair     int64 // pieces that repair is fetching; the ids of recent drops take a fifth as much again
+	// PieceIndexCache is IndexCache for the piece store's indexes together.
+	PieceIndexCache int64
 	// HeapFloor is an untouched block that counts as live, so that a small heap is not collected many times a second.
 	HeapFloor int64
 	// Connections is how many clients there may be.
@@ -52,16 +54,17 @@ const connectionBytes = 40 << 10
 func PlanFor(limit int64) Plan {
 	limit = min(max(limit, Least), Ample)
 	return Plan{
-		ChunkCache:  limit / 8,
-		IndexCache:  max(limit/32, 8<<20),
-		RowCache:    limit / 128,
-		LaneQueue:   max(limit/128, 8<<20),
-		Bodies:      limit / 16,
-		PeerQueue:   max(limit/128, 8<<20),
-		PeerCalls:   max(limit/16, 32<<20),
-		PieceQueue:  max(limit/64, 8<<20),
-		Repair:      max(limit/128, 4<<20),
-		HeapFloor:   limit / 128 * 5,
-		Connections: min(limit/2/connectionBytes, 16384),
+		ChunkCache:      limit / 8,
+		IndexCache:      max(limit/32, 8<<20),
+		RowCache:        limit / 128,
+		LaneQueue:       max(limit/128, 8<<20),
+		Bodies:          limit / 16,
+		PeerQueue:       max(limit/128, 8<<20),
+		PeerCalls:       max(limit/16, 32<<20),
+		PieceQueue:      max(limit/64, 8<<20),
+		Repair:          max(limit/128, 4<<20),
+		PieceIndexCache: max(limit/64, 8<<20),
+		HeapFloor:       limit / 128 * 5,
+		Connections:     min(limit/2/connectionBytes, 16384),
 	}
 }
