@@ -20,7 +20,7 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return []scriptedMutant{
+	return slices.Concat(holderMutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
@@ -73,7 +73,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/object/complete.go", "case held.alone:", "default:")},
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.*[A-Z]`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
-	}
+	})
 }
 
 func TestScriptedMutantsApply(t *testing.T) {

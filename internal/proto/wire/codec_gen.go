@@ -83,9 +83,9 @@ func (z Admin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Blobs"
-	o = append(o, 0x84, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = append(o, 0x85, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
 	for za0001 := range z.Blobs {
 		o, err = z.Blobs[za0001].MarshalMsg(o)
@@ -104,6 +104,13 @@ func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "More"
 	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
 	o = msgp.AppendBool(o, z.More)
+	// string "Head"
+	o = append(o, 0xa4, 0x48, 0x65, 0x61, 0x64)
+	o, err = z.Head.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Head")
+		return
+	}
 	// string "Pieces"
 	o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.Pieces)
@@ -167,6 +174,12 @@ func (z *Arrivals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "More")
 				return
 			}
+		case "Head":
+			bts, err = z.Head.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Head")
+				return
+			}
 		case "Pieces":
 			z.Pieces, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -191,7 +204,7 @@ func (z *Arrivals) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
 	}
-	s += 5 + z.Next.Msgsize() + 5 + msgp.BoolSize + 7 + msgp.Int64Size
+	s += 5 + z.Next.Msgsize() + 5 + msgp.BoolSize + 5 + z.Head.Msgsize() + 7 + msgp.Int64Size
 	return
 }
 

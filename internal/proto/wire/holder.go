@@ -20,7 +20,8 @@ type Arrivals struct {
 	Blobs []record.BlobID
 	Next  record.Position
 	More  bool
-	// Pieces is how many the member has in all.
+	// Head is the position of the member's last arrival, and Pieces how many it has in all.
+	Head   record.Position
 	Pieces int64
 }
 

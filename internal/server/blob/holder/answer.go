@@ -112,14 +112,16 @@ func (h *Holder) store(p pieces.Piece) error {
 
 // lockPiece waits until nobody else is storing the piece, and keeps others from doing so until end is called.
 func (h *Holder) lockPiece(id record.BlobID) (end func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for earlier := h.storing[id]; earlier != nil; earlier = h.storing[id] {
+	for {
+		h.mu.Lock()
+		earlier := h.storing[id]
+		if earlier == nil {
+			defer h.mu.Unlock()
+			return h.claim(h.storing, id)
+		}
 		h.mu.Unlock()
 		earlier.Wait(h.Runtime, env.Forever)
-		h.mu.Lock()
 	}
-	return h.claim(h.storing, id)
 }
 
 // claim enters a piece in storing or fetching. The caller holds mu, and does not when it calls end.
@@ -158,8 +160,8 @@ func (h *Holder) compare(c *wire.Compare) *wire.Reply {
 	if err != nil {
 		return replyTo(err)
 	}
-	info, _ := h.Pieces.Group(c.Group) // the count only sets the order of repairs
-	return &wire.Reply{Arrivals: &wire.Arrivals{Blobs: page.IDs, Next: page.Next, More: page.More, Pieces: info.Pieces}}
+	info, _ := h.Pieces.Group(c.Group) // these only decide when a piece is fetched
+	return &wire.Reply{Arrivals: &wire.Arrivals{Blobs: page.IDs, Next: page.Next, More: page.More, Head: info.Head, Pieces: info.Pieces}}
 }
 
 func (h *Holder) fetchPiece(f *wire.FetchPiece) *wire.Reply {

@@ -24,6 +24,8 @@ type source struct {
 	group  *group
 	member config.ServerID
 	cursor record.Position
+	// ripe is a position whose pieces arrived more than writerLead ago. Only the task that follows the member uses it.
+	ripe record.Position
 
 	// These count reasons to read the member to its end. read is the last that came before such a read began.
 	// needed is the last that the epoch cannot finish without.
@@ -108,8 +110,10 @@ func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
 // makePieces returns nil once every piece of the page is synced here, or is dead, or is no longer at the member.
 func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 	lacking, err := h.lacking(page.Blobs)
-	if err == nil && len(lacking) > 0 && c.finished && !page.More {
+	ripe := page.Next.Epoch == c.source.ripe.Epoch && page.Next.Seq <= c.source.ripe.Seq
+	if err == nil && len(lacking) > 0 && c.finished && !ripe {
 		h.Tasks.Sleep(writerLead)
+		c.source.ripe = page.Head
 		lacking, err = h.lacking(lacking)
 	}
 	if err != nil {

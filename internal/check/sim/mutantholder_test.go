@@ -1,0 +1,41 @@
+//go:build mutants
+
+package sim_test
+
+import "slices"
+
+// holderMutants break the rules by which servers keep, compare and drop pieces.
+func holderMutants() []scriptedMutant {
+	const dir = "server/blob/holder"
+	in := func(file, from, to string) []edit { return one(dir+"/"+file, from, to) }
+	const lateSync, lostDisk = "TestACopyThatIsSyncedAfterItsEpochIsNotAcknowledged", "TestALostDiskBeginsAnEpoch"
+	return []scriptedMutant{
+		{"check-before-sync", dir, lateSync, "copies: ", in("answer.go", "_, err := h.under(id, epoch); err != nil", "false")},
+		{"ack-old-epoch", dir, lateSync, "copies: ", in("answer.go", "case g.Epoch > epoch:", "case false:")},
+		{"show-unknown-epoch", dir, "TestAMemberThatIsBehindAnswersNoComparison", "copies: ", in("answer.go", " || g.Epoch < epoch:", ":")},
+
+		{"no-epoch-at-boot", dir, lostDisk, "copies: ", one("proto/config/group.go", "if g.HasHolder(server) ||", "if false &&")},
+		{"lost-disk-keeps-its-epoch", dir, lostDisk, "copies: ", in("group.go", "case g.lost == 0:", "case false:")},
+
+		{"show-unsynced", dir, "TestAMemberShowsACopyOnlyOnceItIsSynced", "unsynced: ",
+			one("store/pieces/commit.go", "v.data.sync(v.rt)", "func() error { v.rt.Go(func() { _ = v.data.sync(v.rt) }); return nil }()")},
+		{"finish-before-making", dir, "TestOnlySyncedCopiesFinishAnEpoch", "copies: ",
+			in("follow.go", "return h.fetchAll(c, lacking)", "h.Runtime.Go(func() { _ = h.fetchAll(c, lacking) })\nreturn nil")},
+		{"compare-previous-only", dir, "TestTheOnlyCopiesMayBeTwoEpochsBack", "copies: ",
+			in("group.go", "range c.Members() {", "range slices.Concat(c.Holders, c.Former[max(len(c.Former)-3, 0):]) {")},
+		{"compare-without-one", dir, "TestTheOnlyCopyMayBeOnTheMemberThatDoesNotAnswer", "copies: ", slices.Concat(
+			in("group.go", "\tif slices.ContainsFunc(g.sources,", "unread := 0\nif slices.ContainsFunc(g.sources,"),
+			in("group.go", "{ return s.read < s.needed }", "{ if s.read < s.needed { unread++ }; return unread > 1 }"))},
+		{"failed-fetch-skips", dir, "TestAFailedFetchIsNeverSkipped", "copies: ", in("fetch.go", "if failure != nil {", "if false {")},
+		{"absent-piece-has-not-moved", dir, "TestAPieceThatMovesBetweenAnswersIsFound", "copies: ",
+			in("fetch.go", "h.needAllAgain(c.source.group)", "")},
+		{"void-cursor-goes-on", dir, "TestACursorIsVoidOnceItsMemberHasGoneBack", "copies: ",
+			in("answer.go", "page, err = h.Pieces.Since(c.Group, record.Position{}, h.Page)",
+				"head, _ := h.Pieces.Head(c.Group)\npage, err = h.Pieces.Since(c.Group, record.Position{Epoch: head.Epoch, Seq: min(c.After.Seq, head.Seq)}, h.Page)")},
+
+		{"drain-early", dir, "TestAFormerHolderKeepsItsPiecesUntilTheEpochIsComplete", "copies: ",
+			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder(")},
+		{"drain-late", dir, "TestASlotThatComesBackStartsAfterTheDrop", "copies: ",
+			in("group.go", "h.Pieces.DropGroup(id)", "h.Runtime.Go(func() { h.Tasks.Sleep(3 * time.Second); h.Pieces.DropGroup(id) })")},
+	}
+}

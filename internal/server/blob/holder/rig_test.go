@@ -1,0 +1,445 @@
+package holder
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+)
+
+const (
+	ms = time.Millisecond
+	// aWhile is ample for whatever a script has not blocked.
+	aWhile = 4 * time.Second
+	// slowSync is long enough for an epoch to pass meanwhile, and too short for a disk to count as stalled.
+	slowSync = 4 * time.Second
+
+	smallPage = 8
+)
+
+// rig runs holders on piece stores in a simulated world. It stands in for the controller, which completes and renews
+// epochs from the holders' reports, and for the writers.
+type rig struct {
+	*world.World
+	t       *testing.T
+	net     *world.Network
+	outside *world.Process
+	config  *config.Config
+	servers []*server
+	memory  int64
+
+	// controlling is false while the controller is away.
+	controlling bool
+	blocks      map[int]requests
+	serial      int
+	// sent has every request between servers since forgetSent, and listed counts the ids in the answers to comparisons.
+	sent   []*world.Packet
+	listed int
+	blobs  []*blob
+}
+
+// server is one machine, with two disks.
+type server struct {
+	id    config.ServerID
+	name  string
+	disks []*disk.Mem
+	// stale keeps new configs from it.
+	stale bool
+
+	process *world.Process
+	holder  *Holder // nil while it is down
+	reports map[record.GroupID]wire.GroupProgress
+}
+
+// blob is what a writer has made, with the acknowledgements that it has had.
+type blob struct {
+	pieces.Piece
+	acks map[config.Epoch][]*server
+	dead bool
+}
+
+func (b *blob) acknowledged() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(b.acks)), func(from []*server) bool { return len(from) >= 2 })
+}
+
+// requests picks out some of the requests on the network.
+type requests func(*world.Packet) bool
+
+func comparisons(p *world.Packet) bool   { return p.Request.Compare != nil }
+func fetches(p *world.Packet) bool       { return p.Request.FetchPiece != nil }
+func announcements(p *world.Packet) bool { return p.Request.Arrived != nil }
+func everything(*world.Packet) bool      { return true }
+
+func to(s *server, r requests) requests {
+	return func(p *world.Packet) bool { return p.To == s.name && r(p) }
+}
+
+func from(s *server, r requests) requests {
+	return func(p *world.Packet) bool { return p.From == s.name && r(p) }
+}
+
+// newRig starts nine servers. The first three hold group 1.
+func newRig(t *testing.T, tune ...func(*rig)) (r *rig, a, b, c *server) {
+	r = seededRig(t, 1, tune...)
+	return r, r.servers[0], r.servers[1], r.servers[2]
+}
+
+func seededRig(t *testing.T, seed uint64, tune ...func(*rig)) *rig {
+	w := world.New(seed)
+	t.Cleanup(w.Close)
+	r := &rig{
+		World: w, t: t, net: world.NewNetwork(w), outside: w.NewProcess("outside"),
+		config: &config.Config{}, controlling: true, blocks: map[int]requests{},
+	}
+	for _, f := range tune {
+		f(r)
+	}
+	r.net.Meddle = r.meddle
+	for i := range 9 {
+		s := &server{id: config.ServerID(i + 1), name: fmt.Sprint("s", i+1)}
+		r.servers = append(r.servers, s)
+		r.wipe(s)
+		r.boot(s)
+	}
+	r.createGroup(r.servers[:3]...)
+	r.control()
+	r.wait(time.Second)
+	return r
+}
+
+func (r *rig) meddle(p *world.Packet) {
+	if p.Reply != nil {
+		if p.Reply.Arrivals != nil {
+			r.listed += len(p.Reply.Arrivals.Blobs)
+		}
+		return
+	}
+	if p.From != r.outside.Name {
+		r.sent = append(r.sent, p)
+	}
+	for blocked := range maps.Values(r.blocks) {
+		p.Reset = p.Reset || blocked(p)
+	}
+}
+
+// block resets the connection of each such request, until it is lifted.
+func (r *rig) block(which requests) (lift func()) {
+	r.serial++
+	id := r.serial
+	r.blocks[id] = which
+	return func() { delete(r.blocks, id) }
+}
+
+func (r *rig) forgetSent() { r.sent, r.listed = nil, 0 }
+
+func (r *rig) count(which requests) (n int) {
+	for _, p := range r.sent {
+		if which(p) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err = errors.Join(err, r.Err()); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) wait(d time.Duration) {
+	r.t.Helper()
+	r.Run(d)
+	r.must(nil)
+}
+
+func (r *rig) within(limit time.Duration, what string, reached func() bool) {
+	r.t.Helper()
+	if !r.RunUntil(limit, reached) {
+		r.must(fmt.Errorf("stuck: %s took more than %v", what, limit))
+	}
+}
+
+func (r *rig) change(d config.Delta) {
+	next, _, err := r.config.Apply(d.Encode())
+	if err != nil {
+		r.Fail(err)
+		return
+	}
+	r.config = next
+	for _, s := range r.servers {
+		r.inform(s)
+	}
+}
+
+func (r *rig) inform(s *server) {
+	if s.holder != nil && !s.stale && s.holder.Peers.Feed.Current() != r.config {
+		s.holder.Peers.Feed.Publish(r.config, nil)
+		s.holder.ConfigChanged()
+	}
+}
+
+// control does the controller's part, every 20 ms.
+func (r *rig) control() {
+	r.After(20*ms, r.control)
+	for _, s := range r.servers {
+		if s.holder != nil {
+			r.inform(s)
+			for _, p := range s.holder.Progress(false) {
+				s.reports[p.Group] = p
+			}
+		}
+	}
+	for g := range r.config.Groups() {
+		lost := func(id config.ServerID) bool { return r.server(id).reports[g.ID].Lost >= g.Epoch }
+		unfinished := func(id config.ServerID) bool { return r.server(id).reports[g.ID].Finished != g.Epoch }
+		switch {
+		case !r.controlling:
+		case slices.ContainsFunc(g.Members(), lost):
+			r.change(config.Delta{RenewGroups: []record.GroupID{g.ID}})
+		case !g.IsComplete() && !slices.ContainsFunc(g.Holders, unfinished):
+			r.change(config.Delta{CompleteGroups: []config.GroupEpoch{{Group: g.ID, Epoch: g.Epoch}}})
+		}
+	}
+}
+
+func (r *rig) server(id config.ServerID) *server { return r.servers[id-1] }
+func (r *rig) group() *config.Group              { return r.config.Group(1) }
+
+func (r *rig) createGroup(holders ...*server) record.GroupID {
+	var ids []config.ServerID
+	for _, s := range holders {
+		ids = append(ids, s.id)
+	}
+	r.change(config.Delta{CreateGroups: []config.NewGroup{{Holders: ids}}})
+	return r.config.LastGroup
+}
+
+// move gives group 1's slots, from the first on, to other servers. A nil leaves a slot as it is.
+func (r *rig) move(heirs ...*server) {
+	var d config.Delta
+	for slot, s := range heirs {
+		if s != nil {
+			d.MoveSlots = append(d.MoveSlots, config.SlotMove{Group: 1, Slot: slot, To: s.id})
+		}
+	}
+	r.change(d)
+}
+
+// replace destroys a holder of group 1, and gives up on it.
+func (r *rig) replace(old, heir *server) {
+	r.wipe(old)
+	slot := slices.Index(r.group().Holders, old.id)
+	r.change(config.Delta{MoveSlots: []config.SlotMove{{Group: 1, Slot: slot, To: heir.id, GiveUp: true}}})
+}
+
+func (r *rig) awaitComplete() {
+	r.t.Helper()
+	r.within(time.Minute, "completing", func() bool {
+		return !slices.ContainsFunc(slices.Collect(r.config.Groups()), func(g *config.Group) bool { return !g.IsComplete() })
+	})
+}
+
+func (r *rig) kill(s *server) {
+	s.holder = nil
+	if s.process != nil {
+		s.process.Kill()
+	}
+}
+
+func (r *rig) cutPower(s *server) {
+	r.kill(s)
+	for _, d := range s.disks {
+		d.PowerLoss()
+	}
+}
+
+func (r *rig) wipe(s *server) {
+	r.kill(s)
+	s.disks = []*disk.Mem{disk.NewMem(r.Rand), disk.NewMem(r.Rand)}
+}
+
+func (r *rig) boot(s *server) {
+	r.t.Helper()
+	r.kill(s)
+	p, log := r.NewProcess(s.name), slog.New(slog.DiscardHandler)
+	o := pieces.Options{Runtime: p, Log: log, Tuning: pieces.Small(), EraseWithin: func() time.Duration { return time.Hour }}
+	for i, d := range s.disks {
+		o.Disks = append(o.Disks, pieces.Memory(fmt.Sprint(i), p, d))
+	}
+	var store *pieces.Store
+	err := errors.New("the store takes too long to open")
+	p.Do(time.Minute, func() { store, err = pieces.Open(o) })
+	r.must(err)
+
+	r.change(config.Delta{Boots: []config.Boot{{Name: s.name, Address: s.name, Weight: 1, Intact: true}}})
+	calls := peers.New(peers.Options{
+		Runtime: p, Network: r.net.From(p), Feed: feed.New(p, r.config), Self: s.id, Pacer: pace.New(p),
+		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
+	})
+	h := New(Options{
+		Runtime: p, Tasks: env.NewGroup(p), Peers: calls, Pieces: store, Log: log, Page: smallPage, Memory: r.memory,
+		Progressed: func() {}, Diskless: func(error) { r.kill(s) },
+	})
+	s.process, s.holder, s.reports = p, h, map[record.GroupID]wire.GroupProgress{}
+	r.net.Listen(p, h.Handle)
+	h.Start()
+}
+
+// diskOf returns the disk on which a server keeps group 1.
+func (r *rig) diskOf(s *server) *disk.Mem {
+	return s.disks[s.holder.Pieces.DiskOf(1).Name[0]-'0']
+}
+
+func (r *rig) setSyncTime(d time.Duration, servers ...*server) {
+	for _, s := range servers {
+		for _, m := range s.disks {
+			m.SetSyncTime(d)
+		}
+	}
+}
+
+// call returns a Failed reply if the network gives none.
+func (r *rig) call(s *server, req wire.Request) (reply *wire.Reply) {
+	r.t.Helper()
+	r.outside.Do(time.Hour, func() {
+		var err error
+		if reply, err = wire.Call(r.outside, r.net.From(r.outside), s.name, &req, time.Minute); err != nil {
+			reply = wire.Fail(err)
+		}
+	})
+	r.must(nil)
+	return reply
+}
+
+func (r *rig) expect(want wire.Status, s *server, req wire.Request) *wire.Reply {
+	r.t.Helper()
+	reply := r.call(s, req)
+	if reply.Status != want {
+		r.t.Fatalf("%s answered %v (%s), want %v", s.name, reply.Status, reply.Problem, want)
+	}
+	return reply
+}
+
+func (r *rig) newBlob(g record.GroupID, size int) *blob {
+	id := record.NewBlobID(g, r.config.Era(), r.Uint64())
+	data := make([]byte, size)
+	for i := range data {
+		data[i] = byte(r.Uint64())
+	}
+	key := record.Key{Bucket: 1, Name: fmt.Sprint("file-", len(r.blobs))}
+	b := &blob{Piece: pieces.Piece{ID: id, Key: key, Sums: record.SumBlob(id, data), Data: data}, acks: map[config.Epoch][]*server{}}
+	r.blobs = append(r.blobs, b)
+	return b
+}
+
+func (b *blob) under(epoch config.Epoch) wire.Request {
+	return wire.Request{PutCopy: &wire.PutCopy{Blob: b.ID, Epoch: epoch, Key: b.Key, Sums: b.Sums}, Payload: b.Data}
+}
+
+// send sends copies and does not wait for the answers.
+func (r *rig) send(b *blob, epoch config.Epoch, holders ...*server) {
+	for _, s := range holders {
+		r.net.From(r.outside).Send(s.name, new(b.under(epoch)), time.Minute, func(reply *wire.Reply, err error) {
+			if err == nil && reply.Status == wire.OK {
+				b.acks[epoch] = append(b.acks[epoch], s)
+			}
+		})
+	}
+}
+
+// put has some holders acknowledge a new blob of group 1.
+func (r *rig) put(holders ...*server) *blob {
+	r.t.Helper()
+	return r.putIn(1, holders...)
+}
+
+func (r *rig) putIn(g record.GroupID, holders ...*server) *blob {
+	r.t.Helper()
+	b, epoch := r.newBlob(g, 3000), r.config.Group(g).Epoch
+	r.send(b, epoch, holders...)
+	r.within(aWhile, "a put", func() bool { return len(b.acks[epoch]) == len(holders) })
+	return b
+}
+
+func (r *rig) fill(count int, holders ...*server) {
+	r.t.Helper()
+	for range count {
+		r.put(holders...)
+	}
+}
+
+// has reads the piece from the server's store.
+func (r *rig) has(s *server, b *blob) (has bool) {
+	if s.holder == nil {
+		return false
+	}
+	store := s.holder.Pieces
+	s.process.Do(time.Minute, func() {
+		p, err := store.Get(b.ID)
+		has = err == nil && p.Key == b.Key && bytes.Equal(p.Data, b.Data)
+	})
+	return has
+}
+
+func (r *rig) copies(b *blob, on []config.ServerID) (n int) {
+	for _, id := range on {
+		if r.has(r.server(id), b) {
+			n++
+		}
+	}
+	return n
+}
+
+// checkCopies fails unless so many of its group's holders have each acknowledged blob.
+func (r *rig) checkCopies(least int) {
+	r.t.Helper()
+	for _, b := range r.blobs {
+		g := r.config.Group(b.ID.Group())
+		if n := r.copies(b, g.Holders); n < least && b.acknowledged() && !b.dead {
+			r.t.Fatalf("copies: %s is on %d of the holders of %+v", b.Key.Name, n, *g)
+		}
+	}
+}
+
+// finish lets the latest epoch complete, and then does as an operator may: it destroys the servers that are no members.
+// Every holder must have every blob.
+func (r *rig) finish() {
+	r.t.Helper()
+	r.awaitComplete()
+	r.destroyOthers()
+	r.wait(aWhile)
+	r.checkCopies(config.Copies)
+}
+
+func (r *rig) destroyOthers() {
+	for _, s := range r.servers {
+		if !slices.ContainsFunc(slices.Collect(r.config.Groups()), func(g *config.Group) bool { return g.HasMember(s.id) }) {
+			r.wipe(s)
+		}
+	}
+}
+
+// rot flips a bit in a server's copy of a blob, behind the store's back.
+func (r *rig) rot(s *server, b *blob) {
+	r.t.Helper()
+	if !r.diskOf(s).RotIn(b.Data[:32]) {
+		r.t.Fatalf("%s has no copy to damage", s.name)
+	}
+}
