@@ -152,6 +152,7 @@ func (s *Server) configChanged(routes []config.RouteID) {
 		return
 	}
 	r.holder.ConfigChanged()
+	s.Store.SetEraseDeadline(s.follower.feed.Current().Settings.StoreDeadline())
 	if routes == nil {
 		routes = r.owner.Held()
 		for route := range s.follower.feed.Current().Routes() {

@@ -45,7 +45,12 @@ func (s Settings) RenewalPeriod() time.Duration {
 // GracePeriod returns the wait before anything is forgotten: grace, or less if erase-within needs it.
 // A step that waits for it must be done within two such periods.
 func (s Settings) GracePeriod() time.Duration {
-	return min(s.Grace, s.EraseDeadline()/graceShares)
+	return min(s.Grace, s.LongestGrace())
+}
+
+// LongestGrace returns the most that erase-within lets such a wait last.
+func (s Settings) LongestGrace() time.Duration {
+	return s.EraseDeadline() / graceShares
 }
 
 // StoreDeadline returns how long a store may take, once it has dropped a record or a piece, to remove it from its files.

@@ -56,8 +56,12 @@ type holding struct {
 
 func stateName(id config.RouteID) string { return fmt.Sprintf("%s%016x", statePrefix, uint64(id)) }
 
+// value leaves out the cursors of routes that are being read whole. Each names a file, which may be deleted and must
+// then be erased. After a restart those reads begin again.
 func (s *state) value() records.Value {
-	data, err := s.MarshalMsg([]byte{stateFormat})
+	stored := *s
+	stored.Cursors = slices.DeleteFunc(slices.Clone(s.Cursors), func(c sourceCursor) bool { return c.Cursor.Partial })
+	data, err := stored.MarshalMsg([]byte{stateFormat})
 	if err != nil {
 		panic(fmt.Sprintf("encoding the state of route %d: %v", s.Route, err))
 	}

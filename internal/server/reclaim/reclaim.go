@@ -20,6 +20,7 @@ import (
 
 const (
 	// tick is the least time between passes, and how soon a change to the grace period is noticed.
+	// An erase-within of seconds shortens it.
 	tick           = 500 * time.Millisecond
 	pageSize       = 256
 	confirmers     = 4
@@ -91,7 +92,7 @@ func (p *pass) read(k record.Key, r *config.Route) (confirmed record.Record, err
 
 // sleepGrace waits for the grace period, or for least if that is longer. It reports whether the server is still running.
 func (o Options) sleepGrace(least time.Duration) bool {
-	for began := o.Runtime.Elapsed(); o.Tasks.Sleep(tick); {
+	for began := o.Runtime.Elapsed(); o.Tasks.Sleep(min(tick, o.Feed.Current().Settings.LongestGrace()/4)); {
 		if o.Runtime.Elapsed()-began >= max(least, o.Feed.Current().Settings.GracePeriod()) {
 			return true
 		}

@@ -33,7 +33,7 @@ func walkUploads(o Options) {
 				o.Log.Debug("uploads kept for now", "bucket", bucket, "error", err)
 			}
 		}
-		least = walkShare * w.reading
+		least = min(walkShare*w.reading, o.Feed.Current().Settings.LongestGrace())
 	}
 }
 

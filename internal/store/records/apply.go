@@ -57,5 +57,8 @@ func (t *txn) apply(lane laneID, writes []*write) {
 		case w.piece != nil:
 			w.ticket.refused = t.applyPiece(w.piece, w.piece.place(lane, &w.frame))
 		}
+		if w.ticket.refused {
+			t.s.noteDrop() // the frame holds what the store never took
+		}
 	}
 }

@@ -97,9 +97,9 @@ func (t *txn) beginEpoch(e record.Epoch) {
 
 // trimChanges discards the ticks that are too old or too many changes back. The newest tick stays.
 // More changes than files are not worth their space, since scanning the files would then cost less.
-func (t *txn) trimChanges() {
+func (t *txn) trimChanges(retention time.Duration) {
 	st := &t.s.state
-	oldest := tickOf(t.s.clock() - t.s.tuning.Retention)
+	oldest := tickOf(t.s.clock() - retention)
 	keptChanges := uint64(max(t.s.sizes.files, t.s.tuning.SegmentSize/32))
 	var tick uint64
 	var upTo record.Seq

@@ -58,7 +58,7 @@ func (s *Store) runCheckpoints() {
 func (s *Store) checkpoint() error {
 	var dead []segmentID
 	err := s.update(func(t *txn) {
-		t.trimChanges()
+		t.trimChanges(s.tuning.Retention)
 		s.segments.Scan(func(id segmentID, r segmentRow) bool {
 			if r.Live == 0 && s.state.ended(id) {
 				dead = append(dead, id)

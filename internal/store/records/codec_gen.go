@@ -1013,13 +1013,14 @@ func (z *rangeDeleteRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z segmentRow) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *segmentRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendInt64(o, z.Live)
 	o = msgp.AppendDuration(o, z.Written)
+	o = msgp.AppendBool(o, z.Swept)
 	return
 }
 
@@ -1056,6 +1057,14 @@ func (z *segmentRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Swept, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Swept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1069,8 +1078,8 @@ func (z *segmentRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z segmentRow) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
+func (z *segmentRow) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -1139,8 +1148,8 @@ func (z sizeRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stateRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(laneCount))
 	for za0001 := range z.Applied {
 		o = msgp.AppendUint64(o, uint64(z.Applied[za0001]))
@@ -1158,6 +1167,9 @@ func (z *stateRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Clock)
 	o = msgp.AppendUint64(o, z.Tick)
 	o = msgp.AppendUint64(o, z.Changes)
+	o = msgp.AppendDuration(o, z.FirstDrop)
+	o = msgp.AppendDuration(o, z.LastDrop)
+	o = msgp.AppendBool(o, z.NotesDrops)
 	return
 }
 
@@ -1234,6 +1246,30 @@ func (z *stateRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FirstDrop, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstDrop")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastDrop, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastDrop")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NotesDrops, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotesDrops")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1248,7 +1284,7 @@ func (z *stateRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *stateRow) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (laneCount * (msgp.Uint64Size)) + z.Head.Msgsize() + z.Trimmed.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (laneCount * (msgp.Uint64Size)) + z.Head.Msgsize() + z.Trimmed.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

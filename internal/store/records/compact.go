@@ -64,7 +64,7 @@ func (s *Store) runCompactor() {
 // segment's bytes are likely to die by themselves. On a nearly full disk it does not wait for that.
 func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
 	low, now := s.space.low(), s.clock()
-	room := max(s.space.room()-s.tuning.SegmentSize/2, 0) // the rest is for deletes
+	room := s.roomForMoves()
 	var stored, live, empty int64
 	var best float64
 	s.applyMu.Lock()
@@ -98,8 +98,16 @@ func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
 	return p
 }
 
+// roomForMoves leaves some room for deletes.
+func (s *Store) roomForMoves() int64 { return max(s.space.room()-s.tuning.SegmentSize/2, 0) }
+
 // compact moves a segment's live pieces to the moved lane. The next checkpoint unlinks it.
 func (s *Store) compact(id segmentID) error {
+	defer s.takeSegmentTurn()()
+	// Otherwise each move would leave a row in deadBodies.
+	if err := s.unsweep(id); err != nil {
+		return err
+	}
 	m := mover{s: s}
 	err := s.segmentPieces(id, m.move)
 	m.wait()

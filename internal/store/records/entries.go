@@ -56,7 +56,7 @@ func (s *Store) Entries(from record.Key, yield func(*record.Entry) bool) error {
 	return err
 }
 
-// entry returns a key's row, or a zero one. It erases a range-deleted row first, so that nothing is built on one.
+// entry returns a key's row, or a zero one. It deletes a range-deleted row first, so that nothing is built on one.
 func (t *txn) entry(k record.Key) *entryRow {
 	r := new(entryRow)
 	if t.get(entries.key(k), r) && t.view.hides(k, r.Seq) {
@@ -74,6 +74,9 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) 
 		next.Record, next.Body = e.Record, body
 	case order < 0:
 		t.noteNamed(e.Key, &e.Record)
+		if e.Record.Live {
+			t.s.noteDrop() // it was replaced before it arrived
+		}
 	case old.lostBody():
 		next.Body = body
 	}
@@ -93,6 +96,9 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 		t.delete(entries.key(k))
 	} else {
 		t.put(entries.key(k), next)
+	}
+	if next.isZero() || !old.Record.Version.IsZero() && old.Record.Version != next.Record.Version {
+		t.s.noteDrop()
 	}
 	t.repoint(k, old.Body, next.Body)
 	t.resize(k.Bucket, sizeOf(k, &old.Record), sizeOf(k, &next.Record))

@@ -15,6 +15,7 @@ type table byte
 const (
 	blobs        table = 'b' // file key, blob id: blobRow
 	changes      table = 'c' // seq: changeRow
+	deadBodies   table = 'd' // lane, position: place
 	entries      table = 'e' // file key: entryRow
 	formats      table = 'f' // the format, as one byte
 	segments     table = 'g' // lane, number: segmentRow

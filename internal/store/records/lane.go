@@ -252,7 +252,7 @@ func (l *lane) segmentLimit() int64 {
 // roll ends a segment early, if it is still the open one, so that it can be compacted.
 func (l *lane) roll(segment uint32) *Ticket {
 	l.mu.Lock()
-	l.rollAt = segment
+	l.rollAt = max(l.rollAt, segment)
 	l.mu.Unlock()
 	return l.submit(&write{optional: true})
 }

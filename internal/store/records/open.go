@@ -48,7 +48,9 @@ func Open(o Options) (*Store, error) {
 		synced: env.NewMailbox[syncedGroup](o.Runtime), files: newFileCache(o.Disk), background: env.NewGroup(o.Runtime),
 		sizes: bucketSizes{rows: map[record.BucketID]sizeRow{}},
 	}
-	s.wakeCheckpoint, s.wakeErase, s.wakePack = s.background.NewSignal(), s.background.NewSignal(), s.background.NewSignal()
+	s.wakeCheckpoint, s.wakeRangeDeletes, s.wakePack = s.background.NewSignal(), s.background.NewSignal(), s.background.NewSignal()
+	s.wakeEraser, s.segmentTurn = s.background.NewSignal(), env.NewMailbox[struct{}](o.Runtime)
+	s.segmentTurn.Put(struct{}{})
 	if err := s.recover(o.Tuning); err != nil {
 		return nil, errors.Join(err, s.release())
 	}
@@ -59,7 +61,7 @@ func Open(o Options) (*Store, error) {
 	if err := s.journal(&write{batch: &journalOp{Epoch: record.Epoch(s.rt.Uint64() | 1)}}).Wait(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	for _, task := range []func(){s.runCheckpoints, s.runEraser, s.runCompactor, s.runScrubber} {
+	for _, task := range []func(){s.runCheckpoints, s.runRangeDeletes, s.runEraser, s.runCompactor, s.runScrubber} {
 		s.background.Go(task)
 	}
 	return s, nil
@@ -128,6 +130,7 @@ func (s *Store) create(names []string) error {
 	err := s.transact(func(t *txn) {
 		t.rows.Set(formats.start(), []byte{format})
 		s.state.Applied = [laneCount]seglog.Pos{seglog.Start, seglog.Start, seglog.Start}
+		s.state.NotesDrops = true
 	})
 	if err != nil {
 		return err
@@ -163,6 +166,10 @@ func (s *Store) load(names []string) error {
 	}
 	v.trimmed = s.state.Trimmed
 	s.setClock()
+	if !s.state.NotesDrops {
+		s.noteDrop()
+		s.state.NotesDrops = true
+	}
 	return s.removeDead(names)
 }
 

@@ -47,10 +47,14 @@ func (t *txn) applyPiece(op *pieceOp, at place) (refused bool) {
 		var old place
 		if key := chunkKey(op.Key, op.Blob, op.Index); t.get(key, &old) {
 			t.setChunk(op.Key, key, old, at)
+		} else {
+			t.s.noteDrop()
 		}
 	case moveBody:
 		if old := t.entry(op.Key); old.Record.Version == op.Version && old.Record.LacksInline() && old.Record.Size == int64(at.Len) {
 			t.setBody(op.Key, old, at)
+		} else {
+			t.s.noteDrop()
 		}
 	default:
 		t.check(fmt.Errorf("%w: a frame of kind %d", ErrCorrupt, op.Kind))

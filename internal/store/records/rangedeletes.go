@@ -9,8 +9,8 @@ import (
 	"baton.example/baton/internal/sys/pace"
 )
 
-// erasePause leaves the apply lock to the foreground between two pages of the eraser.
-const erasePause = time.Millisecond
+// rangeDeletePause leaves the apply lock to the foreground between two pages of a range delete.
+const rangeDeletePause = time.Millisecond
 
 func (v *view) addRangeDelete(added rangeDelete) {
 	list, _ := v.rangeDeletes.Get(added.Span.Bucket)
@@ -22,8 +22,8 @@ func (t *txn) addRangeDelete(v rangeDelete) {
 	t.put(rangeDeletes.number(v.number), &v.rangeDeleteRow)
 }
 
-// runEraser deletes the rows that range deletes hide, and then the range deletes. It takes the buckets in turn.
-func (s *Store) runEraser() {
+// runRangeDeletes deletes the rows that range deletes hide, and then the range deletes. It takes the buckets in turn.
+func (s *Store) runRangeDeletes() {
 	for next := record.BucketID(0); !s.background.Stopped() && s.failed() == nil; {
 		var list []rangeDelete
 		s.view.Load().rangeDeletes.Ascend(next, func(_ record.BucketID, l []rangeDelete) bool {
@@ -32,19 +32,19 @@ func (s *Store) runEraser() {
 		})
 		switch {
 		case list != nil:
-			s.erase(list)
+			s.carryOut(list)
 			next = list[0].Span.Bucket + 1
 		case next > 0:
 			next = 0
 		default:
-			s.wakeErase.Wait(env.Forever)
+			s.wakeRangeDeletes.Wait(env.Forever)
 		}
 	}
 }
 
-// erase carries out the oldest range deletes of one bucket in one pass. Rows that are written meanwhile are newer than these
+// carryOut does the oldest range deletes of one bucket in one pass. Rows that are written meanwhile are newer than these
 // range deletes, so one pass is enough.
-func (s *Store) erase(list []rangeDelete) {
+func (s *Store) carryOut(list []rangeDelete) {
 	bucket := list[0].Span.Bucket
 	for from := entries.number(uint64(bucket)); from != nil; {
 		v, began := s.view.Load(), s.rt.Elapsed()
@@ -60,13 +60,13 @@ func (s *Store) erase(list []rangeDelete) {
 		}
 		err = s.update(func(t *txn) {
 			for _, k := range hidden {
-				t.entry(k) // erases it, if it is still hidden
+				t.entry(k) // deletes it, if it is still hidden
 			}
 			if from == nil {
 				t.removeRangeDeletes(list)
 			}
 		})
-		if err != nil || !s.background.Sleep(erasePause+s.Pacer.Pause(pace.Chore, s.rt.Elapsed()-began)) {
+		if err != nil || !s.background.Sleep(rangeDeletePause+s.Pacer.Pause(pace.Chore, s.rt.Elapsed()-began)) {
 			return
 		}
 	}

@@ -25,6 +25,8 @@ type rig struct {
 	tuning Tuning
 	mem    *disk.Mem
 	pebble *vfs.MemFS // nil if the index is mem's
+	// deadline is for erasing, which zero leaves off.
+	deadline time.Duration
 
 	process *world.Process
 	mounted disk.Index
@@ -116,6 +118,9 @@ func (r *rig) boot() (err error) {
 	r.process, r.mounted = p, index
 	return r.do(func() (err error) {
 		r.Store, err = Open(Options{p, files, keptOpen{index}, log, fatal, r.tuning})
+		if err == nil {
+			r.SetEraseDeadline(r.deadline)
+		}
 		return err
 	})
 }

@@ -88,6 +88,9 @@ type stateRow struct {
 	Clock   time.Duration // that of the last batch
 	Tick    uint64        // that of the last mark
 	Changes uint64        // how many there have ever been
+	// FirstDrop is the store's clock at the oldest drop that is yet to be erased, or zero. LastDrop is that of the newest.
+	FirstDrop, LastDrop time.Duration
+	NotesDrops          bool // false in a store of format 1, whose files may hold anything that it ever dropped
 }
 
 type entryRow struct {
@@ -137,4 +140,6 @@ type segmentRow struct {
 	Live int64
 	// Written is the store's clock at the last append.
 	Written time.Duration
+	// Swept says that each frame is blank, or holds one body and nothing else. Those that are dead are in deadBodies.
+	Swept bool
 }

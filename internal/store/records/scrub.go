@@ -58,10 +58,31 @@ func (s *Store) scrub() error {
 				return nil
 			}
 		}
-		err = s.update(func(t *txn) { t.set(scrubbed.start(), from) })
+		err = s.update(func(t *txn) { t.setScrubCursor(from) })
 		if from == nil || !pace(pageRows*scrubRowCost) {
 			break
 		}
 	}
 	return err
+}
+
+// setScrubCursor stores the first key from a place on that has a row, so that it never brings back a deleted name.
+func (t *txn) setScrubCursor(from []byte) {
+	var cursor []byte
+	if len(from) > 0 {
+		in := table(from[0])
+		cursor = append(in.start(), 0xff) // above every bucket
+		t.check(t.rows.Range(from, in.end())(func(key, _ []byte) bool {
+			cursor = bytes.Clone(key)
+			return false
+		}))
+	}
+	t.set(scrubbed.start(), cursor)
+}
+
+// refreshScrubCursor moves the cursor on if the row that it names has been deleted.
+func (t *txn) refreshScrubCursor() {
+	var from []byte
+	t.check(t.rows.Get(scrubbed.start(), func(v []byte) { from = bytes.Clone(v) }))
+	t.setScrubCursor(from)
 }

@@ -11,6 +11,8 @@ import (
 // keeps a segment of tiny bodies from looking like garbage however often it is compacted.
 const pieceOverhead = seglog.FrameOverhead + 80
 
+func liveSize(k record.Key, p place) int64 { return int64(p.Len) + int64(len(k.Name)) + pieceOverhead }
+
 // segmentID is a lane and a segment number.
 type segmentID uint64
 
@@ -48,7 +50,7 @@ func (t *txn) appended(lane laneID, f *seglog.Frame) {
 		t.s.wakePack.Notify()
 	}
 	t.s.space.logBytes.Add(f.End().Offset() - r.Size)
-	t.setSegment(id, segmentRow{f.End().Offset(), r.Live, t.s.clock()})
+	t.setSegment(id, segmentRow{Size: f.End().Offset(), Live: r.Live, Written: t.s.clock()})
 	t.s.state.Applied[lane] = f.End()
 	t.s.addUnflushed(unflushed{bytes: f.Size()})
 }
@@ -61,10 +63,19 @@ func (t *txn) repoint(k record.Key, old, next place) {
 	add := func(p place, sign int64) {
 		if p.Len > 0 {
 			r, _ := t.s.segments.Get(p.segment())
-			r.Live += sign * (int64(p.Len) + int64(len(k.Name)) + pieceOverhead)
+			r.Live += sign * liveSize(k, p)
 			t.setSegment(p.segment(), r)
 		}
 	}
 	add(old, -1)
 	add(next, +1)
+	if old.Len == 0 {
+		return
+	}
+	if r, _ := t.s.segments.Get(old.segment()); r.Swept {
+		t.put(deadBodyKey(old), &old)
+	}
+	if next.Len == 0 {
+		t.s.noteDrop()
+	}
 }

@@ -111,8 +111,11 @@ type Store struct {
 	// clockBase turns the runtime's monotonic clock into the store's, which runs only while the store is open.
 	clockBase time.Duration
 
-	background                          *env.Group
-	wakeCheckpoint, wakeErase, wakePack env.Signal
+	background                                 *env.Group
+	wakeCheckpoint, wakeRangeDeletes, wakePack env.Signal
+	wakeEraser                                 env.Signal
+	eraseDeadline                              atomic.Int64           // a time.Duration
+	segmentTurn                                *env.Mailbox[struct{}] // holds a token while nobody compacts or blanks a segment
 
 	// applyMu orders every change to the index, and guards the fields up to the next blank line.
 	applyMu   sync.Mutex

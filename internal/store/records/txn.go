@@ -63,7 +63,7 @@ func (s *Store) transact(f func(t *txn)) error {
 	}
 	s.view.Store(t.view)
 	if t.ownView && t.view.rangeDeletes.Len() > 0 {
-		s.wakeErase.Notify() // any earlier, it could find no range delete and go back to sleep
+		s.wakeRangeDeletes.Notify() // any earlier, it could find no range delete and go back to sleep
 	}
 	if s.state.Changes != before.Changes {
 		s.showRecent()
