@@ -22,10 +22,9 @@ import (
 	"baton.example/baton/internal/s3"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/store/disk"
-	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/memory"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -43,7 +42,7 @@ type serverFlags struct {
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
-	connections                   connectionLimits
+	connections                   host.ConnectionLimits
 	watchdog                      *disk.Watchdog
 	cacheGiven                    bool
 }
@@ -98,20 +97,6 @@ func (f *serverFlags) advertised(listen string) (string, error) {
 	return net.JoinHostPort(host, port), nil
 }
 
-// openStore treats a damaged log or index as a lost disk: the server starts empty, and fails the disk check.
-func openStore(rt env.Runtime, dir string, plan memory.Plan, log *slog.Logger) (*records.Store, error) {
-	tuning := records.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue}
-	st, err := records.OpenDir(rt, dir, log, tuning)
-	if !errors.Is(err, records.ErrCorrupt) {
-		return st, err
-	}
-	log.Error("the stored data is damaged; setting it aside as store.damaged and starting empty", "error", err)
-	if err := records.SetAside(dir); err != nil {
-		return nil, err
-	}
-	return records.OpenDir(rt, dir, log, tuning)
-}
-
 func (f *serverFlags) run(ctx context.Context) (err error) {
 	if f.name == "" || f.zone == "" || len(f.dirs) == 0 || slices.Contains(f.dirs, "") || len(f.controls) == 0 {
 		return errors.New("--name, --zone, --dir and --controls must not be empty")
@@ -134,7 +119,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if f.connections, err = limitConnections(); err != nil {
+	if f.connections, err = host.LimitConnections(); err != nil {
 		return err
 	}
 	key, err := secret.Load(f.secretFile)
@@ -167,7 +152,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err := f.checkDirs(); err != nil {
 		return err
 	}
-	st, err := openStore(rt, f.dirs[0], f.plan, log)
+	st, err := host.OpenStore(rt, f.dirs[0], f.plan, log)
 	if err != nil {
 		return err
 	}
@@ -196,7 +181,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	})
 	erasure.Follow(node)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer peerLimits.Serve(netutil.LimitListener(peerListener, f.connections.peers), key.TLS(), node.Handle).Close()
+	defer peerLimits.Serve(netutil.LimitListener(peerListener, f.connections.Peers), key.TLS(), node.Handle).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)
@@ -240,7 +225,7 @@ func (f *serverFlags) serveS3(
 		Observe: requests.Observe, Stopping: &f.leave.stopping,
 		Unfit: func() bool { return node.Objects().Peers.CutOff() || f.watchdog.Stalled() },
 	})
-	listener = s3.LimitConnections(front, listener, min(f.connections.clients, int(f.plan.Connections)))
+	listener = s3.LimitConnections(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)
 	go func() { failed <- front.Serve(f.tls.secure(s3.Corkable(listener))) }()
 	watch.Ready.Store(true)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/server/host"
 )
 
 const (
@@ -75,13 +77,5 @@ func (f *stopFlags) stop(front *http.Server, cause error, log *slog.Logger) erro
 		notice, timeout = 0, min(timeout, interruptTimeout)
 	}
 	log.Info("stopping", "cause", cause, "notice", notice)
-	f.stopping.Store(true)
-	time.Sleep(notice)
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	if front.Shutdown(ctx) != nil {
-		log.Warn("cutting off the requests that are still in flight", "after", timeout)
-		return front.Close()
-	}
-	return nil
+	return host.Drain(front, &f.stopping, notice, timeout, log)
 }
