@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/server"
@@ -16,8 +17,9 @@ const (
 	damagedComplainEvery = time.Minute
 )
 
-// deleteDamagedWhenFull keeps the stores that were set aside until their room is needed and two other servers hold
-// all that they held. A disk that was over half full cannot catch up beside its old files.
+// deleteDamagedWhenFull keeps the stores that were set aside until they must go and two other servers hold all that
+// they held. They must go when their room is needed, since a disk that was over half full cannot catch up beside its old
+// files, and when erase-within calls for it, since nothing erases from them the files that are deleted.
 func deleteDamagedWhenFull(ctx context.Context, dir string, node *server.Server, log *slog.Logger) {
 	paths, err := records.Damaged(dir)
 	if err != nil {
@@ -30,22 +32,32 @@ func deleteDamagedWhenFull(ctx context.Context, dir string, node *server.Server,
 			return
 		case <-time.After(damagedCheckEvery):
 		}
-		if !node.Store.Full() {
+		expired := anyOlderThan(paths, node.Objects().Config().Settings.StoreDeadline())
+		if !expired && !node.Store.Full() {
 			continue
 		}
 		err := node.CheckLostDiskIsRedundant()
 		if err == nil {
 			err = removeAll(paths)
 		}
+		node.KeepsExpiredStore.Store(expired && err != nil)
 		if err == nil {
-			log.Warn("deleted the damaged stores to make room, since two other servers hold all that they held", "paths", paths)
+			log.Warn("deleted the damaged stores, since two other servers hold all that they held", "paths", paths, "expired", expired)
 			return
 		}
 		if time.Since(complained) >= damagedComplainEvery {
-			log.Warn("the disk is full, and the damaged stores are kept", "paths", paths, "reason", err)
+			log.Warn("the damaged stores are kept, though the disk is full or they have expired", "paths", paths, "reason", err)
 			complained = time.Now()
 		}
 	}
+}
+
+// anyOlderThan goes by when each directory last changed, which is no later than when it was set aside.
+func anyOlderThan(paths []string, age time.Duration) bool {
+	return slices.ContainsFunc(paths, func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && time.Since(info.ModTime()) > age
+	})
 }
 
 func removeAll(paths []string) (err error) {

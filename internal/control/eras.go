@@ -40,7 +40,7 @@ func (e *eraDelay) advance(present record.Era, now, span time.Duration) {
 // closeEras closes the eras in which no running upload began. A closed era matters only to the windows that are
 // fixed after it (rules B2 and B5), so it rides with them, and an idle cluster writes nothing for it.
 func (d *draft) closeEras() {
-	t, span := d.term, d.config.Settings.Grace+eraMargin
+	t, span := d.term, d.config.Settings.GracePeriod()+eraMargin
 	t.recentEra.advance(d.config.Era(), d.elapsed, span)
 	t.ancientEra.advance(d.config.Era(), d.elapsed, span+longestUpload)
 	if len(d.delta.Fix) == 0 {

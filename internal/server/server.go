@@ -72,6 +72,9 @@ type Server struct {
 	loadErr error
 	// running is nil until the boot is registered and applied. Until then the server answers only Watch (rule 8).
 	running atomic.Pointer[running]
+
+	// KeepsExpiredStore says that a damaged store lies beside this one for longer than erase-within allows.
+	KeepsExpiredStore atomic.Bool
 }
 
 // running holds the parts that exist once the server has an identity.

@@ -8712,9 +8712,9 @@ func (z *Under) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Used"
-	o = append(o, 0x84, 0xa4, 0x55, 0x73, 0x65, 0x64)
+	o = append(o, 0x85, 0xa4, 0x55, 0x73, 0x65, 0x64)
 	o = msgp.AppendInt64(o, z.Used)
 	// string "Free"
 	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
@@ -8725,6 +8725,9 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Behind"
 	o = append(o, 0xa6, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
 	o = msgp.AppendBool(o, z.Behind)
+	// string "EraseLate"
+	o = append(o, 0xa9, 0x45, 0x72, 0x61, 0x73, 0x65, 0x4c, 0x61, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.EraseLate)
 	return
 }
 
@@ -8774,6 +8777,12 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Behind")
 				return
 			}
+		case "EraseLate":
+			z.EraseLate, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EraseLate")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8788,7 +8797,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize
+	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 

@@ -74,6 +74,8 @@ type Usage struct {
 	Reserved int64
 	// Behind says that it has been full, and has not fetched all that it missed.
 	Behind bool
+	// EraseLate says that its files may hold what was deleted longer ago than erase-within allows.
+	EraseLate bool
 }
 
 // Known is false for the zero Usage, which stands for a server that has not said.

@@ -116,7 +116,7 @@ func (w *writer) adoptReservation() error {
 // It is better given up while nothing is in doubt: a commit that only one owner takes has no clear outcome.
 func (w *writer) outlived() bool {
 	return w.Reserved != nil && w.exposure != inDoubt && w.floor < w.chain.Floor() &&
-		w.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.Grace/2
+		w.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.GracePeriod()/2
 }
 
 func (w *writer) pass() error {
