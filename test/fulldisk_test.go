@@ -158,7 +158,7 @@ func (c *cluster) squeeze(victims ...string) (release func()) {
 // smallFiles are small files that between them take more than a small disk's reserve.
 const (
 	smallFiles  = 2500
-	crumbBucket = "smallFiles"
+	crumbBucket = "crumbs"
 	crumbSize   = 16 << 10
 )
 

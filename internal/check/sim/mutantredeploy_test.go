@@ -8,6 +8,11 @@ func redeployMutants() []mutant {
 		{"redeploy-stops-unproven", safety, 3000, one("control/lend.go", "case !r.stillProves(route, proven[route.ID], batch):", "case false:")},
 		{"redeploy-proof-without-bytes", safety, 3000, one("ops/admin/prove.go", "logs, wire.HasBytes)", "logs, wire.HasRecords)")},
 		{"redeploy-proof-by-one-owner", safety, 3000, one("ops/admin/prove.go", "holders[i] >= config.Quorum", "holders[i] >= 1")},
+		{"redeploy-excuse-begins-no-epoch", safety, 3000, one("proto/config/redeploy.go", "each(groups, e.renewGroup)", "each(groups[:0], e.renewGroup)")},
+		{"redeploy-excused-server-acknowledges", safety, 3000, []edit{
+			{"server/blob/holder/answer.go", "return errExcused", "_ = errExcused"},
+			{"server/blob/holders.go", "slices.Contains(excused, id)", "slices.Contains(excused[:0], id)"},
+		}},
 		{"redeploy-hands-back-too-soon", safety + ",stopped", 3000, one("proto/config/redeploy.go", " || t.Stage == Stopping", "")},
 	}
 }

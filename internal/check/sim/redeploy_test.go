@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -42,9 +43,10 @@ func TestALoneRecordOnTheLenderHoldsUpNoRedeploy(t *testing.T) {
 	s.failOnBreach()
 }
 
-// An owner proves that it has the bytes, and loses its disk before the controller is given the proof.
+// An owner proves that it has the records, and loses its disk before the controller is given the proof.
 func TestAProofEndsWithItsOwnersBoot(t *testing.T) {
 	s := newScript(t)
+	s.keepInline()
 	lender, b, _ := s.owners()
 	s.put()
 
@@ -60,7 +62,7 @@ func TestAProofEndsWithItsOwnersBoot(t *testing.T) {
 	s.until("the proof", func() bool { return proven })
 	s.wait(100 * ms) // for its answer to arrive
 
-	noRepair := s.block(fetches())
+	noRepair := s.block(scans())
 	s.kill(b)
 	s.loseDisk(b)
 	s.boot(b)
@@ -77,25 +79,66 @@ func TestAProofEndsWithItsOwnersBoot(t *testing.T) {
 	s.failOnBreach()
 }
 
-// One owner has a lone record that the other's pull missed. Repair spreads it, and then its bytes are needed twice.
+// One owner has a lone record that the other's pull missed. A read could return it, so the other must have it too.
 func TestAProofCoversALoneRecord(t *testing.T) {
 	s := newScript(t)
-	_, b, c := s.owners()
-	s.block(stages().to(b))
-	noBytes := s.block(fetches())
+	s.keepInline()
+	lender, _, c := s.owners()
 	unread := s.block(scans().to(c))
-	lone := s.putLone(c, false)
+	s.putLone(c, false)
 	s.bootWriter()
 
-	r := &redeployer{sim: s.sim, began: s.config.Version, holdFrom: 1}
+	r := &redeployer{sim: s.sim, began: s.config.Version}
 	r.start()
+	s.until("lending the route", func() bool { return s.chain().Window(s.chain().Settled).Loan })
 	s.wait(aWhile)
-	unread()
-	s.until("spreading the record", func() bool { return s.valueOf(s.shows(b)) == lone.Value })
-	s.wait(aWhile)
+	if s.clearedToStop(lender) || s.config.Server(lender.id).Boot > r.began {
+		t.Fatalf("%v: %s was stopped while only %s had the record", Stopped, lender.name, c.name)
+	}
 
-	noBytes()
-	r.holdFrom = 0
+	unread()
+	r.finish()
+	s.failOnBreach()
+}
+
+func pieceFetches() requests {
+	return func(p *world.Packet) bool { return p.Request.FetchPiece != nil }
+}
+
+// putOnTwo leaves the key's blob on a server and only one other. No piece can be fetched until repair is called.
+func (s *script) putOnTwo(first *node) (repair func()) {
+	repair = s.block(pieceFetches())
+	found := false
+	lift := s.block(func(p *world.Packet) bool {
+		if p.Request.PutCopy == nil {
+			return false
+		}
+		g := s.config.Group(p.Request.PutCopy.Blob.Group())
+		third := slices.IndexFunc(g.Holders, func(id config.ServerID) bool { return id != first.id })
+		lost := g.HasHolder(first.id) && p.Request.To == g.Holders[third]
+		found = found || lost
+		return lost
+	})
+	for !found {
+		s.awaitOK("a put", s.beginPut(first, false))
+		s.wait(ms)
+	}
+	lift()
+	return repair
+}
+
+// The checks take a server that is cleared to stop for gone, and then destroy each other server in turn.
+func TestARedeployWaitsForABlobsThirdCopy(t *testing.T) {
+	s := newScript(t)
+	repair := s.putOnTwo(s.node(1))
+
+	r := &redeployer{sim: s.sim, began: s.config.Version}
+	r.start()
+	s.wait(2 * aWhile)
+	if r.stops > 0 {
+		t.Fatal("the redeploy has gone ahead")
+	}
+	repair()
 	r.finish()
 	s.failOnBreach()
 }
