@@ -22,7 +22,7 @@ done`
 
 func TestADamagedStoreGivesWayOnceOthersHoldItsFiles(t *testing.T) {
 	share(t)
-	const bucket, files, size = "hoard", 80, 1 << 20
+	const bucket, files, size = "hoard", 5000, 16 << 10 // inside their records, which take half of the disk
 	options := forgetful()
 	options.Servers = 3
 	options.Adjust = func(p *local.Process) {

@@ -184,7 +184,7 @@ func (s *sim) steerRequest(p *world.Packet) {
 		if !s.finishing(req.Scan) && (s.nodeNamed(p.From) == s.idler || s.Chance(s.pNoRepair)) {
 			p.Reset = true
 		}
-	case req.GetCopy != nil:
+	case req.GetCopy != nil, req.FetchPiece != nil:
 		p.Reset = p.Reset || s.Chance(s.pNoFetch)
 	}
 }
