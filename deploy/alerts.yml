@@ -50,6 +50,42 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} routes have fewer than three copies: a server is down, full or still copying. baton status says which."}
 
+      - alert: BatonGroupsUnreadable
+        expr: max by (job) (baton_cluster_groups_unreadable) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} groups have no server up, so their files cannot be read."}
+
+      - alert: BatonNoWritableGroup
+        expr: max by (job) (baton_cluster_groups_writable) == 0 and max by (job) (baton_cluster_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No group has two holders that are up and have room, so new files are refused."}
+
+      - alert: BatonGroupsStuck
+        expr: max by (job, cause) (baton_cluster_groups_stuck) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} groups cannot heal by themselves: {{ $labels.cause }}."}
+
+      - alert: BatonGroupsShortOfCopies
+        expr: max by (job) (baton_cluster_groups_short) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} groups have fewer than three copies. baton status says why."}
+
+      - alert: BatonDiskFailed
+        expr: max by (job, server) (baton_cluster_server_failed_disks) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} has a disk out of use. baton status names it."}
+
+      - alert: BatonPieceDiskFilling
+        expr: max by (job, server) (baton_cluster_server_room_ratio) < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A disk of {{ $labels.server }} has {{ $value | humanizePercentage }} of room left."}
+
       - alert: BatonServerDown
         expr: max by (job, server) (baton_cluster_server_up) == 0
         for: 5m

@@ -99,7 +99,7 @@ func showCancelled(w io.Writer, c *admin.Cancelled) {
 func waitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "wait --until settled|complete",
-		Short:   "Wait until no plan is pending and every route has settled, or completed",
+		Short:   "Wait until no plan is pending and every route has settled, or everything has all its copies",
 		Example: "  baton wait --until complete --timeout 30m",
 		Args:    cobra.NoArgs,
 	}
@@ -111,9 +111,11 @@ func waitCommand() *cobra.Command {
 		}
 		shown, shownAt := 0, time.Now()
 		return client.Wait(cmd.Context(), *until, *timeout, func(s *admin.Status) {
-			if left := s.Awaited.For(*until); left > 0 && left != shown && time.Since(shownAt) >= time.Second {
+			routes, groups := s.Awaited.For(*until)
+			if left := routes + groups; left > 0 && left != shown && time.Since(shownAt) >= time.Second {
 				shown, shownAt = left, time.Now()
-				fmt.Fprintf(cmd.ErrOrStderr(), "waiting for %d of %s (%d with a plan pending)\n", left, routeCount(s.Routes.Total), s.Routes.Planned)
+				fmt.Fprintf(cmd.ErrOrStderr(), "waiting for %d of %s and %d of %s (%d with a plan pending)\n",
+					routes, routeCount(s.Routes.Total), groups, plural(s.Groups.Total, "group"), s.Routes.Planned+s.Groups.Planned)
 			}
 		})
 	}

@@ -29,21 +29,26 @@ func planProgress() func(*admin.Progress) {
 	var said admin.Progress
 	var saidAt time.Time
 	return func(p *admin.Progress) {
-		left := p.BytesLeft + int64(p.RoutesLeft) // each route counts as a byte, so that empty ones move the bar too
+		left := p.BytesLeft + int64(p.RoutesLeft+p.GroupsLeft) // each counts as a byte, so that empty ones move the bar too
 		most = max(most, left, 1)
 		percent := int(100 * float64(most-left) / float64(most))
-		line := fmt.Sprintf("%s left, %s", routeCount(p.RoutesLeft), byteCount(p.BytesLeft))
+		line := fmt.Sprintf("%s and %s left, %s", routeCount(p.RoutesLeft), plural(p.GroupsLeft, "group"), byteCount(p.BytesLeft))
 		if len(p.Down) > 0 {
 			line += fmt.Sprintf(" (down: %s)", strings.Join(p.Down, " "))
 		}
 		if len(p.Full) > 0 {
 			line += fmt.Sprintf(" (full: %s)", strings.Join(p.Full, " "))
 		}
+		for _, reason := range p.Reasons() {
+			line += " (" + reason + ")"
+		}
+		news := p.RoutesLeft != said.RoutesLeft || p.GroupsLeft != said.GroupsLeft || p.StuckGroups != said.StuckGroups ||
+			len(p.Down)+len(p.Full) != len(said.Down)+len(said.Full)
 		switch {
 		case bar != nil:
 			bar.Describe(line)
 			_ = bar.Set(percent) // a terminal that cannot be written to is no reason to stop
-		case (p.RoutesLeft != said.RoutesLeft || len(p.Down)+len(p.Full) != len(said.Down)+len(said.Full)) && time.Since(saidAt) >= time.Second:
+		case news && time.Since(saidAt) >= time.Second:
 			said, saidAt = *p, time.Now()
 			fmt.Fprintf(os.Stderr, "%3d%% done; %s\n", percent, line)
 		}

@@ -20,7 +20,7 @@ const endedPlansShown = 5
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status",
-		Short:   "Show the servers, the plans, and how many routes are in each state",
+		Short:   "Show the servers, the plans, and how many routes and groups are in each state",
 		Example: "  baton status\n  baton status --json",
 		Args:    cobra.NoArgs,
 	}
@@ -37,12 +37,18 @@ func showStatus(w io.Writer, s *admin.Status) {
 	fmt.Fprintf(w, "\nBuckets:\t%d\n", s.Buckets)
 	fmt.Fprintf(w, "Routes:\t%d: %d complete, %d settled, %d open, %d fixed; %d with a plan pending\n",
 		r.Total, r.Complete, r.Settled, r.Open, r.Fixed, r.Planned)
-	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests\n", routeCount(r.Short), r.Refusing)
-	if troubles := s.Troubles(); r.Short > 0 && len(troubles) > 0 {
+	g := s.Groups
+	fmt.Fprintf(w, "Groups:\t%d, with %s: %d complete, %d open; %d with a plan pending\n", g.Total, byteCount(g.Bytes), g.Total-g.Incomplete, g.Open, g.Planned)
+	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests; %s short of three, %d with no server up\n",
+		routeCount(r.Short), r.Refusing, plural(g.Short, "group"), g.Unreadable)
+	if troubles := s.Troubles(); r.Short+s.Awaited.GroupsComplete > 0 && len(troubles) > 0 {
 		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
 	}
 	if r.Full > 0 {
 		fmt.Fprintf(w, "Out of space:\t%s refusing new files; delete files or add servers\n", routeCount(r.Full))
+	}
+	if g.Total > 0 && g.Writable == 0 {
+		fmt.Fprintln(w, "No new files:\tno open group has two holders that are up and have room")
 	}
 	showMigration(w, s)
 	if s.FloorBucket != "" {
@@ -52,11 +58,12 @@ func showStatus(w io.Writer, s *admin.Status) {
 		fmt.Fprintln(w, "Mass outage:\ttoo many servers are down for any to be replaced; drain those that are gone for good")
 	}
 
-	fmt.Fprintln(w, "\nSERVER\tZONE\tWEIGHT\tHEALTH\tROUTES\tLIVE\tUSED\tFREE\tCLOCK\tENDPOINT\tBUILD")
+	fmt.Fprintln(w, "\nSERVER\tZONE\tWEIGHT\tHEALTH\tROUTES\tLIVE\tSLOTS\tPIECES\tUSED\tFREE\tCLOCK\tENDPOINT\tBUILD")
 	for _, v := range s.Servers {
-		fmt.Fprintf(w, "%s\t%s\t%g\t%s\t%d\t%s\t%s\t%s\t%+.1fs\t%s\t%s\n", v.Name, v.Zone, v.Weight, healthText(v), v.Routes,
-			byteCount(v.Bytes), byteCount(v.Used), byteCount(v.Free), v.ClockOffset.Round(100*time.Millisecond).Seconds(), v.Endpoint, v.Build)
+		fmt.Fprintf(w, "%s\t%s\t%g\t%s\t%d\t%s\t%d\t%s\t%s\t%s\t%+.1fs\t%s\t%s\n", v.Name, v.Zone, v.Weight, healthText(v), v.Routes,
+			byteCount(v.Bytes), v.Slots, byteCount(v.PieceBytes), byteCount(v.Used), byteCount(v.Free), v.ClockOffset.Round(100*time.Millisecond).Seconds(), v.Endpoint, v.Build)
 	}
+	showDisks(w, s.Servers)
 	if len(s.Plans) > 0 {
 		fmt.Fprintln(w, "\nPLAN\tKIND\tROUTES\tSTART\tHAND-BACK\tSTATE")
 	}
@@ -87,6 +94,20 @@ func showMigration(w io.Writer, s *admin.Status) {
 	}
 }
 
+// showDisks lists the disks of the servers that have several, or one that has failed.
+func showDisks(w io.Writer, servers []admin.Server) {
+	header := "\nSERVER\tDISK\tSIZE\tPIECES\tROOM\tPROBLEM\n"
+	for _, v := range servers {
+		if len(v.Disks) < 2 && v.FailedDisks() == 0 {
+			continue
+		}
+		for _, d := range v.Disks {
+			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\t%s\t%s\n", header, v.Name, d.Dir, byteCount(d.Capacity), byteCount(d.Used), byteCount(max(d.Room, 0)), d.Problem)
+			header = ""
+		}
+	}
+}
+
 func healthText(s admin.Server) string {
 	text := string(s.Health)
 	switch {
@@ -95,6 +116,9 @@ func healthText(s admin.Server) string {
 		text += ", full"
 	default:
 		text += ", catching up"
+	}
+	if s.FailedDisks() > 0 {
+		text += ", disk failed"
 	}
 	switch {
 	case s.Draining:
@@ -115,6 +139,9 @@ func planState(p admin.Plan, now time.Time) string {
 		return "fixed"
 	case !p.End.IsZero() && now.After(p.Start):
 		return "on loan"
+	}
+	if p.Slots > 0 && now.After(p.Start) {
+		return "moving"
 	}
 	return "planned"
 }

@@ -72,7 +72,7 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 	}
 	m.heartbeats.hear(from, report)
 	t.progress.add(c, from.Server, report.Progress)
-	t.holdings.add(c, from, report.Groups)
+	t.holdings.add(c, from, report.Groups, m.rt.Elapsed())
 	t.loads.add(c, from.Server, report.Loads, m.rt.Elapsed())
 	// If the server hears no answers, its reports may be arriving late, and its clocks would look slow.
 	if report.Term != 0 {

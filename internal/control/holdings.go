@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -16,6 +17,7 @@ type groupSet map[record.GroupID]struct{}
 type holding struct {
 	server config.ServerID
 	wire.GroupProgress
+	progressed time.Duration // when it last gained a piece, or began to miss one
 }
 
 // holdings has what the groups' members have reported in this term.
@@ -26,7 +28,7 @@ type holdings struct {
 }
 
 // add records a report. Reports may come in any order. c is no older than the reporter's config.
-func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.GroupProgress) {
+func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.GroupProgress, now time.Duration) {
 	if c.Server(from.Server).Boot != from.Boot {
 		return
 	}
@@ -38,14 +40,18 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 			continue
 		}
 		var kept []holding
+		progressed := now
 		for _, old := range h.byGroup[g.ID] {
 			if old.server == from.Server {
 				news.Finished, news.Lost = max(news.Finished, old.Finished), max(news.Lost, old.Lost)
+				if old.Missing > 0 && news.Pieces <= old.Pieces {
+					progressed = old.progressed
+				}
 			} else if g.HasMember(old.server) {
 				kept = append(kept, old)
 			}
 		}
-		h.byGroup[g.ID] = append(kept, holding{from.Server, news})
+		h.byGroup[g.ID] = append(kept, holding{from.Server, news, progressed})
 		h.news[g.ID] = struct{}{}
 	}
 }
@@ -87,13 +93,13 @@ func (h *holdings) all(c *config.Config) []group {
 }
 
 // on returns a member's report, which is zero if there has been none.
-func (g group) on(id config.ServerID) wire.GroupProgress {
+func (g group) on(id config.ServerID) holding {
 	for _, r := range g.holdings {
 		if r.server == id {
-			return r.GroupProgress
+			return r
 		}
 	}
-	return wire.GroupProgress{}
+	return holding{}
 }
 
 // isEmpty reports whether every holder has said that it has nothing of the group.
@@ -112,6 +118,7 @@ type space struct {
 	known          bool // the server has reported its disks
 	capacity, room int64
 	smallest       int64 // the capacity of its smallest disk
+	hasFullDisk    bool  // or no disk that works
 }
 
 func spaceOf(disks []wire.DiskState) space {
@@ -121,11 +128,16 @@ func spaceOf(disks []wire.DiskState) space {
 			continue
 		}
 		s.capacity += disk.Capacity
-		s.room += max(disk.Room, 0)
+		if disk.Room > 0 && disk.Room >= min(record.MaxBlobSize, disk.Capacity/100) {
+			s.room += disk.Room
+		} else {
+			s.hasFullDisk = true // the next blob may not fit
+		}
 		if s.smallest == 0 || disk.Capacity < s.smallest {
 			s.smallest = disk.Capacity
 		}
 	}
+	s.hasFullDisk = s.hasFullDisk || s.full()
 	return s
 }
 

@@ -148,4 +148,6 @@ func (d *draft) stillDrains(p *config.Plan) bool {
 func (d *draft) isPending(p *config.Plan) bool { return d.term.pending[p.ID] > 0 || p.GroupsPending }
 
 // needs reports whether a server is named by a route, or is a member of a group.
-func (t *term) needs(id config.ServerID) bool { return len(t.servers[id].routes) > 0 }
+func (t *term) needs(id config.ServerID) bool {
+	return len(t.servers[id].routes) > 0 || t.config.IsMember(id)
+}

@@ -161,15 +161,13 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 			}
 		}
 	}
-	for _, g := range t.groupsLeft(c, plan) {
-		progress.GroupsLeft++
-		progress.BytesLeft += g.bytes
-	}
+	t.addGroupsLeft(progress, c, plan)
+	spaces := t.member.heartbeats.spaces(c.ServerCount())
 	reported := t.member.heartbeats.disks(c.ServerCount())
 	for s := range c.Servers() {
 		if describeHealth(*t.health.Load(), s.ID) == admin.Down && s.Leaves == 0 {
 			progress.Down = append(progress.Down, s.Name)
-		} else if reported[s.ID].Full() && s.Leaves == 0 {
+		} else if (reported[s.ID].Full() || spaces[s.ID].hasFullDisk) && s.Leaves == 0 {
 			progress.Full = append(progress.Full, s.Name)
 		}
 	}

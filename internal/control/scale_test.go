@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/ops/admin"
@@ -66,6 +67,10 @@ func BenchmarkController(b *testing.B) {
 		takeOver(b)
 		run("take-over", takeOver)
 		run("idle-round", func(*testing.B) { t.round() })
+		run("maintain-groups", func(*testing.B) {
+			t.began, t.groupsMaintained, t.serversChanged = -time.Hour, -time.Hour, -time.Hour
+			t.round()
+		})
 		run("status", func(*testing.B) { m.status(t, m.Config()) })
 		run("plan-a-quarter", func(b *testing.B) {
 			d := t.newDraft()

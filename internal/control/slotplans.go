@@ -18,15 +18,15 @@ func afterHandover(holders config.Owners, h config.GroupHandover) config.Owners 
 	return handBack(holders, config.Handover{From: h.To, To: h.From})
 }
 
-// futureHolders returns the holders that pending plans will give to groups.
-func (d *draft) futureHolders() map[record.GroupID]config.Owners {
+// futureHolders returns the holders that groups will have once the pending plans that start by a time have run.
+func futureHolders(c *config.Config, by config.Time) map[record.GroupID]config.Owners {
 	future := map[record.GroupID]config.Owners{}
-	for plan := range d.config.Plans() {
-		if !plan.GroupsPending {
+	for plan := range c.Plans() {
+		if !plan.GroupsPending || groupsStart(plan) > by {
 			continue
 		}
 		for _, h := range plan.Groups {
-			holders := cmp.Or(future[h.Group], config.Owners(d.config.Group(h.Group).Holders))
+			holders := cmp.Or(future[h.Group], config.Owners(c.Group(h.Group).Holders))
 			if next := afterHandover(holders, h); next != holders {
 				future[h.Group] = next
 			}
@@ -35,15 +35,19 @@ func (d *draft) futureHolders() map[record.GroupID]config.Owners {
 	return future
 }
 
+// groupsStart returns when a plan's groups begin to change hands, or to go back.
+func groupsStart(plan *config.Plan) config.Time {
+	if plan.Cancelled != nil {
+		return plan.Cancelled.Start
+	}
+	return plan.Start
+}
+
 // runPlans begins as many of the plans' handovers as the limits allow, and returns the groups that still wait for one.
 func (m *slotMover) runPlans() groupSet {
 	waiting := groupSet{}
 	for plan := range m.config.Plans() {
-		start := plan.Start
-		if plan.Cancelled != nil {
-			start = plan.Cancelled.Start
-		}
-		if !plan.GroupsPending || start > m.now {
+		if !plan.GroupsPending || groupsStart(plan) > m.now {
 			continue
 		}
 		left := 0
@@ -111,7 +115,7 @@ func (d *draft) drainSlots(plan *config.Plan) error {
 	if err != nil {
 		return err
 	}
-	layout, future := m.groupLayout(), d.futureHolders()
+	layout, future := m.groupLayout(), futureHolders(d.config, endOfTime)
 	groups := slices.Clone(m.groups)
 	slices.SortStableFunc(groups, func(a, b group) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, g := range groups {
@@ -147,7 +151,7 @@ func (d *draft) rebalanceSlots(plan *config.Plan) error {
 	if err != nil {
 		return err
 	}
-	layout, future := m.groupLayout(), d.futureHolders()
+	layout, future := m.groupLayout(), futureHolders(d.config, endOfTime)
 	for _, id := range layout.Servers {
 		if layout.Health[id] != place.Up && layout.Held[id].Bytes > 0 {
 			return fmt.Errorf("%s is down or being redeployed: wait for it, or drain it first", d.config.Server(id).Name)
@@ -190,19 +194,4 @@ func (d *draft) undoSlots(plan *config.Plan, gone func(config.ServerID) bool, ou
 		}
 	}
 	return back
-}
-
-// groupsLeft counts the groups that a plan has yet to hand over completely, and their bytes.
-// A drain is over once its server is no member of any group, however that came about.
-func (t *term) groupsLeft(c *config.Config, plan *config.Plan) (left []group) {
-	if plan.Server != 0 {
-		return slices.DeleteFunc(t.holdings.all(c), func(g group) bool { return !g.HasMember(plan.Server) })
-	}
-	for _, h := range plan.Groups {
-		g := t.holdings.of(c.Group(h.Group))
-		if plan.GroupsPending && afterHandover(g.copyHolders(), h) != g.copyHolders() || slices.ContainsFunc(g.Former, h.From.Has) {
-			left = append(left, g)
-		}
-	}
-	return left
 }

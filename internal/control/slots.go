@@ -28,11 +28,12 @@ type slotMover struct {
 	drained, dead []bool
 	moving        []int     // how many of its groups are changing hands
 	lacking       []float64 // the bytes that it has yet to fetch
+	noSuccessor   groupSet  // those with a slot that no server can take
 	layout        *place.Layout
 }
 
 func (d *groupDraft) newSlotMover() *slotMover {
-	m := &slotMover{groupDraft: d, moving: make([]int, len(d.health)), lacking: make([]float64, len(d.health))}
+	m := &slotMover{groupDraft: d, noSuccessor: groupSet{}, moving: make([]int, len(d.health)), lacking: make([]float64, len(d.health))}
 	m.drained, m.dead = d.departures()
 	for _, g := range d.groups {
 		if g.IsComplete() {
@@ -40,7 +41,7 @@ func (d *groupDraft) newSlotMover() *slotMover {
 		}
 		// A move that cannot finish must not keep others waiting.
 		counts := len(g.Former) > 0 && g.bytes > smallGroup && len(m.unheard(g)) == 0 &&
-			!slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return d.space[id].full() })
+			!slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return d.space[id].hasFullDisk })
 		for _, id := range g.Holders {
 			m.lacking[id] += float64(g.bytes - g.on(id).Bytes)
 			if counts {
@@ -85,6 +86,7 @@ func (m *slotMover) moveSlots() {
 			m.separate(g)
 		}
 	}
+	m.term.noSuccessor.Store(int64(len(m.noSuccessor)))
 }
 
 // countWhole counts the members that pass the test, and have about all of the group's bytes.
@@ -102,11 +104,15 @@ func (m *slotMover) isGone(id config.ServerID) bool {
 	return m.dead[id] && m.config.Settings.ReplaceRoutes > 0
 }
 
-// needsRepair reports whether a holder is gone, or has been too full for too long to store what it misses.
+// needsRepair reports whether a holder is gone, or has a full disk and has long fetched none of the pieces that it misses.
 func (m *slotMover) needsRepair(g group, id config.ServerID) bool {
 	s := m.config.Settings
-	return m.isGone(id) ||
-		m.space[id].full() && s.ReplaceRoutes > 0 && m.elapsed-m.term.servers[id].hadRoom >= s.ReplaceAfter && g.on(id).Missing > 0
+	if m.space[id].hasFullDisk && m.health[id] == place.Up && s.ReplaceRoutes > 0 {
+		if r := g.on(id); r.Missing > 0 && m.elapsed-r.progressed >= s.ReplaceAfter {
+			return true
+		}
+	}
+	return m.isGone(id)
 }
 
 // repair gives other servers the slots of holders that need it, and gives up on a member if rule B7 allows.
@@ -170,7 +176,9 @@ func (m *slotMover) evict(g group, mustGo func(config.ServerID) bool, limit int)
 		}
 		// What a server has yet to fetch counts far more than what it has, so that many share the copying.
 		to := layout.Successor(item, slot, func(id config.ServerID) float64 { return m.lacking[id] + item.Bytes + layout.Held[id].Bytes/10 })
-		if to != 0 && m.mayMove(g, []config.ServerID{to}, limit) {
+		if to == 0 {
+			m.noSuccessor[g.ID] = struct{}{}
+		} else if m.mayMove(g, []config.ServerID{to}, limit) {
 			layout.Assign(item, slot, to)
 		}
 	}
@@ -231,7 +239,7 @@ func (m *slotMover) groupLayout() *place.Layout {
 	for triple := range m.term.triples {
 		m.layout.Prefer(triple)
 	}
-	future := m.futureHolders()
+	future := futureHolders(m.config, endOfTime)
 	for _, g := range m.groups {
 		item := groupItem(g, cmp.Or(future[g.ID], g.copyHolders()))
 		m.layout.Put(item, +1)

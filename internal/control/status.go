@@ -10,7 +10,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-// status walks every route, on the task of the request that asked.
+// status walks every route and group, on the task of the request that asked.
 func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	now := t.time.now()
 	s := &admin.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []admin.Server{}, Plans: []admin.Plan{}}
@@ -23,13 +23,14 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 			Weight: cmp.Or(server.Weight, 1),
 			Health: describeHealth(judged, server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
 			Room: b.usage.Room(), Full: b.usage.Full(), CatchingUp: b.usage.Behind && !b.usage.Full(),
+			Held: admin.Held{Disks: describeDisks(b.disks)},
 		})
 		if b.old != nil {
 			s.Servers[server.ID-1].Old = &admin.OldBytes{Bytes: b.old.Bytes, Stuck: b.old.Stuck, Problem: b.old.Problem}
 		}
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
-	named := make([]bool, c.ServerCount()+1)
+	needed := make([]bool, c.ServerCount()+1)
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
 	for server := range c.Servers() {
@@ -42,7 +43,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		countRoute(s, c, r, now)
 		oldHolders := c.OldHolders(r)
 		for _, id := range oldHolders {
-			named[id] = true
+			needed[id] = true
 		}
 		if len(oldHolders) > 0 {
 			s.Routes.Migrating++
@@ -53,7 +54,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		}
 		for i := range r.Windows {
 			for _, id := range r.Windows[i].Owners {
-				named[id] = true
+				needed[id] = true
 			}
 		}
 		bytes := int64(t.loads.of(r).Bytes)
@@ -62,7 +63,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		}
 		for _, p := range r.Planned {
 			for _, id := range p.Owners {
-				named[id] = true
+				needed[id] = true
 			}
 			pending[p.Plan]++
 			if p.Start < now {
@@ -76,9 +77,13 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 			s.Awaited.Settled += p.Splits
 			s.Awaited.Complete += p.Splits
 		}
+		for _, h := range p.Groups {
+			pending[p.ID] += oneIf(isPlanned(c, p, h))
+		}
 		s.Plans = append(s.Plans, admin.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
-	countLeavers(s, c, named)
+	t.countGroups(s, c, needed)
+	countLeavers(s, c, needed)
 	// Shorter names first puts s2 before s10.
 	slices.SortFunc(s.Servers, func(a, b admin.Server) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
@@ -173,19 +178,19 @@ func countRisks(s *admin.Status, c *config.Config, r *config.Route) {
 }
 
 // countLeavers marks the servers that are leaving, and drops those that have left: drained, and then switched off.
-func countLeavers(s *admin.Status, c *config.Config, named []bool) {
-	withRoutes, missing := 0, 0
+func countLeavers(s *admin.Status, c *config.Config, needed []bool) {
+	inUse, missing := 0, 0
 	for i := range s.Servers {
 		switch server := &s.Servers[i]; {
 		case c.Server(server.ID).Leaves != 0:
-			server.Draining, server.Drained = named[server.ID], !named[server.ID]
-		case named[server.ID]:
-			withRoutes++
+			server.Draining, server.Drained = needed[server.ID], !needed[server.ID]
+		case needed[server.ID]:
+			inUse++
 			if server.Health == admin.Down {
 				missing++
 			}
 		}
 	}
-	s.MassOutage = inMassOutage(withRoutes, missing)
+	s.MassOutage = inMassOutage(inUse, missing)
 	s.Servers = slices.DeleteFunc(s.Servers, func(server admin.Server) bool { return server.Drained && server.Health != admin.Up })
 }

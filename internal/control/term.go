@@ -22,17 +22,18 @@ const (
 
 type routeSet map[config.RouteID]struct{}
 
-// term is one member's time as the controller. Handlers use id, requests, progress, loads, holdings, time and health.
-// All else belongs to the member's task.
+// term is one member's time as the controller. Handlers use id, requests, progress, loads, holdings, time, health
+// and noSuccessor. All else belongs to the member's task.
 type term struct {
-	member   *Member
-	id       uint64
-	requests *queue
-	progress *progress
-	loads    *loads
-	holdings *holdings
-	time     *timekeeper
-	health   atomic.Pointer[place.Healths] // as of the last round
+	member      *Member
+	id          uint64
+	requests    *queue
+	progress    *progress
+	loads       *loads
+	holdings    *holdings
+	time        *timekeeper
+	health      atomic.Pointer[place.Healths] // as of the last round
+	noSuccessor atomic.Int64                  // how many groups have a slot that no server can take
 
 	began, polled, maintained time.Duration
 	config                    *config.Config
@@ -64,9 +65,8 @@ type serverState struct {
 	downSince time.Duration
 	routes    routeSet // those that name it in any window, fixed or planned
 	load      int      // how many routes it will own once every plan has run
-	// These are brought up to date when the groups are maintained.
-	isMember bool          // of any group
-	hadRoom  time.Duration // when it last had room for pieces
+	isMember  bool     // of any group, as of when the groups were last maintained
+	hadRoom   time.Duration
 }
 
 type routeState struct {

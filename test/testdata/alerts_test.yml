@@ -35,6 +35,13 @@ tests:
       - {series: 'baton_cluster_routes_refusing{job="a"}', values: 3x60}
       - {series: 'baton_cluster_routes_short{job="a"}', values: 3x60}
       - {series: 'baton_cluster_routes_full{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_groups{job="a"}', values: 30x60}
+      - {series: 'baton_cluster_groups_writable{job="a"}', values: 0x60}
+      - {series: 'baton_cluster_groups_unreadable{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_groups_short{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_groups_stuck{job="a", cause="two_faults"}', values: 3x60}
+      - {series: 'baton_cluster_server_failed_disks{job="a", server="s2"}', values: 1x60}
+      - {series: 'baton_cluster_server_room_ratio{job="a", server="s2"}', values: 0.05x60}
       - {series: 'baton_cluster_mass_outage{job="a"}', values: 1x60}
       - {series: 'baton_cluster_windows_overdue{job="a"}', values: 1x60}
       - {series: 'baton_cluster_floor_age_seconds{job="a"}', values: 90000x60}
@@ -51,4 +58,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 12}]
+        exp_samples: [{labels: '{}', value: 18}]

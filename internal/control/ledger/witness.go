@@ -126,11 +126,11 @@ func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent
 	return nil
 }
 
-// leftServers returns the labels of the servers that have been drained, and that no route names any more.
+// leftServers returns the labels of the servers that have been drained, and that no route or group needs any more.
 func leftServers(c *config.Config) map[string]bool {
 	routes, left := slices.Collect(c.Routes()), map[string]bool{}
 	for s := range c.Servers() {
-		left[label(s.Name, s.Address)] = s.Leaves != 0 && !slices.ContainsFunc(routes, func(r *config.Route) bool { return r.Names(s.ID) })
+		left[label(s.Name, s.Address)] = s.Leaves != 0 && !c.IsMember(s.ID) && !slices.ContainsFunc(routes, func(r *config.Route) bool { return r.Names(s.ID) })
 	}
 	return left
 }

@@ -127,6 +127,7 @@ type Status struct {
 	Plans    []Plan            `json:"plans"` // oldest first
 	Buckets  int               `json:"buckets"`
 	Routes   RouteCounts       `json:"routes"`
+	Groups   GroupCounts       `json:"groups"`
 	Awaited  Awaited           `json:"awaited"`
 
 	// FloorAge is how long ago the oldest floor started, and FloorBucket is where. Nothing newer has been swept there.
@@ -160,6 +161,8 @@ type Server struct {
 	Draining bool            `json:"draining"` // it takes no new routes, and is still needed
 	Drained  bool            `json:"drained"`  // it may be destroyed
 
+	Held
+
 	// From its last report, if there has been one.
 	Used        int64         `json:"used_bytes"`
 	Free        int64         `json:"free_bytes"`
@@ -176,7 +179,7 @@ func (s *Server) MissesFiles() bool { return s.Health != Down && (s.Full || s.Ca
 // Plan is one recent plan in a Status.
 type Plan struct {
 	Moved
-	Pending   int  `json:"pending"` // its windows that are not yet fixed, hand-backs included
+	Pending   int  `json:"pending"` // its windows that are not yet fixed, hand-backs included, and groups that have yet to move
 	Overdue   int  `json:"overdue"` // those of them whose start has passed
 	Cancelled bool `json:"cancelled"`
 }
@@ -197,18 +200,21 @@ type RouteCounts struct {
 	Migrating int `json:"migrating"`
 }
 
-// Awaited counts the routes that hold up a wait for each state. Periodic renewals are left out.
+// Awaited counts the routes and groups that hold up a wait for each state. Periodic renewals are left out.
 type Awaited struct {
 	Settled  int `json:"settled"`
 	Complete int `json:"complete"`
+
+	GroupsSettled  int `json:"groups_settled"`
+	GroupsComplete int `json:"groups_complete"`
 }
 
-// For returns the count for Settled or Complete.
-func (a Awaited) For(s State) int {
+// For returns the counts for Settled or Complete.
+func (a Awaited) For(s State) (routes, groups int) {
 	if s == Settled {
-		return a.Settled
+		return a.Settled, a.GroupsSettled
 	}
-	return a.Complete
+	return a.Complete, a.GroupsComplete
 }
 
 // RoutesQuery asks for the routes of one bucket, or else for a page of those of the buckets named From or later.

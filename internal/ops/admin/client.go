@@ -113,7 +113,7 @@ func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, p
 			if progress != nil {
 				progress(status)
 			}
-			if status.Awaited.For(until) == 0 {
+			if routes, groups := status.Awaited.For(until); routes+groups == 0 {
 				return status, nil
 			}
 			err = status.holdUp(until)
@@ -126,15 +126,16 @@ func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, p
 }
 
 func (s *Status) holdUp(until State) error {
-	causes := append([]string{fmt.Sprint("with a plan pending: ", s.Routes.Planned)}, s.Troubles()...)
+	causes := append([]string{fmt.Sprint("with a plan pending: ", s.Routes.Planned+s.Groups.Planned)}, s.Troubles()...)
 	if s.Routes.Migrating > 0 {
 		causes = append(causes, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
 		causes = append(causes, s.MigrationTroubles()...)
 	}
-	return fmt.Errorf("%d of %d routes are not %s (%s)", s.Awaited.For(until), s.Routes.Total, until, strings.Join(causes, "; "))
+	routes, groups := s.Awaited.For(until)
+	return fmt.Errorf("%d of %d routes and %d of %d groups are not %s (%s)", routes, s.Routes.Total, groups, s.Groups.Total, until, strings.Join(causes, "; "))
 }
 
-// Troubles names the servers that keep routes short of copies, with a phrase for each cause.
+// Troubles names the servers that keep routes and groups short of copies, with a phrase for each cause.
 func (s *Status) Troubles() (phrases []string) {
 	add := func(cause string, has func(Server) bool) {
 		var names []string
@@ -150,5 +151,8 @@ func (s *Status) Troubles() (phrases []string) {
 	add("servers down", func(v Server) bool { return v.Health == Down })
 	add("disks full", func(v Server) bool { return v.MissesFiles() && v.Full })
 	add("catching up after a full disk", func(v Server) bool { return v.MissesFiles() && !v.Full })
-	return phrases
+	add("with a failed disk", func(v Server) bool { return v.Health != Down && v.FailedDisks() > 0 })
+	add("missing pieces", func(v Server) bool { return v.Health != Down && v.MissingPieces > 0 })
+	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	return append(phrases, s.Groups.Reasons()...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/sys/env"
@@ -75,6 +76,7 @@ type Progress struct {
 	Cancelled  bool     `json:"cancelled"`
 	Down       []string `json:"down,omitempty"` // servers that may be holding it up
 	Full       []string `json:"full,omitempty"` // and so may these, whose disks are full
+	StuckGroups
 }
 
 func (c *Client) token(given uint64) uint64 {
@@ -123,10 +125,11 @@ func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration,
 			if show != nil {
 				show(p)
 			}
-			if p.RoutesLeft == 0 {
+			if p.RoutesLeft+p.GroupsLeft == 0 {
 				return p, nil
 			}
-			err = fmt.Errorf("plan %s goes on, with %d routes left (servers down: %v; disks full: %v)", plan, p.RoutesLeft, p.Down, p.Full)
+			causes := append([]string{fmt.Sprint("servers down: ", p.Down), fmt.Sprint("disks full: ", p.Full)}, p.Reasons()...)
+			err = fmt.Errorf("plan %s goes on, with %d routes and %d groups left (%s)", plan, p.RoutesLeft, p.GroupsLeft, strings.Join(causes, "; "))
 		}
 		if c.rt.Elapsed()-began >= timeout {
 			return nil, fmt.Errorf("timed out after %v: %w", timeout, err)

@@ -43,6 +43,14 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up and have room.")(float64(s.Routes.Short))
 	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
 	gauge("baton_cluster_routes_refusing", "Routes without a quorum.")(float64(s.Routes.Refusing))
+	gauge("baton_cluster_groups", "Groups, in which the files' bytes live.")(float64(s.Groups.Total))
+	gauge("baton_cluster_groups_writable", "Open groups with two holders that are up and have room.")(float64(s.Groups.Writable))
+	gauge("baton_cluster_groups_incomplete", "Groups whose latest epoch is not complete.")(float64(s.Groups.Incomplete))
+	gauge("baton_cluster_groups_short", "Groups not known to have three whole copies on servers that are up.")(float64(s.Groups.Short))
+	gauge("baton_cluster_groups_unreadable", "Groups of which no member is up.")(float64(s.Groups.Unreadable))
+	stuck := gauge("baton_cluster_groups_stuck", "Groups that the controller cannot heal by itself.", "cause")
+	stuck(float64(s.Groups.TwoFaults), "two_faults")
+	stuck(float64(s.Groups.NoSuccessor), "no_successor")
 	gauge("baton_cluster_floor_age_seconds", "The age of the oldest floor. Nothing newer has been swept there.")(s.FloorAge.Seconds())
 	gauge("baton_cluster_mass_outage", "1 while so many servers are down that none is replaced.")(oneIf(s.MassOutage))
 	overdue := 0
@@ -55,7 +63,15 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	full := gauge("baton_cluster_server_full", "1 while a server is full, or has yet to fetch what it missed while it was.", "server", "zone")
 	offset := gauge("baton_cluster_server_clock_offset_seconds", "How far a server's clock is ahead of the controller's.", "server", "zone")
 	owned := gauge("baton_cluster_server_routes", "The routes whose last fixed window a server owns.", "server", "zone")
+	pieceBytes := gauge("baton_cluster_server_piece_bytes", "The size of the pieces that a server holds.", "server", "zone")
+	missing := gauge("baton_cluster_server_missing_pieces", "The pieces that a server knows of and has yet to fetch.", "server", "zone")
+	failed := gauge("baton_cluster_server_failed_disks", "A server's disks that are out of use.", "server", "zone")
+	room := gauge("baton_cluster_server_room_ratio", "The share of a server's fullest working disk that pieces may still take.", "server", "zone")
 	for _, v := range s.Servers {
+		pieceBytes(float64(v.PieceBytes), v.Name, v.Zone)
+		missing(float64(v.MissingPieces), v.Name, v.Zone)
+		failed(float64(v.FailedDisks()), v.Name, v.Zone)
+		room(leastRoom(v.Disks), v.Name, v.Zone)
 		up(oneIf(v.Health != admin.Down), v.Name, v.Zone)
 		full(oneIf(v.MissesFiles()), v.Name, v.Zone)
 		owned(float64(v.Routes), v.Name, v.Zone)
@@ -63,4 +79,14 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 			offset(v.ClockOffset.Seconds(), v.Name, v.Zone)
 		}
 	}
+}
+
+func leastRoom(disks []admin.Disk) float64 {
+	least := 1.0
+	for _, d := range disks {
+		if d.Problem == "" && d.Capacity > 0 {
+			least = min(least, float64(d.Room)/float64(d.Capacity))
+		}
+	}
+	return least
 }

@@ -3,10 +3,14 @@ import {brief, bytes, count} from './format.js';
 
 const mostRows = 20; // a larger fleet is drawn as tiles too
 export const fullDisk = 0.85;
-export const diskShare = s => s.used_bytes / Math.max(1, s.used_bytes + s.free_bytes);
+export const usedBytes = s => s.used_bytes + s.piece_bytes;
+const workingDisks = s => (s.disks ?? []).filter(d => !d.problem);
+export const failedDisks = s => (s.disks ?? []).length - workingDisks(s).length;
+const freeBytes = s => Math.max(s.free_bytes, workingDisks(s).reduce((room, d) => room + d.room_bytes, 0));
+export const diskShare = s => usedBytes(s) / Math.max(1, usedBytes(s) + freeBytes(s));
 
 const space = s => s.health !== 'down' && (s.full ? 'full' : s.catching_up && 'catching up');
-const health = s => [s.health, space(s), s.draining && 'draining', s.drained && 'drained'].filter(Boolean).join(', ');
+const health = s => [s.health, space(s), failedDisks(s) && 'disk failed', s.draining && 'draining', s.drained && 'drained'].filter(Boolean).join(', ');
 const tone = s => s.health === 'down' ? 'bad' : health(s) !== 'up' || diskShare(s) > fullDisk ? 'warn' : 'good';
 const whileUp = cell => (s, ...rest) => s.health === 'up' ? cell(s, ...rest) : '–';
 
@@ -21,9 +25,10 @@ const columns = [
   {name: 'Zone', rank: s => -s.zoneIndex, cell: s => s.zone},
   {name: 'Health', rank: s => ['good', 'warn', 'bad'].indexOf(tone(s)), cell: s => el('span', `dot ${tone(s)}`, health(s))},
   {name: 'Routes', number: true, rank: s => s.routes, cell: s => count(s.routes)},
+  {name: 'Slots', number: true, rank: s => s.slots, cell: s => count(s.slots)},
   {name: 'Requests/s', number: true, rank: s => s.rate, cell: whileUp(s => count(s.rate))},
   {name: 'p99', number: true, rank: s => s.p99_ns, cell: s => s.rate ? brief(s.p99_ns / 1e6) : '–'},
-  {name: 'Disk', rank: diskShare, cell: s => gauge(segment(diskShare(s) > fullDisk ? 'failed' : '', diskShare(s)), bytes(s.used_bytes))},
+  {name: 'Disk', rank: diskShare, cell: s => gauge(segment(diskShare(s) > fullDisk ? 'failed' : '', diskShare(s)), bytes(usedBytes(s)))},
   {name: 'Clock', rank: s => Math.abs(s.clock_offset_ns), cell: whileUp(clockCell)},
 ];
 
@@ -64,7 +69,8 @@ export class Servers {
     const widest = Math.max(1000, ...this.#servers.map(s => Math.abs(s.clock_offset_ns / 1e6)));
     const rows = found.sort((a, b) => rank(b) - rank(a)).slice(0, mostRows).map(s => {
       const row = el('tr', '', ...columns.map(c => el('td', c.number && 'number', c.cell(s, widest))));
-      row.title = `${s.endpoint}\nBuild ${s.build}\n${bytes(s.free_bytes)} free`;
+      const disks = (s.disks ?? []).map(d => `${d.dir}: ${d.problem ?? `${bytes(d.room_bytes)} of room`}`);
+      row.title = [s.endpoint, `Build ${s.build}`, `${bytes(freeBytes(s))} free`, ...disks].join('\n');
       return row;
     });
     for (const column of columns) column.header.ariaSort = column === this.#sortedBy ? 'descending' : null;

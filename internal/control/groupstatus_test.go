@@ -1,0 +1,92 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+)
+
+func (c *cluster) waitIsHeldUp(reason string) {
+	c.Helper()
+	quiesce()
+	_, err := c.admin.Wait(c.Context(), admin.Complete, time.Second, nil)
+	c.refused(err, reason)
+}
+
+func (c *cluster) groupCounts() admin.GroupCounts { return must(c.admin.Status())(c).Groups }
+
+func TestWaitAndStatusSayWhyGroupsAreNotComplete(t *testing.T) {
+	withGroups(t, 6, func(c *cluster) {
+		id := c.strangers()[0] // no route waits for it
+		held := int(c.usedOn(id) / gib)
+		shown := must(c.admin.Wait(c.Context(), admin.Complete, time.Second, nil))(c).Servers[id-1]
+		equal(c, "its bytes", shown.PieceBytes, c.usedOn(id))
+
+		c.kill(id)
+		c.waitIsHeldUp("servers down: [" + name(id))
+		equal(c, "groups short", c.groupCounts().Short, held)
+
+		c.stall(true, id)
+		c.boot(id, true)
+		c.waitIsHeldUp("still comparing their groups: [" + name(id))
+		equal(c, "groups short", c.groupCounts().Short, 0)
+		c.stall(false, id)
+		c.complete()
+
+		c.stall(true, id)
+		c.store(mib)
+		c.waitIsHeldUp("missing pieces: [" + name(id))
+		c.stall(false, id)
+		c.complete()
+
+		c.setCapacity(c.usedOn(id), id)
+		c.waitIsHeldUp("disks full: [" + name(id))
+		c.setCapacity(plenty, id)
+		c.complete()
+	})
+}
+
+func TestStatusNamesTheGroupsThatCannotHeal(t *testing.T) {
+	withGroups(t, 3, func(c *cluster) {
+		c.kill(1)
+		time.Sleep(time.Minute)
+		c.waitIsHeldUp("groups that need another server with room: 30")
+		c.kill(2)
+		c.waitIsHeldUp("groups with two faults, which need a server back or a salvage: 30")
+		equal(c, "writable groups", c.groupCounts().Writable, 0)
+		c.kill(3)
+		equal(c, "unreadable groups", c.groupCounts().Unreadable, 30)
+	})
+}
+
+func TestADrainReturnsOnlyOnceItsServerIsNoMember(t *testing.T) {
+	withGroups(t, 6, func(c *cluster) {
+		id := c.strangers()[0]
+		c.store(-gib + mib) // every slot moves at once, and the server is left a former holder
+		c.stall(true, c.serverIDs()...)
+		plan := must(c.admin.Drain(admin.Drain{Server: name(id)}))(c)
+		if _, err := c.admin.Follow(c.Context(), plan.Plan, time.Minute, nil); err == nil {
+			c.Fatal("the server may be destroyed while its pieces are needed")
+		}
+		equal(c, "slots that it holds", len(c.groups(func(g *config.Group) bool { return g.HasHolder(id) })), 0)
+		equal(c, "status shows it as drained", must(c.admin.Status())(c).Servers[id-1].Drained, false)
+		c.stall(false, c.serverIDs()...)
+		c.follow(plan)
+		equal(c, "its groups", c.memberships(id), 0)
+		equal(c, "status shows it as drained", must(c.admin.Status())(c).Servers[id-1].Drained, true)
+	})
+}
+
+func TestARebalanceOfSlotsAloneIsWaitedFor(t *testing.T) {
+	withGroups(t, 3, func(c *cluster) {
+		c.boot(4, true)
+		plan := must(c.admin.Rebalance(admin.Rebalance{Order: admin.Order{In: time.Minute}}))(c)
+		_, err := c.admin.Wait(c.Context(), admin.Settled, time.Second, nil)
+		c.refused(err, "with a plan pending: 15")
+		c.follow(plan)
+		equal(c, "bytes on the new server", c.usedOn(4), 15*gib)
+		equal(c, "bytes on the old one", c.usedOn(1), 15*gib)
+	})
+}

@@ -1,0 +1,99 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+)
+
+// exposure counts, of all the ways in which servers can fail together, those that hit two or all three of some triple.
+// Two of a route's owners refuse its requests, and two of any triple may have the only copies of a recent write.
+type exposure struct{ pairsHitTwo, triplesHitTwo, triplesHitAll, zonesHitTwo int }
+
+func exposureOf(servers config.ServerID, triples []config.Owners) (e exposure) {
+	all, pairs, zones := map[config.Owners]bool{}, map[[2]config.ServerID]bool{}, map[config.ServerID]bool{}
+	for _, t := range triples {
+		t = place.Sorted(t)
+		all[t] = true
+		for _, pair := range [][2]config.ServerID{{t[0], t[1]}, {t[0], t[2]}, {t[1], t[2]}} {
+			pairs[pair] = true
+			if pair[0]%3 == pair[1]%3 {
+				zones[pair[0]%3] = true
+			}
+		}
+	}
+	for a := config.ServerID(1); a <= servers; a++ {
+		for b := a + 1; b <= servers; b++ {
+			for c := b + 1; c <= servers; c++ {
+				e.triplesHitTwo += oneIf(pairs[[2]config.ServerID{a, b}] || pairs[[2]config.ServerID{a, c}] || pairs[[2]config.ServerID{b, c}])
+			}
+		}
+	}
+	e.pairsHitTwo, e.triplesHitAll, e.zonesHitTwo = len(pairs), len(all), len(zones)
+	return e
+}
+
+// compareExposure fails if the groups add more than a share to any risk that the routes alone have.
+func (c *cluster) compareExposure(stage string, share float64) {
+	c.Helper()
+	cfg := c.config()
+	var triples []config.Owners
+	for r := range cfg.Routes() {
+		triples = append(triples, r.Last().Owners)
+	}
+	alone := exposureOf(config.ServerID(cfg.ServerCount()), triples)
+	for g := range cfg.Groups() {
+		if !g.Closed || c.stored[g.ID] > 0 {
+			triples = append(triples, config.Owners(g.Holders))
+		}
+	}
+	both := exposureOf(config.ServerID(cfg.ServerCount()), triples)
+	c.Logf("%s: routes alone %+v, with groups %+v", stage, alone, both)
+	worse := func(a, b int) bool { return float64(b) > float64(a)*(1+share) }
+	if worse(alone.pairsHitTwo, both.pairsHitTwo) || worse(alone.triplesHitTwo, both.triplesHitTwo) ||
+		worse(alone.triplesHitAll, both.triplesHitAll) || both.zonesHitTwo > 0 {
+		c.Errorf("%s: the groups add to the risk", stage)
+	}
+}
+
+func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
+	withCluster(t, 0, replacing(1000), func(c *cluster) {
+		for id := range config.ServerID(60) {
+			c.boot(id+1, true)
+			time.Sleep(2 * joinsSettleAfter)
+		}
+		c.create(10_000)
+		c.work(true)
+		c.store(gib)
+		c.compareExposure("as placed", 0)
+
+		c.kill(1)
+		time.Sleep(time.Minute)
+		c.complete()
+		c.compareExposure("after a replacement", 0.05)
+
+		for id := range config.ServerID(3) {
+			c.boot(61+id, true)
+		}
+		c.store(gib)
+		c.follow(must(c.admin.Drain(admin.Drain{Server: "s1"}))(c))
+		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
+		c.compareExposure("after adding three servers", 0.15)
+	})
+}
+
+// Writers need an open group with two holders up. Routes refuse requests sooner than that.
+func TestAnyThreeFailuresOrAZoneLeaveWritersAGroup(t *testing.T) {
+	withCluster(t, 60, Options{}, func(c *cluster) {
+		c.create(1)
+		open := c.groups(func(g *config.Group) bool { return !g.Closed })
+		most := slices.MaxFunc(c.serverIDs(), func(a, b config.ServerID) int { return c.openOn(a) - c.openOn(b) })
+		equal(c, fmt.Sprint("three servers can be in all of ", len(open), " open groups"), 3*c.openOn(most) >= len(open), false)
+		equal(c, "open groups that a zone would leave one holder", c.openWithoutZones(), 0)
+	})
+}

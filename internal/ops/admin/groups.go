@@ -1,0 +1,62 @@
+package admin
+
+import "fmt"
+
+// GroupCounts counts the groups in which the files' bytes live.
+type GroupCounts struct {
+	Total      int   `json:"total"`
+	Open       int   `json:"open"`       // they take new blobs
+	Writable   int   `json:"writable"`   // open, with two holders that are up and have room
+	Incomplete int   `json:"incomplete"` // their latest epoch is
+	Planned    int   `json:"planned"`    // a plan has yet to move a slot of theirs
+	Short      int   `json:"short"`      // not empty, and not known to have three whole copies on servers that are up
+	Unreadable int   `json:"unreadable"` // no member is up
+	Bytes      int64 `json:"bytes"`      // of one copy
+	StuckGroups
+}
+
+// StuckGroups counts the groups that the controller cannot heal by itself.
+type StuckGroups struct {
+	TwoFaults   int `json:"two_faults"`   // a member is down, and another is down, given up or has lost its disk
+	NoSuccessor int `json:"no_successor"` // a holder is due to go, and no other server is up and has room
+}
+
+// Reasons has a phrase for each cause, with what to do about it.
+func (s StuckGroups) Reasons() (phrases []string) {
+	if s.TwoFaults > 0 {
+		phrases = append(phrases, fmt.Sprint("groups with two faults, which need a server back or a salvage: ", s.TwoFaults))
+	}
+	if s.NoSuccessor > 0 {
+		phrases = append(phrases, fmt.Sprint("groups that need another server with room: ", s.NoSuccessor))
+	}
+	return phrases
+}
+
+// Held is what a server has of the groups, by its last report.
+type Held struct {
+	Slots         int    `json:"slots"`
+	Unfinished    int    `json:"unfinished_slots"` // it has yet to finish their latest epoch
+	Pieces        int64  `json:"pieces"`
+	PieceBytes    int64  `json:"piece_bytes"`
+	MissingPieces int64  `json:"missing_pieces"` // it knows of them, and has yet to fetch them
+	Disks         []Disk `json:"disks"`
+}
+
+// Disk is one of a server's disks for pieces.
+type Disk struct {
+	Dir      string `json:"dir"`
+	Capacity int64  `json:"capacity_bytes"`
+	Used     int64  `json:"used_bytes"`
+	Room     int64  `json:"room_bytes"`
+	Problem  string `json:"problem,omitempty"` // why it is out of use
+}
+
+// FailedDisks counts the disks that are out of use.
+func (h *Held) FailedDisks() (n int) {
+	for _, d := range h.Disks {
+		if d.Problem != "" {
+			n++
+		}
+	}
+	return n
+}
