@@ -264,7 +264,7 @@ func TestALatePlanIsNotCompleteOnceItIsFixed(t *testing.T) {
 		c.work(false)
 		c.silence(false, next[0], next[1])
 		_, err := c.admin.Follow(c.Context(), plan.Plan, time.Minute, nil)
-		c.refused(err, "1 routes left")
+		c.refused(err, "with 1 routes and")
 		c.follow(plan)
 	})
 }

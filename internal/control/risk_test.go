@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // exposure counts, of all the ways in which servers can fail together, those that hit two or all three of some triple.
@@ -77,13 +78,18 @@ func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
 		c.complete()
 		c.compareExposure("after a replacement", 0.05)
 
+		c.follow(must(c.admin.Drain(admin.Drain{Server: "s1"}))(c))
 		for id := range config.ServerID(3) {
 			c.boot(61+id, true)
 		}
 		c.store(gib)
-		c.follow(must(c.admin.Drain(admin.Drain{Server: "s1"}))(c))
 		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
-		c.compareExposure("after adding three servers", 0.15)
+		c.compareExposure("after adding three servers", 0.25)
+		// The new servers' groups are on their copysets, which routes use only as buckets are made.
+		for i := range 1000 {
+			c.change(wire.BucketChange{Name: fmt.Sprint("later", i)})
+		}
+		c.compareExposure("after a tenth more buckets", 0.1)
 	})
 }
 

@@ -61,6 +61,7 @@ func BenchmarkController(b *testing.B) {
 		var t *term
 		takeOver := func(*testing.B) {
 			t = newTerm(m)
+			t.time.began -= silence // no server reports its clock
 			m.term.Store(t)
 			t.round()
 		}

@@ -18,6 +18,9 @@ const (
 	smallGroup = 16 << 20
 	// separateUpTo is the largest group that is spread over the zones without a rebalance.
 	separateUpTo = 1 << 30
+	// To keep to a triple that is in use, a slot goes to a server that is this much fuller, or has this much more to fetch.
+	fullerForTriple = 0.1
+	busierForTriple = 1
 	// drainedGoneAfter is how long a server that is being drained may be down before it is taken to be gone.
 	drainedGoneAfter = 5 * time.Second
 )
@@ -170,6 +173,7 @@ func (m *slotMover) evict(g group, mustGo func(config.ServerID) bool, limit int)
 		return old
 	}
 	layout, item := m.groupLayout(), groupItem(g, old)
+	layout.TriplePenalty = busierForTriple
 	for slot, id := range old {
 		if !mustGo(id) {
 			continue
@@ -236,8 +240,12 @@ func (m *slotMover) groupLayout() *place.Layout {
 		}
 	}
 	m.layout = place.NewLayout(placer)
+	m.layout.TriplePenalty = fullerForTriple
 	for triple := range m.term.triples {
 		m.layout.Prefer(triple)
+	}
+	for _, p := range m.delta.Plan {
+		m.layout.Prefer(p.Planned.Owners)
 	}
 	future := futureHolders(m.config, endOfTime)
 	for _, g := range m.groups {

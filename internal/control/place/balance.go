@@ -47,6 +47,9 @@ func (b balancer) level(items []*Item) {
 	// Large routes go while there is room for them. A server that had shed its small ones first could not be made even.
 	large := slices.DeleteFunc(slices.Clone(items), func(p *Item) bool { return p.Bytes < 2*evenWithin*b.fair[p.Owners[0]].Bytes })
 	slices.SortStableFunc(large, LargestFirst)
+	if b.preferred != nil {
+		b.pass(large, 0, evenWithin, -evenWithin, fits)
+	}
 	b.pass(large, len(config.Owners{}), evenWithin, -evenWithin, fits)
 
 	// Routes with the same owners follow one another, so that a server takes many routes from few copysets.

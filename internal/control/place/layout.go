@@ -10,9 +10,6 @@ import (
 // peerPenalty is how much fuller a server may be, for each new peer that choosing it spares, and still be chosen.
 const peerPenalty = 0.01
 
-// triplePenalty is the same for a triple that is not preferred.
-const triplePenalty = 0.1
-
 // Load is what a route costs each of its owners.
 type Load struct{ Bytes, Ops float64 }
 
@@ -28,9 +25,11 @@ type Item struct {
 // The slices are indexed by server id.
 type Layout struct {
 	*Placer
-	Held      []Load
-	shared    [][]int32              // how many routes two servers have in common
-	preferred map[config.Owners]bool // sorted triples; nil if there is no preference
+	Held   []Load
+	shared [][]int32 // how many routes two servers have in common
+	// TriplePenalty is how much more burden a successor may have, to keep to the preferred triples, and still be chosen.
+	TriplePenalty float64
+	preferred     map[config.Owners]bool // sorted triples; nil if there is no preference
 }
 
 // NewLayout returns a layout in which no server holds anything.
@@ -109,7 +108,7 @@ func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float
 		clashes, peers := s.change(p, slot, id)
 		cost := burden(id) / s.weight[id] * (1 + peerPenalty*float64(peers))
 		if s.addsTriple(p, slot, id) {
-			cost *= 1 + triplePenalty
+			cost *= 1 + s.TriplePenalty
 		}
 		if best == 0 || cmp.Or(cmp.Compare(clashes, fewest), cmp.Compare(cost, lowest)) < 0 {
 			best, fewest, lowest = id, clashes, cost
