@@ -38,10 +38,10 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 			must(t, u.delete(bucket, "doomed"))
 			c.awaitHealth(victim, admin.Down)
 			c.move(admin.Move{From: victim, In: time.Second})
-			c.awaitComplete()
+			c.awaitRoutesComplete()
 			for range 2 {
 				c.move(admin.Move{Routes: loadBuckets + 1, Replace: 2, In: time.Second})
-				c.awaitComplete()
+				c.awaitRoutesComplete()
 			}
 			c.awaitFloorRise(bucket)
 			if f == killed {
@@ -62,6 +62,17 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 			l.verifyUnharmed()
 		})
 	}
+}
+
+// awaitRoutesComplete is awaitComplete without the groups, which a holder that is down keeps waiting.
+func (c *cluster) awaitRoutesComplete() {
+	c.t.Helper()
+	c.eventually(func() error {
+		if left := c.status().Awaited.Complete; left > 0 {
+			return fmt.Errorf("%d routes are not complete", left)
+		}
+		return nil
+	})
 }
 
 func (c *cluster) awaitHealth(name string, want admin.Health) {

@@ -56,7 +56,7 @@ func (d *draft) maintainGroups() {
 	}
 	t.groupsMaintained = d.elapsed
 	groups := d.newGroupDraft()
-	groups.noteServers()
+	groups.noteMembers()
 	if !groups.measured() {
 		return
 	}
@@ -66,14 +66,11 @@ func (d *draft) maintainGroups() {
 	}
 }
 
-// noteServers brings up to date which servers the groups need, and when each last had room.
-func (d *groupDraft) noteServers() {
+// noteMembers brings up to date which servers the groups need.
+func (d *groupDraft) noteMembers() {
 	servers := d.term.servers
 	for id := range servers {
 		servers[id].isMember = false
-		if !d.space[id].full() || servers[id].hadRoom == 0 {
-			servers[id].hadRoom = d.elapsed
-		}
 	}
 	for _, g := range d.groups {
 		for _, id := range g.Members() {

@@ -66,7 +66,6 @@ type serverState struct {
 	routes    routeSet // those that name it in any window, fixed or planned
 	load      int      // how many routes it will own once every plan has run
 	isMember  bool     // of any group, as of when the groups were last maintained
-	hadRoom   time.Duration
 }
 
 type routeState struct {

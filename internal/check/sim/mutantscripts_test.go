@@ -77,7 +77,7 @@ func scriptedMutants() []scriptedMutant {
 }
 
 func TestScriptedMutantsApply(t *testing.T) {
-	for _, m := range scriptedMutants() {
+	for _, m := range slices.Concat(scriptedMutants(), groupMutants()) {
 		t.Run(m.name, func(t *testing.T) { mutant{edits: m.edits}.overlay(t) })
 	}
 }
@@ -85,7 +85,7 @@ func TestScriptedMutantsApply(t *testing.T) {
 // That each of these tests passes without its mutant is for the ordinary suite to show.
 func TestScriptedMutantsAreCaught(t *testing.T) {
 	slots := make(chan struct{}, atOnce)
-	for _, m := range scriptedMutants() {
+	for _, m := range slices.Concat(scriptedMutants(), groupMutants()) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
