@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/check/world"
@@ -172,12 +173,13 @@ func (s *sim) openPieces(n *node, erasure *server.Erasure) {
 // exit is a server's own decision to stop. Only a failing disk excuses it, or one too full to open. It does not return.
 func (s *sim) exit(n *node, err error) {
 	tooFull := n.pieces == nil && errors.Is(err, disk.ErrNoSpace)
-	if !errors.Is(err, disk.ErrIO) && !tooFull && (!n.rotten || !errors.Is(err, records.ErrCorrupt)) {
+	failedSync := errors.Is(err, disk.ErrIO) || n.failing && errors.Is(err, pieces.ErrDiskFailed) && strings.Contains(err.Error(), disk.ErrIO.Error())
+	if !failedSync && !tooFull && (!n.rotten || !errors.Is(err, records.ErrCorrupt)) {
 		s.failf(Restart, "%s stopped for no fault of its disk: %v", n.name, err)
 	}
 	s.Logf("%s exits: %v", n.name, err)
 	s.reach(diskErrorStoppedServer)
-	n.failing = n.failing && !errors.Is(err, disk.ErrIO)
+	n.failing = n.failing && !failedSync
 	s.After(respawn, func() { s.boot(n) })
 	s.kill(n)
 }

@@ -69,6 +69,11 @@ func (s *sim) drain(n *node, in time.Duration) {
 		if !s.everyRoute(func(r *config.Route) bool { return !slices.Contains(config.OwnersOf(r.Windows), n.id) }) {
 			s.failf(Drained, "the drain of %s has returned\n%s", n.name, s.describeRoutes())
 		}
+		for g := range s.config.Groups() {
+			if g.HasMember(n.id) {
+				s.failf(Drained, "the drain of %s has returned, and it is a member of %+v", n.name, *g)
+			}
+		}
 	})
 }
 
