@@ -58,9 +58,7 @@ func (v *volume) transact(change func(*txn)) error {
 	if err := rows.Commit(); err != nil {
 		return err
 	}
-	if !v.tuning.KeepCached {
-		v.data.uncache(t.freed...)
-	}
+	v.data.uncache(t.freed...)
 	t.publish()
 	return nil
 }

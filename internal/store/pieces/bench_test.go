@@ -19,8 +19,6 @@ import (
 
 var liveBytes = flag.Int("live", 2<<30, "the bytes that BenchmarkOverwrite keeps stored")
 
-var variant = flag.String("variant", "", "direct, keep-cached or two-syncs")
-
 // cost returns the process's CPU time, and the bytes that it has caused to be written to a device.
 func cost(b *testing.B) (time.Duration, int64) {
 	var u syscall.Rusage
@@ -73,7 +71,7 @@ func (c *benchCaller) overwrite(reads int) (err error) {
 
 func benchmarkOverwrite(b *testing.B, count, reads int) {
 	dir := b.TempDir()
-	s := openReal(b, Tuning{Direct: *variant == "direct", KeepCached: *variant == "keep-cached", TwoSyncs: *variant == "two-syncs"}, 24*time.Hour, dir)
+	s := openReal(b, Tuning{}, 24*time.Hour, dir)
 	callers := make([]*benchCaller, count)
 	for i := range callers {
 		callers[i] = &benchCaller{store: s, group: record.GroupID(i), data: piece(1, 1, 450_000).Data}

@@ -48,11 +48,6 @@ func fillFrame(batch []*change) (ops []op, taken int) {
 func (v *volume) commit(ops []op) error {
 	f := frame{Number: v.state.Applied + 1, Ops: ops}
 	err := v.watched(func() error {
-		if v.tuning.TwoSyncs {
-			if err := v.data.sync(v.rt); err != nil {
-				return err
-			}
-		}
 		if err := v.data.writeFrame(f); err != nil {
 			return err
 		}

@@ -18,9 +18,7 @@ func (v *volume) open(tuning Tuning) error {
 	if err != nil {
 		return err
 	}
-	if !v.tuning.KeepCached {
-		v.data.uncache(extent{0, logStart + v.data.LogPages})
-	}
+	v.data.uncache(extent{0, logStart + v.data.LogPages})
 	var displaced []Piece
 	torn, err := v.recover(frames)
 	if errors.Is(err, ErrCorrupt) {
@@ -58,11 +56,7 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
 	}
-	dir := v.dir
-	if v.tuning.Direct {
-		dir = disk.Direct(dir)
-	}
-	if err := v.data.open(dir, v.space.capacity); err != nil {
+	if err := v.data.open(v.dir, v.space.capacity); err != nil {
 		return err
 	}
 	return v.data.write([]extent{{0, 1}}, v.data.sealed())

@@ -20,9 +20,6 @@ type Tuning struct {
 	QueueBytes int64
 	// Scrub is the least time between the starts of two passes of the scrubber: a day.
 	Scrub time.Duration
-
-	// Direct bypasses the page cache. KeepCached leaves freed pages in it. TwoSyncs syncs pieces before their frame.
-	Direct, KeepCached, TwoSyncs bool
 }
 
 // Small returns a tuning for a disk in memory, on which opening should cost next to nothing.
@@ -32,7 +29,6 @@ func Small() Tuning {
 
 func (t Tuning) withDefaults(capacity int64) Tuning {
 	return Tuning{
-		Direct: t.Direct, KeepCached: t.KeepCached, TwoSyncs: t.TwoSyncs,
 		LogSize:    cmp.Or(t.LogSize, min(max(capacity/128, 8*pageSize), 16<<20)),
 		FileSize:   cmp.Or(t.FileSize, 8<<40),
 		Reserve:    cmp.Or(t.Reserve, min(max(capacity/20, 48<<20), 3<<30)),

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"baton.example/baton/internal/store/disk"
-	"baton.example/baton/internal/sys/env"
 )
 
 // runWriter writes the bytes of queued pieces, while the committer syncs those before them.
@@ -17,10 +16,6 @@ func (v *volume) runWriter() error {
 	}) {
 		if err := v.measure(); err != nil {
 			return err
-		}
-		if v.tuning.Direct {
-			v.writeTogether(batch)
-			continue
 		}
 		for _, c := range batch {
 			if c.op.Kind == opPut {
@@ -35,22 +30,6 @@ func (v *volume) runWriter() error {
 		v.wakeCommitter.Notify()
 	}
 	return nil
-}
-
-// writeTogether keeps several writes at the device, since each direct one waits for it.
-func (v *volume) writeTogether(batch []*change) {
-	env.Each(v.rt, batch, 16, func(c *change) {
-		if c.op.Kind != opPut {
-			return
-		}
-		if err := v.watched(func() error { return v.writePiece(c) }); err != nil {
-			v.fail(err)
-		}
-	})
-	v.mu.Lock()
-	v.queue.written += len(batch)
-	v.mu.Unlock()
-	v.wakeCommitter.Notify()
 }
 
 // writePiece gives a put its op, or settles it. It returns only the failures of the disk.
