@@ -133,7 +133,9 @@ func BenchmarkOpen(b *testing.B) {
 				}
 			})
 			for b.Loop() {
+				b.StopTimer()
 				must(b, s.Close())
+				b.StartTimer()
 				s = openReal(b, Tuning{}, time.Hour, dir)
 			}
 			var memory runtime.MemStats
