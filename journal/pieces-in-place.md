@@ -13,7 +13,7 @@ Commit 75f8f64 has four variants, and a later one removes three.
 - **O_DIRECT**, with 16 writes at a time.
 - **Keep cached.** As chosen, but freed pages stay in the page cache. This was the first version.
 
-Separate runs decided nothing: one sync lost to two in both rounds that were finished, and one variant ranged from 226 to 539 MB/s. So the variants take 21 short
+Separate runs decided nothing: one sync lost to two in five of six comparisons, and one variant ranged from 226 to 539 MB/s. So the variants take 21 short
 turns each in one process. Medians, for two runs of `go test ./internal/store/pieces -run '^$' -bench Variants -benchtime 1x -v` at that commit:
 
 | MB/s | 1 caller | 32 callers | 32, and 3 reads for each put | CPU ms for each MB, 32 callers | bytes written for each, 32 callers |

@@ -185,8 +185,9 @@ func (v *volume) audit() error {
 	}
 	for _, e := range v.free.byStart.Items() {
 		add(e)
-		b, err := v.data.read([]extent{e}, 0, min(e.Pages, 64))
-		if err != nil || bytes.Count(b, []byte{0}) != len(b) {
+		file, sizeErr := v.data.written(int(e.Start / v.data.FilePages))
+		b, err := v.data.read([]extent{e}, 0, min(e.Pages, max(file.end(), e.Start)-e.Start))
+		if err := errors.Join(sizeErr, err); err != nil || bytes.Count(b, []byte{0}) != len(b) {
 			faults = errors.Join(faults, err, fmt.Errorf("%+v is free and not erased", e))
 		}
 	}
