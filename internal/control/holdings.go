@@ -16,6 +16,7 @@ type groupSet map[record.GroupID]struct{}
 // holding is what one member last reported of a group.
 type holding struct {
 	server config.ServerID
+	boot   config.Version
 	wire.GroupProgress
 	progressed time.Duration // when it last gained a piece, or began to miss one
 }
@@ -39,6 +40,12 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 		if g == nil || !g.HasMember(from.Server) {
 			continue
 		}
+		overtaken := func(old holding) bool {
+			return old.server == from.Server && old.boot == from.Boot && old.Serial > news.Serial
+		}
+		if slices.ContainsFunc(h.byGroup[g.ID], overtaken) {
+			continue // its counts would stay until the group next changed
+		}
 		var kept []holding
 		progressed := now
 		for _, old := range h.byGroup[g.ID] {
@@ -51,7 +58,7 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 				kept = append(kept, old)
 			}
 		}
-		h.byGroup[g.ID] = append(kept, holding{from.Server, news, progressed})
+		h.byGroup[g.ID] = append(kept, holding{from.Server, from.Boot, news, progressed})
 		h.news[g.ID] = struct{}{}
 	}
 }

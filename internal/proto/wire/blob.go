@@ -37,6 +37,8 @@ type GroupProgress struct {
 	Lost config.Epoch
 	// Pieces and Bytes are what its disk holds. Missing counts the pieces that it knows of and lacks.
 	Pieces, Bytes, Missing int64
+	// Serial orders the reports of one boot.
+	Serial uint64
 }
 
 // DiskState is one of a server's disks for pieces.

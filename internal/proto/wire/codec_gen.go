@@ -2112,8 +2112,8 @@ func (z *GroupLag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -2132,6 +2132,7 @@ func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Pieces)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendInt64(o, z.Missing)
+	o = msgp.AppendUint64(o, z.Serial)
 	return
 }
 
@@ -2192,6 +2193,14 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2206,7 +2215,7 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupProgress) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

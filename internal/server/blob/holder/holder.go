@@ -68,6 +68,7 @@ type Holder struct {
 	storing, fetching map[record.BlobID]*env.Latch
 	dropped           recentDrops
 	audiences         []*audience
+	reports           uint64
 }
 
 // New returns a holder that answers requests, and does no work of its own until Start.

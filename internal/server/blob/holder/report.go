@@ -12,10 +12,12 @@ func (h *Holder) Progress(all bool) (news []wire.GroupProgress) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.reconcile()
+	h.reports++
 	for _, g := range h.groups {
 		now, was := h.progress(g), g.reported
 		if all || was.Group == 0 || now.Finished != was.Finished || now.Lost != was.Lost ||
 			differs(now.Pieces, was.Pieces) || differs(now.Bytes, was.Bytes) || differs(now.Missing, was.Missing) {
+			now.Serial = h.reports
 			g.reported = now
 			news = append(news, now)
 		}
