@@ -56,7 +56,10 @@ func scriptedMutants() []scriptedMutant {
 			one("server/handover/assignment.go", "return a.first != pulling &&", "return false &&")},
 
 		{"proof-outlives-a-boot", "check/sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/lend.go", " || bootedSince(r.config, id, w)", "")},
-		{"proof-ignores-the-logs", "check/sim", "TestAProofCoversALoneRecord", "bytes: ", one("server/handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
+		{"proof-ignores-the-logs", "check/sim", "TestAProofCoversALoneRecord", "stopped: ", one("server/handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
+		{"stops-before-third-copies", "check/sim", "TestARedeployWaitsForABlobsThirdCopy", "bytes: ", one("control/excuse.go", "return left == 0", "return true")},
+		{"no-stand-in-group", "control", "TestTheStandInGroupOutlastsOneMoreFault", "every open group has one of",
+			one("control/excuse.go", "if !r.hasStandInGroup(groups, batch) {", "if false {")},
 		{"new-bucket-on-a-stopped-server", "control", "TestANewBucketSparesAStoppedServerAndThenSpansTheZones", "requests consult s2",
 			one("control/standin.go", "if slot < 0 {", "if true {")},
 		{"loan-ignores-its-lender", "check/sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
