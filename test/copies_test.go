@@ -31,7 +31,7 @@ func TestOneCopyIsNeverEnough(t *testing.T) {
 		must(t, u.put(bucket, key, body))
 		at, err := c.operator.Locate(bucket, key)
 		must(t, err)
-		if len(at.Record) != 2 || len(at.Bytes) != 2 {
+		if len(at.Record) != 2 || at.Copies != 2 {
 			t.Fatalf("want two copies: %+v", at)
 		}
 	}

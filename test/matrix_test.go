@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/rpc"
@@ -35,6 +37,7 @@ const (
 	oldOwner    role = "old-owner"
 	newOwner    role = "new-owner"
 	coordinator role = "coordinator" // it owns neither window
+	holder      role = "holder"      // it has blobs of that bucket, and owns no route that changes hands
 	controller  role = "controller"
 )
 
@@ -58,6 +61,7 @@ func quickTrials() []trial {
 	return []trial{
 		{killed, newOwner, at}, {killed, controller, before}, {paused, oldOwner, at}, {cutOff, coordinator, at},
 		{deafened, newOwner, before}, {muted, newOwner, after}, {oldDisk, oldOwner, at}, {emptyDisk, oldOwner, before},
+		{emptyDisk, holder, at},
 	}
 }
 
@@ -66,7 +70,7 @@ func quickTrials() []trial {
 func TestOneFaultAtABoundary(t *testing.T) {
 	t.Parallel()
 	for _, f := range []fault{killed, paused, cutOff, deafened, muted, oldDisk, emptyDisk} {
-		for _, r := range []role{oldOwner, newOwner, coordinator, controller} {
+		for _, r := range []role{oldOwner, newOwner, coordinator, holder, controller} {
 			for _, m := range []moment{before, at, after} {
 				if tr := (trial{f, r, m}); fullMatrix || slices.Contains(quickTrials(), tr) {
 					t.Run(fmt.Sprintf("%s_%s_%s", f, r, m.name), tr.run)
@@ -87,11 +91,18 @@ func (tr trial) run(t *testing.T) {
 	c.awaitFloorRise(l.hot)
 
 	old := c.owners(l.hot)
-	plan := c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 5 * time.Second})
+	order := admin.Move{Routes: loadBuckets, Replace: 3, In: 5 * time.Second}
+	if tr.role == holder {
+		order.Routes, order.Bucket = 0, l.hot
+	}
+	plan := c.move(order)
 	heirs := c.owners(l.hot)
-	victim := map[role]string{
-		oldOwner: old[0], newOwner: heirs[0], coordinator: c.serversBut(slices.Concat(old, heirs)...)[0], controller: c.controller(),
-	}[tr.role]
+	others := c.serversBut(slices.Concat(old, heirs)...)
+	victim := map[role]string{oldOwner: old[0], newOwner: heirs[0], coordinator: others[0], controller: c.controller()}[tr.role]
+	if tr.role == holder {
+		victim = c.busiestHolder(l.hot, others)
+		c.moveRoutesWithout(victim, l.bench.Buckets()[1:], plan.Start)
+	}
 	verifyUploads := c.keepUploading(l.hot, c.serversBut(victim))
 	var backup string
 	if tr.fault == oldDisk {
@@ -132,6 +143,44 @@ func (tr trial) run(t *testing.T) {
 	l.verifyUnharmed()
 	if tr.role == controller {
 		c.proveMember(victim)
+	}
+}
+
+// busiestHolder returns the candidate that has the most blobs of a bucket's files.
+func (c *cluster) busiestHolder(bucket string, candidates []string) string {
+	u, blobs := c.user(candidates[0]), map[string]int{}
+	must(c.t, u.put(bucket, "spread", content(0, 8<<20))) // so that there is one, whatever sizes the load has drawn
+	page, err := u.sdk.ListObjectsV2(u.ctx, &s3.ListObjectsV2Input{Bucket: &bucket})
+	must(c.t, err)
+	for _, file := range page.Contents {
+		at, err := c.operator.Locate(bucket, *file.Key)
+		if err != nil {
+			continue // the load has deleted it
+		}
+		for _, b := range at.Blobs {
+			for _, server := range b.Copies {
+				blobs[server]++
+			}
+		}
+	}
+	busiest := slices.MaxFunc(candidates, func(a, b string) int { return blobs[a] - blobs[b] })
+	if blobs[busiest] == 0 {
+		c.t.Fatalf("none of %v has a blob of %s", candidates, bucket)
+	}
+	return busiest
+}
+
+// moveRoutesWithout replaces all three owners of those buckets that neither have the server nor would get it.
+func (c *cluster) moveRoutesWithout(server string, buckets []string, start time.Time) {
+	for _, bucket := range buckets {
+		if slices.Contains(c.owners(bucket), server) {
+			continue
+		}
+		plan := c.move(admin.Move{Bucket: bucket, Replace: 3, At: start})
+		if slices.Contains(c.owners(bucket), server) {
+			_, err := c.operator.Cancel(plan.Plan)
+			must(c.t, err)
+		}
 	}
 }
 

@@ -52,7 +52,7 @@ func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	must(t, u.expect(bucket, "film", whole))
 	c.eventually(func() error {
 		at, err := c.operator.Locate(bucket, "film")
-		if err == nil && len(at.Bytes) != 3 {
+		if err == nil && at.Copies != 3 {
 			err = fmt.Errorf("want three copies: %+v", at)
 		}
 		return err

@@ -210,7 +210,7 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	c.restartEach(c.Kill, func(string) error {
 		for i := files - 1; i >= 0; i-- { // repair comes to the last names last
 			at, err := c.operator.Locate(bucket, name(i))
-			if err != nil || len(at.Record) < 2 || len(at.Bytes) < 2 {
+			if err != nil || len(at.Record) < 2 || at.Copies < 2 {
 				return errors.Join(err, fmt.Errorf("too few copies: %+v", at))
 			}
 		}

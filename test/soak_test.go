@@ -135,7 +135,7 @@ func (c *cluster) expectThreeCopies(buckets []string) {
 				files++
 				at, err := c.operator.Locate(bucket, *file.Key)
 				must(c.t, err)
-				if len(at.Record) < 3 || len(at.Bytes) < 3 {
+				if len(at.Record) < 3 || at.Copies < 3 {
 					c.t.Fatalf("fewer than three copies: %+v", at)
 				}
 			}

@@ -177,27 +177,3 @@ func showRoutes(w io.Writer, routes []admin.Route) {
 		}
 	}
 }
-
-func locateCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "locate BUCKET KEY",
-		Short:   "Show a key's winning version, and the servers that hold its record and its bytes",
-		Example: "  baton locate designs covers/2027.png",
-		Args:    arguments(2),
-	}
-	return operate(cmd, func(client *admin.Client, args []string) (*admin.Location, error) {
-		return client.Locate(args[0], args[1])
-	}, showLocation)
-}
-
-func showLocation(w io.Writer, l *admin.Location) {
-	fmt.Fprintf(w, "Key:\t%q in %s\nVersion:\t%s\n", l.Key, l.Bucket, l.Version)
-	if l.Deleted {
-		fmt.Fprintf(w, "Deleted:\ttombstone on %s\n", strings.Join(l.Record, " "))
-	} else {
-		fmt.Fprintf(w, "Size:\t%d bytes\nRecord on:\t%s\nBytes on:\t%s\n", l.Size, strings.Join(l.Record, " "), strings.Join(l.Bytes, " "))
-	}
-	if len(l.Unreachable) > 0 {
-		fmt.Fprintf(w, "No answer from:\t%s\n", strings.Join(l.Unreachable, " "))
-	}
-}

@@ -251,16 +251,3 @@ type Window struct {
 	Loan    bool             `json:"loan,omitempty"`
 	Closed  bool             `json:"closed,omitempty"`
 }
-
-// Location says where a key's winning version is.
-type Location struct {
-	Bucket  string `json:"bucket"`
-	Key     string `json:"key"`
-	Version string `json:"version"`
-	Deleted bool   `json:"deleted"` // the winner is a tombstone
-	Size    int64  `json:"size"`
-	// The servers that hold that version's record, those that hold all of its bytes, and those that did not answer.
-	Record      []string `json:"record"`
-	Bytes       []string `json:"bytes"`
-	Unreachable []string `json:"unreachable"`
-}

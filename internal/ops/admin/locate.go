@@ -3,10 +3,51 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
+
+const (
+	blobsPerQuestion = 4096
+	partReaders      = 16
+)
+
+// Location says where a key's winning version is.
+type Location struct {
+	Bucket  string `json:"bucket"`
+	Key     string `json:"key"`
+	Version string `json:"version"`
+	Deleted bool   `json:"deleted"` // the winner is a tombstone
+	Size    int64  `json:"size"`
+	// The servers that hold that version's record, those that hold any of its bytes, and those that did not answer.
+	Record      []string `json:"record"`
+	Bytes       []string `json:"bytes"`
+	Unreachable []string `json:"unreachable"`
+	// Copies is the fewest that any of its bytes has on the servers that answered.
+	Copies int `json:"copies"`
+	// Blobs cover the file, in order.
+	Blobs []BlobLocation `json:"blobs"`
+}
+
+// BlobLocation says which servers' disks hold a run of a file's bytes.
+type BlobLocation struct {
+	// ID and Group are empty for bytes that are in no group: those inside a record, and those of format 1.
+	ID     string         `json:"id,omitempty"`
+	Group  record.GroupID `json:"group,omitempty"`
+	Offset int64          `json:"offset"`
+	Size   int64          `json:"size"`
+	Copies []string       `json:"copies"`
+}
+
+// locator asks every server, whatever the config says it should hold. One that fails to answer is not asked again.
+type locator struct {
+	*Client
+	*Location
+	servers []Server
+}
 
 // Locate reads a key's winning version, and then asks every server what it holds of it.
 func (c *Client) Locate(bucket, name string) (*Location, error) {
@@ -21,44 +62,148 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := record.Key{Bucket: routes[0].BucketID, Name: name}
-	winner, err := c.resolve(status.Servers, key)
+	file, err := c.resolve(status.Servers, record.Key{Bucket: routes[0].BucketID, Name: name})
 	if err != nil {
 		return nil, err
 	}
+	winner := file.Record
 	if winner.Version.IsZero() {
 		return nil, fmt.Errorf("bucket %q has no key %q", bucket, name)
 	}
-	l := &Location{
+	l := &locator{Client: c, servers: status.Servers, Location: &Location{
 		Bucket: bucket, Key: name, Version: winner.Version.String(), Deleted: !winner.Live, Size: winner.Size,
-		Record: []string{}, Bytes: []string{}, Unreachable: []string{},
+		Bytes: []string{}, Unreachable: []string{}, Blobs: []BlobLocation{},
+	}}
+	l.Record = l.holdersOfRecord(file)
+	if !winner.Live {
+		return l.Location, nil
 	}
-	for i, reply := range c.askAll(status.Servers, wire.Request{Locate: &wire.Locate{Key: key, Blobs: winner.Blobs, Manifest: winner.Manifest}}) {
-		server := status.Servers[i].Name
-		if reply == nil {
-			l.Unreachable = append(l.Unreachable, server)
-			continue
-		}
-		held := reply.Locate
-		hasRecord, inline := held.Version == winner.Version, len(winner.Blobs) == 0 && winner.Manifest == nil
-		if hasRecord {
-			l.Record = append(l.Record, server)
-		}
-		if winner.Live && (inline && hasRecord || !inline && held.HasBlobs) {
-			l.Bytes = append(l.Bytes, server)
-		}
+	parts, err := l.parts(file)
+	if err != nil {
+		return nil, err
 	}
-	return l, nil
+	l.findBlobs(parts)
+	l.sumUp(status.Servers)
+	return l.Location, nil
 }
 
-// resolve returns the key's winner, which is the zero Record if it has none.
-func (c *Client) resolve(servers []Server, key record.Key) (record.Record, error) {
+// resolve returns the key's winner, whose Record is zero if it has none.
+func (c *Client) resolve(servers []Server, key record.Key) (record.Entry, error) {
 	reply, err := c.askAny(servers, wire.Request{Locate: &wire.Locate{Key: key, Resolve: true}})
 	switch {
 	case err != nil:
-		return record.Record{}, fmt.Errorf("reading the key: %w", err)
+		return record.Entry{}, fmt.Errorf("reading the key: %w", err)
 	case len(reply.Entries) == 0:
-		return record.Record{}, nil
+		return record.Entry{Key: key}, nil
 	}
-	return reply.Entries[0].Record, nil
+	return record.Entry{Key: key, Record: reply.Entries[0].Record}, nil
+}
+
+// ask passes on each answer.
+func (l *locator) ask(req wire.Request, answer func(server string, reply *wire.Reply)) {
+	var answered []Server
+	for i, reply := range l.askAll(l.servers, req) {
+		s := l.servers[i]
+		if reply == nil {
+			l.Unreachable = append(l.Unreachable, s.Name)
+			continue
+		}
+		answered = append(answered, s)
+		answer(s.Name, reply)
+	}
+	l.servers = answered
+}
+
+func (l *locator) holdersOfRecord(e record.Entry) []string {
+	holders := []string{}
+	l.ask(wire.Request{Locate: &wire.Locate{Key: e.Key}}, func(server string, reply *wire.Reply) {
+		if reply.Locate.Version == e.Record.Version {
+			holders = append(holders, server)
+		}
+	})
+	return holders
+}
+
+func (l *locator) holdersOfOldBlobs(e record.Entry) []string {
+	holders := []string{}
+	l.ask(wire.Request{Locate: &wire.Locate{Key: e.Key, Blobs: e.Record.OldBlobs}}, func(server string, reply *wire.Reply) {
+		if reply.Locate.HasBlobs {
+			holders = append(holders, server)
+		}
+	})
+	return holders
+}
+
+// parts returns the records that have or name a file's bytes: those of its parts, or else its own.
+func (l *locator) parts(file record.Entry) ([]record.Entry, error) {
+	m := file.Record.Manifest
+	if m == nil {
+		return []record.Entry{file}, nil
+	}
+	upload := record.Upload{File: file.Key.Name, ID: m.Upload}
+	parts, failures := make([]record.Entry, len(m.Parts)), make([]error, len(m.Parts))
+	indexes := make([]int, len(m.Parts))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	env.Each(l.rt, indexes, partReaders, func(i int) {
+		parts[i], failures[i] = l.resolve(l.servers, record.Key{Bucket: file.Key.Bucket, Name: upload.PartName(m.Parts[i])})
+	})
+	for i, part := range parts {
+		switch {
+		case failures[i] != nil:
+			return nil, fmt.Errorf("part %d: %w", m.Parts[i].Number, failures[i])
+		case !part.Record.Live:
+			return nil, fmt.Errorf("part %d is gone, as it is when the file has just been replaced; try again", m.Parts[i].Number)
+		}
+	}
+	return parts, nil
+}
+
+func (l *locator) findBlobs(parts []record.Entry) {
+	var offset int64
+	add := func(b BlobLocation) {
+		b.Offset = offset
+		offset += b.Size
+		l.Blobs = append(l.Blobs, b)
+	}
+	var ids []record.BlobID
+	places := map[record.BlobID]int{}
+	for _, part := range parts {
+		switch r := part.Record; {
+		case r.IsInline():
+			add(BlobLocation{Size: r.Size, Copies: l.holdersOfRecord(part)})
+		case len(r.OldBlobs) > 0:
+			add(BlobLocation{Size: r.Size, Copies: l.holdersOfOldBlobs(part)})
+		}
+		for _, b := range part.Record.Blobs {
+			ids, places[b.ID] = append(ids, b.ID), len(l.Blobs)
+			add(BlobLocation{ID: fmt.Sprintf("%x", b.ID[:]), Group: b.ID.Group(), Size: b.Size, Copies: []string{}})
+		}
+	}
+	for page := range slices.Chunk(ids, blobsPerQuestion) {
+		l.ask(wire.Request{HasPieces: &wire.HasPieces{Blobs: page}}, func(server string, reply *wire.Reply) {
+			for i, has := range reply.Has {
+				if b := &l.Blobs[places[page[i]]]; has {
+					b.Copies = append(b.Copies, server)
+				}
+			}
+		})
+	}
+}
+
+func (l *locator) sumUp(servers []Server) {
+	holds := map[string]bool{}
+	l.Copies = len(servers)
+	for _, b := range l.Blobs {
+		l.Copies = min(l.Copies, len(b.Copies))
+		for _, server := range b.Copies {
+			holds[server] = true
+		}
+	}
+	for _, s := range servers {
+		if holds[s.Name] {
+			l.Bytes = append(l.Bytes, s.Name)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,10 +14,17 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// holdings is a cluster with one key. Server i+1 holds held[i], or does not answer if that is nil.
+// holdings is a cluster with one file. Server i+1 holds held[i], or does not answer if that is nil.
 type holdings struct {
 	winner record.Record
-	held   []*wire.LocateReply
+	parts  map[string]record.Record
+	held   []*disk
+}
+
+type disk struct {
+	version  record.Version // of every record
+	blobs    []record.BlobID
+	oldBlobs bool
 }
 
 func (h holdings) Send(_ string, req *wire.Request, _ time.Duration, done func(*wire.Reply, error)) {
@@ -33,31 +41,56 @@ func (h holdings) Send(_ string, req *wire.Request, _ time.Duration, done func(*
 		done(&wire.Reply{Payload: payload}, err)
 	case h.held[req.To-1] == nil:
 		done(nil, wire.ErrTimeout)
-	case req.Locate.Resolve:
+	case req.HasPieces != nil:
+		reply := &wire.Reply{}
+		for _, id := range req.HasPieces.Blobs {
+			reply.Has = append(reply.Has, slices.Contains(h.held[req.To-1].blobs, id))
+		}
+		done(reply, nil)
+	case req.Locate.Resolve && req.Locate.Key.Name == "k":
 		done(&wire.Reply{Entries: []record.Entry{{Record: h.winner}}}, nil)
+	case req.Locate.Resolve:
+		done(&wire.Reply{Entries: []record.Entry{{Record: h.parts[req.Locate.Key.Name]}}}, nil)
 	default:
-		done(&wire.Reply{Locate: h.held[req.To-1]}, nil)
+		d := h.held[req.To-1]
+		done(&wire.Reply{Locate: &wire.LocateReply{Version: d.version, HasBlobs: d.oldBlobs}}, nil)
 	}
 }
 
 func TestLocate(t *testing.T) {
 	older, winner := record.Version{Counter: 1}, record.Version{Counter: 2}
-	held := []*wire.LocateReply{nil, {Version: winner, HasBlobs: true}, {Version: winner}, {Version: older, HasBlobs: true}}
+	a, b := record.Blob{ID: record.NewBlobID(1, 1, 1), Size: 10}, record.Blob{ID: record.NewBlobID(2, 1, 2), Size: 5}
+	held := []*disk{nil, {winner, []record.BlobID{a.ID}, true}, {winner, nil, false}, {older, []record.BlobID{a.ID, b.ID}, true}}
+	manifest := &record.Manifest{Parts: []record.Part{{Number: 1}, {Number: 2}}}
+	parts := map[string]record.Record{
+		record.Upload{File: "k"}.PartName(manifest.Parts[0]): {Version: winner, Live: true, Blobs: []record.Blob{a}},
+		record.Upload{File: "k"}.PartName(manifest.Parts[1]): {Version: winner, Live: true, Size: 3},
+	}
 	locate := func(r record.Record) (*Location, error) {
-		return NewClient(env.Real(0), holdings{r, held}, []string{"c1"}).Locate("b", "k")
+		return NewClient(env.Real(0), holdings{r, parts, held}, []string{"c1"}).Locate("b", "k")
 	}
 	for want, r := range map[string]record.Record{
-		"record [s2 s3] bytes [s2 s4] unreachable [s1]": {Version: winner, Live: true, Blobs: []record.Blob{{}}},
-		"record [s2 s3] bytes [s2 s3] unreachable [s1]": {Version: winner, Live: true},
-		"record [s2 s3] bytes [] unreachable [s1]":      {Version: winner},
+		"[s2 s4] at least 1: 0+10 [s2 s4] 10+5 [s4]":       {Version: winner, Live: true, Blobs: []record.Blob{a, b}},
+		"[s2 s3 s4] at least 2: 0+10 [s2 s4] 10+3 [s2 s3]": {Version: winner, Live: true, Manifest: manifest},
+		"[s2 s4] at least 2: 0+7 [s2 s4]":                  {Version: winner, Live: true, Size: 7, OldBlobs: []record.Blob{{}}},
+		"[s2 s3] at least 2: 0+7 [s2 s3]":                  {Version: winner, Live: true, Size: 7},
+		"[] at least 0:":                                   {Version: winner},
 	} {
 		l, err := locate(r)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := fmt.Sprint("record ", l.Record, " bytes ", l.Bytes, " unreachable ", l.Unreachable); got != want || l.Deleted == r.Live {
+		got := fmt.Sprintf("%v at least %d:", l.Bytes, l.Copies)
+		for _, b := range l.Blobs {
+			got += fmt.Sprintf(" %d+%d %v", b.Offset, b.Size, b.Copies)
+		}
+		if got != want || fmt.Sprint(l.Record, l.Unreachable) != "[s2 s3] [s1]" || l.Deleted == r.Live {
 			t.Errorf("got %+v, want %s", l, want)
 		}
+	}
+	clear(parts)
+	if _, err := locate(record.Record{Version: winner, Live: true, Manifest: manifest}); err == nil || !strings.Contains(err.Error(), "part 1 is gone") {
+		t.Errorf("a missing part gave %v", err)
 	}
 	if _, err := locate(record.Record{}); err == nil || !strings.Contains(err.Error(), `no key "k"`) {
 		t.Errorf("an absent key gave %v", err)
@@ -66,8 +99,8 @@ func TestLocate(t *testing.T) {
 
 func TestLocatePassesOverServersThatHaveJustDied(t *testing.T) {
 	winner := record.Record{Version: record.Version{Counter: 1}, Live: true}
-	held := append(make([]*wire.LocateReply, maxRefusals), &wire.LocateReply{Version: winner.Version})
-	l, err := NewClient(env.Real(0), holdings{winner, held}, []string{"c1"}).Locate("b", "k")
+	held := append(make([]*disk, maxRefusals), &disk{version: winner.Version})
+	l, err := NewClient(env.Real(0), holdings{winner, nil, held}, []string{"c1"}).Locate("b", "k")
 	if err != nil || len(l.Record) != 1 || len(l.Unreachable) != maxRefusals {
 		t.Fatalf("got %+v, %v", l, err)
 	}

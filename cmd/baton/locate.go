@@ -1,0 +1,61 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/ops/admin"
+)
+
+// mostBlobsShown bounds the text. The JSON has them all.
+const mostBlobsShown = 16
+
+func locateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "locate BUCKET KEY",
+		Short:   "Show a key's winning version, and the servers that hold its record and its bytes",
+		Example: "  baton locate designs covers/2027.png",
+		Args:    arguments(2),
+	}
+	return operate(cmd, func(client *admin.Client, args []string) (*admin.Location, error) {
+		return client.Locate(args[0], args[1])
+	}, showLocation)
+}
+
+func showLocation(w io.Writer, l *admin.Location) {
+	fmt.Fprintf(w, "Key:\t%q in %s\nVersion:\t%s\n", l.Key, l.Bucket, l.Version)
+	if l.Deleted {
+		fmt.Fprintf(w, "Deleted:\ttombstone on %s\n", strings.Join(l.Record, " "))
+	} else {
+		fmt.Fprintf(w, "Size:\t%d bytes\nRecord on:\t%s\nBytes on:\t%s\nFewest copies:\t%d\n",
+			l.Size, strings.Join(l.Record, " "), strings.Join(l.Bytes, " "), l.Copies)
+	}
+	if len(l.Unreachable) > 0 {
+		fmt.Fprintf(w, "No answer from:\t%s\n", strings.Join(l.Unreachable, " "))
+	}
+	if len(l.Blobs) > 1 || len(l.Blobs) == 1 && l.Blobs[0].ID != "" {
+		showBlobs(w, l.Blobs)
+	}
+}
+
+// showBlobs puts those with the fewest copies first.
+func showBlobs(w io.Writer, blobs []admin.BlobLocation) {
+	blobs = slices.Clone(blobs)
+	slices.SortStableFunc(blobs, func(a, b admin.BlobLocation) int { return cmp.Compare(len(a.Copies), len(b.Copies)) })
+	fmt.Fprintln(w, "\nOFFSET\tSIZE\tGROUP\tCOPIES ON")
+	for _, b := range blobs[:min(len(blobs), mostBlobsShown)] {
+		group := "-"
+		if b.Group != 0 {
+			group = fmt.Sprint(b.Group)
+		}
+		fmt.Fprintf(w, "%d\t%d\t%s\t%s\n", b.Offset, b.Size, group, cmp.Or(strings.Join(b.Copies, " "), "none"))
+	}
+	if len(blobs) > mostBlobsShown {
+		fmt.Fprintf(w, "and %d more with at least %d copies, which --json lists\n", len(blobs)-mostBlobsShown, len(blobs[mostBlobsShown].Copies))
+	}
+}

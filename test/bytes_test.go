@@ -1,0 +1,127 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
+)
+
+// written is how many bytes the kernel has seen the servers write to their disks.
+func (c *cluster) written() (total int64) {
+	c.t.Helper()
+	for _, name := range c.serversBut() {
+		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", c.PID(name)))
+		if errors.Is(err, os.ErrNotExist) {
+			c.t.Skip("this system does not count a process's writes")
+		}
+		must(c.t, err)
+		_, after, _ := strings.Cut(string(text), "\nwrite_bytes:")
+		var bytes int64
+		_, err = fmt.Sscan(after, &bytes)
+		must(c.t, err)
+		total += bytes
+	}
+	return total
+}
+
+func (c *cluster) locate(bucket, key string) *admin.Location {
+	c.t.Helper()
+	at, err := c.operator.Locate(bucket, key)
+	must(c.t, err)
+	return at
+}
+
+func TestAMoveCopiesNoBlob(t *testing.T) {
+	share(t)
+	const buckets, size = 50, 4<<20 + 1
+	c := startCluster(t, local.Options{Servers: 6})
+	u, bucket := c.user("s1"), func(i int) string { return fmt.Sprint("films-", i) }
+	for i := range buckets {
+		must(t, errors.Join(u.createBucket(bucket(i)), u.put(bucket(i), "film", content(i, size))))
+	}
+	c.awaitComplete()
+	filled := c.written()
+	if filled < 3*buckets*size {
+		t.Skipf("this file system's writes are not counted: three copies of %d bytes took %d", buckets*size, filled)
+	}
+	var before []*admin.Location
+	for i := range buckets {
+		before = append(before, c.locate(bucket(i), "film"))
+	}
+
+	c.move(admin.Move{Routes: buckets, Replace: 3, In: time.Second})
+	c.awaitComplete()
+	moved := c.written() - filled
+	c.logf("the disks wrote %d bytes to store %d, and %d to move them", filled, buckets*size, moved)
+	if moved > buckets*size/20 {
+		t.Errorf("moving files of %d bytes wrote %d", buckets*size, moved)
+	}
+	sameCopies := func(a, b admin.BlobLocation) bool { return a.ID == b.ID && slices.Equal(a.Copies, b.Copies) }
+	for i, was := range before {
+		now := c.locate(bucket(i), "film")
+		if now.Copies != 3 || !slices.EqualFunc(was.Blobs, now.Blobs, sameCopies) {
+			t.Errorf("the blobs of %+v are now %+v", was, now)
+		}
+		if owners := c.owners(bucket(i)); slices.ContainsFunc(owners, func(s string) bool { return slices.Contains(was.Record, s) }) {
+			t.Errorf("%s went from %v to %v", bucket(i), was.Record, owners)
+		}
+		must(t, u.expect(bucket(i), "film", content(i, size)))
+	}
+}
+
+func TestADeadOrPausedServerCostsNewFilesNoCopy(t *testing.T) {
+	t.Parallel()
+	for _, f := range []fault{killed, paused} {
+		t.Run(string(f), func(t *testing.T) {
+			share(t)
+			c := startCluster(t, local.Options{Servers: 6})
+			must(t, c.user("s1").createBucket("bucket"))
+			victim := c.owners("bucket")[0]
+			if f == killed {
+				c.kill(victim)
+			} else {
+				must(t, c.Pause(victim))
+				defer func() { must(t, c.Resume(victim)) }()
+			}
+			c.expectNewFilesAvoid("bucket", victim)
+		})
+	}
+}
+
+// expectNewFilesAvoid writes through one server. That learns of the victim's fault from the first copies that it sends there,
+// and from then on every blob must get three copies elsewhere.
+func (c *cluster) expectNewFilesAvoid(bucket, victim string) {
+	c.t.Helper()
+	const files, size = 12, 1<<20 + 1
+	u := c.user(c.serversBut(victim)[0])
+	for i := range 40 {
+		must(c.t, u.put(bucket, fmt.Sprint("early-", i), content(i, 20_000)))
+		time.Sleep(75 * time.Millisecond)
+	}
+	for i := range files {
+		must(c.t, u.put(bucket, fmt.Sprint("file-", i), content(i, size)))
+	}
+	c.eventually(func() error { // the third copy follows the acknowledgement
+		errs := make([]error, files)
+		var group sync.WaitGroup
+		for i := range files {
+			group.Go(func() {
+				at, err := c.operator.Locate(bucket, fmt.Sprint("file-", i))
+				if err == nil && (at.Copies != 3 || slices.Contains(at.Bytes, victim)) {
+					err = fmt.Errorf("want three copies, and none on %s: %+v", victim, at)
+				}
+				errs[i] = err
+			})
+		}
+		group.Wait()
+		return errors.Join(errs...)
+	})
+}
