@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 func TestAnEpochCompletesOnlyWhenEveryHolderHasFinished(t *testing.T) {
@@ -83,18 +85,27 @@ func TestErasCloseAfterGraceAndOnlyWithAFix(t *testing.T) {
 	})
 }
 
-func TestAnUploadKeepsItsEraOpenForADay(t *testing.T) {
-	withEras(t, time.Hour, func(c *cluster) {
-		era := c.config().Era()
-		c.editHolder(2, func(h *holder) { h.oldestEra = era })
-		time.Sleep(3 * time.Hour)
-		equal(c, "the first open era", c.config().OpenEra, era)
-	})
-	var delay eraDelay
-	for minute := range 3 * 24 * 60 {
-		delay.advance(record.Era(minute), time.Duration(minute)*time.Minute, longestUpload)
-		if age := minute - int(delay.old); len(delay.samples) > eraSamples+1 || delay.old > 0 && age < 24*60 || age > 28*60 {
-			t.Fatalf("at minute %d the old era is %d, of %d samples", minute, delay.old, len(delay.samples))
+func TestAnUploadKeepsItsEraOpenForAboutADay(t *testing.T) {
+	const upload = 5
+	cfg, _, err := new(config.Config).Apply((&config.Delta{Boots: testBoots(1, 1)}).Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	term := &term{member: &Member{heartbeats: newHeartbeats(env.Real(0))}}
+	for hour := range 48 {
+		// Each hour has one change, in which a window is fixed.
+		from := wire.Sender{Server: 1, Boot: 1, Config: cfg.Version}
+		term.member.heartbeats.hear(from, &wire.Report{Term: 1, OldestEra: upload})
+		d := &draft{term: term, config: cfg, health: place.Healths{0, place.Up}, elapsed: time.Duration(hour) * time.Hour}
+		d.delta.Fix = make([]config.Fix, 1)
+		d.closeEras()
+		cfg, _, err = cfg.Apply((&config.Delta{OpenEra: d.delta.OpenEra}).Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		age := hour - upload
+		if age > 1 && age < 24 && cfg.OpenEra != upload || age > 30 && cfg.OpenEra <= upload {
+			t.Fatalf("when the upload is %d hours old, the first open era is %d", age, cfg.OpenEra)
 		}
 	}
 }

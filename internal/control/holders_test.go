@@ -11,12 +11,12 @@ import (
 
 // holder is a server's part in the groups. The cluster's mutex guards it.
 type holder struct {
-	capacity  int64
-	stalled   bool // it finishes no epoch
-	oldestEra record.Era
-	groups    map[record.GroupID]wire.GroupProgress
-	sent      map[record.GroupID]wire.GroupProgress // in the controller's present term
-	term      uint64
+	capacity int64
+	stalled  bool           // it finishes no epoch
+	idleAt   config.Version // a config under which it has nothing to do, which keeps long tests quick
+	groups   map[record.GroupID]wire.GroupProgress
+	sent     map[record.GroupID]wire.GroupProgress // in the controller's present term
+	term     uint64
 }
 
 func (c *cluster) holder(id config.ServerID) *holder {
@@ -30,6 +30,7 @@ func (c *cluster) editHolder(id config.ServerID, edit func(*holder)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	edit(c.holder(id))
+	c.holder(id).idleAt = 0
 }
 
 func (c *cluster) setCapacity(capacity int64, ids ...config.ServerID) {
@@ -57,7 +58,15 @@ func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.holder(id)
+	if h.idleAt == cfg.Version && len(c.stored) == 0 {
+		report.Disks = []wire.DiskState{{Dir: "/data", Capacity: h.capacity, Room: h.capacity}}
+		return
+	}
+	h.idleAt = cfg.Version
 	for g := range cfg.Groups() {
+		if !g.IsComplete() {
+			h.idleAt = 0
+		}
 		if !g.HasMember(id) {
 			delete(h.groups, g.ID)
 			delete(h.sent, g.ID)
@@ -85,17 +94,16 @@ func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire
 		}
 	}
 	report.Disks = []wire.DiskState{{Dir: "/data", Capacity: h.capacity, Used: h.used(), Room: h.capacity - h.used()}}
-	report.OldestEra = h.oldestEra
 }
 
 // hearTerm has a server report everything again to a new controller.
 func (c *cluster) hearTerm(id config.ServerID, reply *wire.Reply) {
-	c.editHolder(id, func(h *holder) {
-		if reply.Report != nil && reply.Report.Term != h.term {
-			h.term = reply.Report.Term
-			clear(h.sent)
-		}
-	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h := c.holder(id); reply.Report != nil && reply.Report.Term != h.term {
+		h.term, h.idleAt = reply.Report.Term, 0
+		clear(h.sent)
+	}
 }
 
 // quiesce gives the controller and the holders time to act.
