@@ -33,20 +33,20 @@ type timekeeper struct {
 	rt    env.Runtime
 	began time.Duration
 
-	mu      sync.Mutex
-	origin  config.Time
-	era     uint64 // 0 until the time is set
-	clocks  map[config.ServerID]serverClocks
-	first   time.Duration // when the first report came
-	steered time.Duration
-	farOff  int // how many times in a row the median has been more than jumpOver away
+	mu         sync.Mutex
+	origin     config.Time
+	generation uint64 // 0 until the time is set
+	clocks     map[config.ServerID]serverClocks
+	first      time.Duration // when the first report came
+	steered    time.Duration
+	farOff     int // how many times in a row the median has been more than jumpOver away
 }
 
 // serverClocks is what a server last reported.
 type serverClocks struct {
 	heard         time.Duration
 	wall, cluster config.Time // origins
-	era           uint64
+	generation    uint64
 }
 
 func newTimekeeper(rt env.Runtime) *timekeeper {
@@ -58,10 +58,10 @@ func (k *timekeeper) read() wire.ClusterTime {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := k.rt.Elapsed()
-	if k.era == 0 {
+	if k.generation == 0 {
 		k.origin = k.guess(now)
 	}
-	return wire.ClusterTime{Now: k.origin + config.Time(now), Era: k.era}
+	return wire.ClusterTime{Now: k.origin + config.Time(now), Generation: k.generation}
 }
 
 // now returns the cluster's time, or the best guess at it.
@@ -71,7 +71,7 @@ func (k *timekeeper) now() config.Time { return k.read().Now }
 func (k *timekeeper) informed() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.era != 0 || len(k.clocks) >= leastClocks-1 || k.rt.Elapsed()-k.began >= silence
+	return k.generation != 0 || len(k.clocks) >= leastClocks-1 || k.rt.Elapsed()-k.began >= silence
 }
 
 // hear takes a server's clocks from its report.
@@ -83,31 +83,31 @@ func (k *timekeeper) hear(from config.ServerID, report *wire.Report) {
 		k.first = now
 	}
 	k.clocks[from] = serverClocks{
-		heard: now, wall: report.Clock - config.Time(now), cluster: report.Time.Now - config.Time(now), era: report.Time.Era,
+		heard: now, wall: report.Clock - config.Time(now), cluster: report.Time.Now - config.Time(now), generation: report.Time.Generation,
 	}
 	switch {
-	case k.era == 0:
+	case k.generation == 0:
 		k.setOnceKnown(now)
-	case report.Time.Era > k.era:
-		k.era = report.Time.Era + 1 // or that server would never listen
+	case report.Time.Generation > k.generation:
+		k.generation = report.Time.Generation + 1 // or that server would never listen
 	case now-k.steered >= steerEvery:
 		k.steer(now)
 	}
 }
 
-// setOnceKnown starts an era when enough servers have been heard. If few are left, those that have a time will do.
+// setOnceKnown starts a generation when enough servers have been heard. If few are left, those that have a time will do.
 func (k *timekeeper) setOnceKnown(now time.Duration) {
-	era := k.latestEra()
-	if now-k.first >= gatherFor && (len(k.clocks) >= leastClocks || era != 0) {
-		k.origin, k.era = k.guess(now), era+1
+	generation := k.latestGeneration()
+	if now-k.first >= gatherFor && (len(k.clocks) >= leastClocks || generation != 0) {
+		k.origin, k.generation = k.guess(now), generation+1
 	}
 }
 
-func (k *timekeeper) latestEra() (era uint64) {
+func (k *timekeeper) latestGeneration() (generation uint64) {
 	for _, c := range k.clocks {
-		era = max(era, c.era)
+		generation = max(generation, c.generation)
 	}
-	return era
+	return generation
 }
 
 // guess returns the origin of the time that the servers carry over from earlier terms. After a start of the whole
@@ -116,10 +116,10 @@ func (k *timekeeper) latestEra() (era uint64) {
 func (k *timekeeper) guess(now time.Duration) config.Time {
 	own := config.TimeOf(k.rt.Now()) - config.Time(now)
 	var carried, walls []config.Time
-	era := k.latestEra()
+	generation := k.latestGeneration()
 	for _, c := range k.clocks {
 		walls = append(walls, c.wall)
-		if era != 0 && c.era == era {
+		if generation != 0 && c.generation == generation {
 			carried = append(carried, c.cluster)
 		}
 	}
@@ -152,7 +152,7 @@ func (k *timekeeper) steer(now time.Duration) {
 		return
 	}
 	k.origin += config.Time(off)
-	k.era++
+	k.generation++
 	k.farOff = 0
 }
 

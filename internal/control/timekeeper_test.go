@@ -11,12 +11,12 @@ import (
 )
 
 // reportClocks has three servers report a few times, with clocks that are all so far off.
-func reportClocks(k *timekeeper, times int, off time.Duration, era uint64) {
+func reportClocks(k *timekeeper, times int, off time.Duration, generation uint64) {
 	for range times {
 		time.Sleep(reportEvery)
 		now := config.TimeOf(time.Now().Add(off))
 		for id := range config.ServerID(3) {
-			k.hear(id+1, &wire.Report{Clock: now, Time: wire.ClusterTime{Now: now, Era: era}})
+			k.hear(id+1, &wire.Report{Clock: now, Time: wire.ClusterTime{Now: now, Generation: generation}})
 		}
 	}
 }
@@ -37,8 +37,8 @@ func TestTheControllersEraOvertakesThatOfAServerWhichWasCutOff(t *testing.T) {
 		k := newTimekeeper(env.Real(0))
 		reportClocks(k, 4, 0, 0)
 		reportClocks(k, 1, 0, 7)
-		if era := k.read().Era; era <= 7 {
-			t.Errorf("its era is %d", era)
+		if generation := k.read().Generation; generation <= 7 {
+			t.Errorf("its generation is %d", generation)
 		}
 	})
 }

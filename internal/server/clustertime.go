@@ -18,7 +18,7 @@ const (
 
 // learnTime is for a boot under a controller that is too new to know the time. The running servers still do.
 func (s *Server) learnTime(self config.ServerID) {
-	if s.clock.Read().Era != 0 {
+	if s.clock.Read().Generation != 0 {
 		return
 	}
 	answers := env.NewMailbox[struct{}](s.Runtime)
@@ -44,7 +44,7 @@ func (s *Server) askTime(self config.ServerID, turn int, done func()) {
 	asked := s.Runtime.Elapsed()
 	s.Network.Send(other.Address, &wire.Request{To: other.ID, AskTime: &wire.AskTime{}}, timeWait, func(reply *wire.Reply, err error) {
 		// Another server's guess is no better than this one's.
-		if err == nil && reply.Time != nil && reply.Time.Era != 0 {
+		if err == nil && reply.Time != nil && reply.Time.Generation != 0 {
 			s.clock.Hear(reply.Time, asked)
 		}
 		done()

@@ -901,9 +901,9 @@ func (z *ClusterTime) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Now")
 		return
 	}
-	// string "Era"
-	o = append(o, 0xa3, 0x45, 0x72, 0x61)
-	o = msgp.AppendUint64(o, z.Era)
+	// string "Generation"
+	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -935,10 +935,10 @@ func (z *ClusterTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Now")
 				return
 			}
-		case "Era":
-			z.Era, bts, err = msgp.ReadUint64Bytes(bts)
+		case "Generation":
+			z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Era")
+				err = msgp.WrapError(err, "Generation")
 				return
 			}
 		default:
@@ -955,7 +955,7 @@ func (z *ClusterTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ClusterTime) Msgsize() (s int) {
-	s = 1 + 4 + z.Now.Msgsize() + 4 + msgp.Uint64Size
+	s = 1 + 4 + z.Now.Msgsize() + 11 + msgp.Uint64Size
 	return
 }
 
@@ -4167,9 +4167,9 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Time", "Now")
 					return
 				}
-				// string "Era"
-				o = append(o, 0xa3, 0x45, 0x72, 0x61)
-				o = msgp.AppendUint64(o, z.Time.Era)
+				// string "Generation"
+				o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
@@ -4768,10 +4768,10 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Time", "Now")
 							return
 						}
-					case "Era":
-						z.Time.Era, bts, err = msgp.ReadUint64Bytes(bts)
+					case "Generation":
+						z.Time.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Time", "Era")
+							err = msgp.WrapError(err, "Time", "Generation")
 							return
 						}
 					default:
@@ -4945,7 +4945,7 @@ func (z *Reply) Msgsize() (s int) {
 	if z.Time == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 4 + z.Time.Now.Msgsize() + 4 + msgp.Uint64Size
+		s += 1 + 4 + z.Time.Now.Msgsize() + 11 + msgp.Uint64Size
 	}
 	s += 9
 	if z.Arrivals == nil {
@@ -5032,9 +5032,9 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Time", "Now")
 			return
 		}
-		// string "Era"
-		o = append(o, 0xa3, 0x45, 0x72, 0x61)
-		o = msgp.AppendUint64(o, z.Time.Era)
+		// string "Generation"
+		o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Time.Generation)
 		// string "Usage"
 		o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 		o, err = z.Usage.MarshalMsg(o)
@@ -5258,10 +5258,10 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Time", "Now")
 						return
 					}
-				case "Era":
-					z.Time.Era, bts, err = msgp.ReadUint64Bytes(bts)
+				case "Generation":
+					z.Time.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Time", "Era")
+						err = msgp.WrapError(err, "Time", "Generation")
 						return
 					}
 				default:
@@ -5489,7 +5489,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Progress {
 		s += 1 + z.Progress[za0001].Route.Msgsize() + z.Progress[za0001].Pulled.Msgsize() + z.Progress[za0001].Finished.Msgsize()
 	}
-	s += 6 + z.Clock.Msgsize() + 5 + 1 + 4 + z.Time.Now.Msgsize() + 4 + msgp.Uint64Size + 6 + z.Usage.Msgsize() + 8
+	s += 6 + z.Clock.Msgsize() + 5 + 1 + 4 + z.Time.Now.Msgsize() + 11 + msgp.Uint64Size + 6 + z.Usage.Msgsize() + 8
 	if z.Traffic == nil {
 		s += msgp.NilSize
 	} else {

@@ -20,7 +20,7 @@ const (
 // Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
 func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
 	now := s.Peers.Clock.Read()
-	return now.Era != 0 && id.Abandoned(state, now.Now.Std(), s.Config().Settings.UploadExpiry)
+	return now.Generation != 0 && id.Abandoned(state, now.Now.Std(), s.Config().Settings.UploadExpiry)
 }
 
 // Tidy ends an upload that has expired. If the upload has ended, it deletes the parts that its file does not name.

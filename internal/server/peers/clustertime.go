@@ -10,7 +10,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// Within an era, one answer can put the clock back by maxSetback, and by 1/driftShare of the time since the last answer,
+// Within a generation, one answer can put the clock back by maxSetback, and by 1/driftShare of the time since the last answer,
 // which is more than the controller steers. A process whose machine was suspended has lost time without knowing it,
 // and must not drag the others after it.
 const (
@@ -25,9 +25,9 @@ type ClusterClock struct {
 	rt     env.Runtime
 	origin atomic.Int64 // the config.Time at which the monotonic clock read zero
 
-	mu    sync.Mutex // also orders the writes of origin
-	era   uint64
-	heard time.Duration // when the last answer came
+	mu         sync.Mutex // also orders the writes of origin
+	generation uint64
+	heard      time.Duration // when the last answer came
 }
 
 // NewClusterClock returns a clock that shows the wall clock's time until it first hears another.
@@ -42,11 +42,11 @@ func (c *ClusterClock) Now() config.Time {
 	return config.Time(c.origin.Load() + int64(c.rt.Elapsed()))
 }
 
-// Read returns the time with its era, for another process.
+// Read returns the time with its generation, for another process.
 func (c *ClusterClock) Read() wire.ClusterTime {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return wire.ClusterTime{Now: c.Now(), Era: c.era}
+	return wire.ClusterTime{Now: c.Now(), Generation: c.generation}
 }
 
 // Hear takes the answer, if there is one, to a question that was sent when the monotonic clock read asked.
@@ -62,18 +62,18 @@ func (c *ClusterClock) Hear(answer *wire.ClusterTime, asked time.Duration) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if answer.Era < c.era {
+	if answer.Generation < c.generation {
 		return
 	}
 	switch origin := c.origin.Load(); {
-	case origin < earliest, c.era == 0:
+	case origin < earliest, c.generation == 0:
 		c.origin.Store(earliest)
-	case origin > latest && answer.Era > c.era:
+	case origin > latest && answer.Generation > c.generation:
 		c.origin.Store(earliest)
 	case origin > latest:
 		c.origin.Store(max(latest, origin-int64(maxSetback+(now-c.heard)/driftShare)))
 	}
-	c.era, c.heard = answer.Era, now
+	c.generation, c.heard = answer.Generation, now
 }
 
 // ClusterTime is the time for dates and ages. Servers agree on it to within a round trip, whatever their wall clocks

@@ -13,23 +13,23 @@ import (
 func TestWhatAnAnswerDoesToTheClusterClock(t *testing.T) {
 	const took = 100 * time.Millisecond
 	for name, test := range map[string]struct {
-		era         uint64
+		generation  uint64
 		shown, want time.Duration // ahead of the clock, when the answer arrives
 	}{
 		"it was read at some time during the call": {2, -took / 2, 0},
-		"it is ahead":                    {2, time.Minute, time.Minute},
-		"it is behind":                   {2, -time.Minute, -maxSetback - took/driftShare},
-		"it is behind, in a later era":   {3, -time.Minute, -time.Minute},
-		"it is ahead, in an earlier era": {1, time.Minute, 0},
+		"it is ahead":                           {2, time.Minute, time.Minute},
+		"it is behind":                          {2, -time.Minute, -maxSetback - took/driftShare},
+		"it is behind, in a later generation":   {3, -time.Minute, -time.Minute},
+		"it is ahead, in an earlier generation": {1, time.Minute, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				rt := env.Real(192 * time.Hour)
 				c := NewClusterClock(rt)
-				c.Hear(&wire.ClusterTime{Now: config.TimeOf(time.Now()), Era: 2}, rt.Elapsed())
+				c.Hear(&wire.ClusterTime{Now: config.TimeOf(time.Now()), Generation: 2}, rt.Elapsed())
 				asked := rt.Elapsed()
 				time.Sleep(took)
-				c.Hear(&wire.ClusterTime{Now: config.TimeOf(time.Now().Add(test.shown)), Era: test.era}, asked)
+				c.Hear(&wire.ClusterTime{Now: config.TimeOf(time.Now().Add(test.shown)), Generation: test.generation}, asked)
 				if got := time.Until(c.Now().Std()); got != test.want {
 					t.Errorf("the clock has moved by %v, want %v", got, test.want)
 				}
