@@ -105,8 +105,9 @@ func (s *sim) appended(encoded []byte) {
 	for _, b := range d.Boots {
 		s.registered(b)
 	}
-	for _, m := range d.MoveSlots {
-		s.slotMoved(m)
+	s.reachIf(slotMoved, len(d.MoveSlots) > 0)
+	for _, m := range d.GiveUpMembers {
+		s.gaveUp(m)
 	}
 	for _, v := range d.Vouch {
 		s.vouched(v)

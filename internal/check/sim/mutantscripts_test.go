@@ -38,6 +38,13 @@ func scriptedMutants() []scriptedMutant {
 		{"resent-part-may-lose", "server/owner", "TestAttemptsAtOnePartCountPastEachOther", "shows the proposal 0",
 			one("server/owner/proposals.go", "if !record.IsPart(k.Name) {", "if true {")},
 
+		{"mix-epochs", "server/blob", "TestAcknowledgementsDoNotAddUpAcrossEpochs", "counts as durable", one("server/blob/stage.go",
+			"s.enter(present)", "s.group = present\ns.sendMissing()")},
+		{"read-unchecked", "server/blob", "TestAReadTakesOnlyBytesWithTheWritersChecksum", "read 100000 bytes",
+			one("server/blob/fetch.go", "blocks.Check(e.Blob.ID); err != nil", "error(nil); err != nil")},
+		{"closed-era-kept", "server/blob", "TestBlobsThatASweepMayTakeAreStoredAgain", "a blob of era",
+			one("server/blob/upload.go", " || b.ID.Era() < open", "")},
+
 		{"list-trusts-a-silent-quorum", "check/sim", "TestAListingTrustsNoTombstoneThatOneOwnerHides", "history: ",
 			one("server/coord/survey.go", "return r.hid() && !r.heardAll()", "return false")},
 		{"list-trusts-the-new-owners", "check/sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",

@@ -184,17 +184,14 @@ func (n *node) unhealed(g *config.Group) bool {
 	return g.HasMember(n.id) && lost || slices.Contains(g.GivenUp, n.id)
 }
 
-// slotMoved ends the run if the controller has given up on one member while another's lost disk is not made good.
+// gaveUp ends the run if the controller has given up on one member while another has lost a disk that it cannot know of.
 // Those are two faults.
-func (s *sim) slotMoved(m config.SlotMove) {
-	s.reach(slotMoved)
-	if !m.GiveUp {
-		return
-	}
+func (s *sim) gaveUp(m config.GroupMember) {
 	s.reach(memberGivenUp)
 	g := s.config.Group(m.Group)
 	for _, n := range s.nodes {
-		if n.unhealed(g) && !slices.Contains(g.GivenUp, n.id) {
+		unknown := n.rotten || n.unregistered != nil || config.Epoch(n.hiddenAt) > g.Complete
+		if unknown && g.HasMember(n.id) && n.id != m.Server {
 			s.reach(knownLimit)
 			s.Fail(errKnownLimit)
 		}

@@ -38,7 +38,9 @@ type Client struct {
 	cache   *cache
 	holders holders
 	choices atomic.Pointer[choices]
-	heldUp  atomic.Int32 // uploads that are waiting for a blob to become durable
+	// usualWait is a moving average of the nanoseconds until a blob is durable. One slow holder does not move it.
+	usualWait atomic.Int64
+	heldUp    atomic.Int32 // uploads that are waiting for a blob to become durable
 
 	mu sync.Mutex
 	// eras counts the uploads of several blobs that are under way, by the era in which they began.

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// mostConsidered bounds the search for a group whose holders are all fit.
-	mostConsidered = 256
+	// mostConsidered bounds the search for a group whose holders are all fit, and quickConsidered that for one with no slow holder.
+	mostConsidered  = 256
+	quickConsidered = 8
 	// waitSlack is the difference between two groups' waits that is only noise.
 	waitSlack    = 5 * time.Millisecond
 	probeTimeout = time.Second
@@ -46,21 +47,23 @@ func (c *Client) currentChoices(cfg *config.Config) *choices {
 	return fresh
 }
 
+func slower(wait, than time.Duration) bool { return wait > 2*than+waitSlack }
+
 // clearlyBetter reports whether a group is worth giving up the other for.
 func (f fitness) clearlyBetter(other fitness) bool {
 	switch {
 	case f.unfit != other.unfit:
 		return f.unfit < other.unfit
-	case f.wait > 2*other.wait+waitSlack:
+	case slower(f.wait, other.wait):
 		return false
-	case other.wait > 2*f.wait+waitSlack:
+	case slower(other.wait, f.wait):
 		return true
 	}
 	return other.room != 0 && f.room > other.room+other.room/8
 }
 
 // choose returns the better of two random groups, or nil if there is none. With preferOwn, the first is one that this server
-// holds. It looks further only while some holder of the best is unfit.
+// holds. It looks further only while some holder of the best is unfit or slow.
 func (c *Client) choose(cfg *config.Config, preferOwn bool) (best *config.Group, fit fitness) {
 	all := c.currentChoices(cfg)
 	if len(all.open) == 0 {
@@ -78,7 +81,7 @@ func (c *Client) choose(cfg *config.Config, preferOwn bool) (best *config.Group,
 		if f := c.judge(g); f.clearlyBetter(fit) {
 			best, fit = g, f
 		}
-		if fit.unfit == 0 {
+		if fit.unfit == 0 && (i >= quickConsidered || !slower(fit.wait, time.Duration(c.usualWait.Load()))) {
 			break
 		}
 	}

@@ -91,9 +91,9 @@ func (h *holders) answered(id config.ServerID, began, now time.Duration, reply *
 
 // fitness is how good a group is for a new blob. Its worst holder decides.
 type fitness struct {
-	unfit, full int // holders
-	wait        time.Duration
-	room        int64 // zero if no holder has said
+	unfit int // holders
+	wait  time.Duration
+	room  int64 // zero if no holder has said
 }
 
 // judge also returns the unfit holders that are due for a probe, which the caller must send.
@@ -114,9 +114,6 @@ func (h *holders) judge(g *config.Group, excused []config.ServerID, now time.Dur
 			continue
 		}
 		f.unfit++
-		if s.full {
-			f.full++
-		}
 		if s.waiting == 0 && now-s.probed >= probeEvery {
 			s.probed = now
 			probe = append(probe, id)

@@ -3,6 +3,7 @@ package blob
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -100,10 +101,14 @@ func (s *staging) sendMissing() {
 	answers, timeout := s.answers, copyTimeout<<min(s.rounds, 3)
 	s.restUntil = s.Runtime.Elapsed() + firstRest<<min(s.rounds, 3)
 	s.rounds++
+	client, began, acks := s.Client, s.Runtime.Elapsed(), new(atomic.Int32)
 	for slot, id := range s.group.Holders[:config.Copies] {
 		if s.copies[slot] == unsent || s.copies[slot] == refusedAsFull {
 			s.copies[slot] = underWay
 			s.call(id, put, timeout, func(reply *wire.Reply, err error) {
+				if err == nil && reply.Status == wire.OK && acks.Add(1) == config.Quorum {
+					client.usualWait.Add((int64(client.Runtime.Elapsed()-began) - client.usualWait.Load()) / 16)
+				}
 				answers.Put(peers.Answer{From: id, Reply: reply, Err: err})
 			})
 		}
