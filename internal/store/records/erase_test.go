@@ -30,7 +30,8 @@ type eraseRig struct {
 func startErasing(t *testing.T, seed uint64) *eraseRig {
 	r := started(t, seed, func(r *rig) {
 		r.pebble, r.deadline, r.tuning.SegmentSize = vfs.NewCrashableMem(), testDeadline, 16<<10
-		r.tuning.Scrub, r.tuning.Reserve = time.Second, 256<<10
+		// With frequent flushes Pebble would soon rewrite so small an index of its own accord.
+		r.tuning.Checkpoint, r.tuning.Reserve = time.Hour, 256<<10
 	})
 	return &eraseRig{rig: r, search: remains.New(seed), live: map[string]record.Entry{}}
 }
@@ -229,6 +230,43 @@ func TestErasingCostsInProportionToWhatWasDeleted(t *testing.T) {
 	if n := r.syncsIn(10 * testDeadline); n > 0 {
 		t.Errorf("%d syncs after everything was erased", n)
 	}
+}
+
+// A pass leaves the end of the change log, and may have passed a body before it dies. Another pass must follow.
+func TestWhatIsDroppedAroundAPassIsErasedByTheNext(t *testing.T) {
+	r := startErasing(t, 1)
+	r.fill(100)
+	r.delete("name 0")
+	r.idle(testDeadline/2 - 100*time.Millisecond)
+	r.delete("name 1")
+	// Each sweep ends with a sync, and at each sync one more file is deleted.
+	next := 2
+	r.mem.OnSync(func() {
+		if label := fmt.Sprint("name ", next); next < 100 {
+			r.counter++
+			e := tombstone(r.live[label].Key, version(r.counter))
+			r.Submit(Batch{Commit: &e})
+			r.must(r.Forget(e.Key, 2))
+			delete(r.live, label)
+			next += 3
+		}
+	})
+	r.idle(time.Second)
+	r.mem.OnSync(nil)
+	r.expectErased()
+}
+
+func TestTheScrubbersCursorKeepsNoDeletedName(t *testing.T) {
+	r := startErasing(t, 1)
+	r.fill(3)
+	r.idle(scrubDelay) // its first pass is over
+	cursor := entries.key(r.live["name 1"].Key)
+	r.must(r.update(func(t *txn) { t.setScrubCursor(cursor) }))
+	r.delete("name 1")
+	r.expectErased()
+	r.must(r.update(func(t *txn) { t.setScrubCursor(cursor) }))
+	r.must(r.do(r.checkpoint))
+	r.expectErased()
 }
 
 func TestAStoreOfFormat1ErasesWhatItHadDropped(t *testing.T) {
