@@ -17,10 +17,10 @@ const (
 	damagedComplainEvery = time.Minute
 )
 
-// deleteDamagedWhenFull keeps the stores that were set aside until they must go and two other servers hold all that
+// deleteDamagedWhenDue keeps the stores that were set aside until they must go and two other servers hold all that
 // they held. They must go when their room is needed, since a disk that was over half full cannot catch up beside its old
 // files, and when erase-within calls for it, since nothing erases from them the files that are deleted.
-func deleteDamagedWhenFull(ctx context.Context, dir string, node *server.Server, log *slog.Logger) {
+func deleteDamagedWhenDue(ctx context.Context, dir string, node *server.Server, log *slog.Logger) {
 	paths, err := records.Damaged(dir)
 	if err != nil {
 		log.Error("cannot look for damaged stores", "error", err)

@@ -25,6 +25,9 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 			Room: b.usage.Room(), Full: b.usage.Full(), CatchingUp: b.usage.Behind && !b.usage.Full(),
 			Held: admin.Held{Disks: describeDisks(b.disks)},
 		})
+		if b.usage.EraseLate && describeHealth(judged, server.ID) == admin.Up {
+			s.Erasing.Servers = append(s.Erasing.Servers, server.Name)
+		}
 		if b.old != nil {
 			s.Servers[server.ID-1].Old = &admin.OldBytes{Bytes: b.old.Bytes, Stuck: b.old.Stuck, Problem: b.old.Problem}
 		}
@@ -131,7 +134,11 @@ func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.T
 	default:
 		s.Routes.Fixed++
 	}
-	if age := time.Duration(now - r.Windows[0].Start); age > s.FloorAge {
+	age := time.Duration(now - r.Windows[0].Start)
+	if age > c.Settings.FloorDeadline() {
+		s.Erasing.Routes++
+	}
+	if age > s.FloorAge {
 		s.FloorAge, s.FloorBucket = age, c.Bucket(r.Span.Bucket).Name
 	}
 }

@@ -133,6 +133,7 @@ type Status struct {
 	// FloorAge is how long ago the oldest floor started, and FloorBucket is where. Nothing newer has been swept there.
 	FloorAge    time.Duration `json:"floor_age_ns"`
 	FloorBucket string        `json:"floor_bucket,omitempty"`
+	Erasing     Erasing       `json:"erasing"`
 	MassOutage  bool          `json:"mass_outage"` // so many servers are down that none is replaced
 }
 
