@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 
-	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
@@ -207,7 +206,7 @@ func (q *request) completeUpload() error {
 	if q.r.TLS != nil {
 		location.Scheme = "https"
 	}
-	q.set(extension.VersionHeader, file.Origin.String())
+	q.setVersion(file.Origin)
 	return q.respondXML(http.StatusOK, struct {
 		XMLName          xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
 		Location, Bucket string

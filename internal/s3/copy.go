@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
@@ -112,7 +111,7 @@ func (q *request) copyObject() error {
 	if !version.IsZero() {
 		meta.Modified = version.Date() // what a read will show
 	}
-	q.set(extension.VersionHeader, version.String())
+	q.setVersion(version)
 	return q.respondXML(http.StatusOK, struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
 		copied

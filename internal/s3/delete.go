@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -22,7 +21,7 @@ func (q *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	q.set(extension.VersionHeader, version.String())
+	q.setVersion(version)
 	return q.respond(http.StatusNoContent)
 }
 

@@ -59,7 +59,7 @@ func (q *request) putObject() error {
 		return err
 	}
 	q.set("ETag", quoted(meta.ETag))
-	q.set(extension.VersionHeader, version.String())
+	q.setVersion(version)
 	q.setChecksum(storedChecksum(meta.Headers), meta)
 	return q.respond(http.StatusOK)
 }
@@ -76,5 +76,12 @@ func (q *request) carry(write *object.Write, b *body, meta *record.Meta) {
 		}
 		meta.Modified = q.Now().UnixNano()
 		return *meta, nil
+	}
+}
+
+// setVersion tells a writer its version. It has none if it was replaced before it could learn it.
+func (q *request) setVersion(v record.Version) {
+	if !v.IsZero() {
+		q.set(extension.VersionHeader, v.String())
 	}
 }
