@@ -251,6 +251,15 @@ func TestRoutesGoOnlyWhereThereIsRoomAndLeaveFullOwners(t *testing.T) {
 	c.expectCrumbs(owners[0])
 }
 
+func TestAFullServerCostsNewFilesNoCopy(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 6, Adjust: onSmallDisk})
+	must(t, c.user("s1").createBucket("bucket"))
+	victim := c.owners("bucket")[0]
+	defer c.squeeze(victim)()
+	c.expectNewFilesAvoid("bucket", victim)
+}
+
 func TestNoBucketIsCreatedWithoutRoomOnTwoServers(t *testing.T) {
 	share(t)
 	c := startSmallCluster(t, 3)

@@ -36,7 +36,24 @@ func runStorm(t *testing.T, load float64) {
 	}
 }
 
+// These files are all inside their records. The old owners still hold other files' blobs, until they are drained.
 func TestOldOwnersCanBeDestroyedOnceTheWindowIsComplete(t *testing.T) {
+	destroyOldOwners(t, []int{0, 1, 4096, 16 << 10}, func(c *cluster, bucket string, _ []string) {
+		c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
+		c.awaitComplete()
+	})
+}
+
+func TestDrainedServersCanBeDestroyed(t *testing.T) {
+	destroyOldOwners(t, []int{0, 1, 4096, 16<<10 + 1, 300_000, 2<<20 + 1}, func(c *cluster, _ string, old []string) {
+		for _, name := range old {
+			c.prints("drain "+name+" --in 1s", "may be destroyed")
+		}
+	})
+}
+
+// destroyOldOwners fills a bucket, has its owners relieved, and destroys all three at once.
+func destroyOldOwners(t *testing.T, sizes []int, relieve func(c *cluster, bucket string, old []string)) {
 	share(t)
 	const bucket, lookBack = "archive", 500 * time.Millisecond
 	c := startCluster(t, local.Options{Servers: 6, Skew: 2 * time.Second, Settings: []string{"look-back=" + lookBack.String()}})
@@ -45,7 +62,7 @@ func TestOldOwnersCanBeDestroyedOnceTheWindowIsComplete(t *testing.T) {
 	files := map[string][]byte{}
 	for i := range 120 {
 		key := fmt.Sprint("file-", i)
-		files[key] = content(i, []int{0, 1, 4096, 16<<10 + 1, 300_000, 2<<20 + 1}[i%6])
+		files[key] = content(i, sizes[i%len(sizes)])
 		must(t, writer.put(bucket, key, files[key]))
 		if i%7 == 0 {
 			files[key] = nil
@@ -55,8 +72,7 @@ func TestOldOwnersCanBeDestroyedOnceTheWindowIsComplete(t *testing.T) {
 	time.Sleep(10*lookBack + storm.Skew)
 
 	old := c.owners(bucket)
-	c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
-	c.awaitComplete()
+	relieve(c, bucket, old)
 	heirs := c.owners(bucket)
 	if slices.ContainsFunc(heirs, func(s string) bool { return slices.Contains(old, s) }) {
 		t.Fatalf("the bucket moved from %v to %v", old, heirs)
@@ -74,7 +90,7 @@ func TestOldOwnersCanBeDestroyedOnceTheWindowIsComplete(t *testing.T) {
 	for key := range files {
 		at, err := c.operator.Locate(bucket, key)
 		must(t, err)
-		if files[key] != nil && (len(at.Record) != 3 || len(at.Bytes) != 3) {
+		if files[key] != nil && (len(at.Record) != 3 || at.Copies != 3) {
 			t.Fatalf("want three copies: %+v", at)
 		}
 	}

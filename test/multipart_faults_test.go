@@ -13,7 +13,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 )
 
-// Each step of an upload meets other owners, and the servers that took its first part are destroyed on the way.
+// Each step of an upload meets other owners, and the owners that took its first part are destroyed on the way.
 func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	share(t)
 	const bucket = "films"
@@ -28,6 +28,9 @@ func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	old := c.owners(bucket)
 	c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
 	c.awaitComplete()
+	for _, name := range old { // they still hold blobs
+		c.prints("drain "+name+" --in 1s", "may be destroyed")
+	}
 	c.kill(old...)
 	for _, name := range old {
 		c.wipe(name)
