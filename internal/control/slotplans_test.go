@@ -2,7 +2,10 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +64,13 @@ func TestARebalanceEvensOutDisksBySizeAndMovesLittle(t *testing.T) {
 	}{{3, 1, 1}, {3, 3, 1}, {6, 1, 1}, {9, 3, 2}, {12, 3, 0.5}, {60, 3, 1}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			withGroups(t, test.servers, func(c *cluster) {
+				random := rand.New(rand.NewPCG(1, 1))
+				c.mu.Lock()
+				for _, id := range slices.Sorted(maps.Keys(c.stored)) {
+					c.stored[id] = (128 + random.Int64N(1792)) * mib
+				}
+				c.mu.Unlock()
+				c.store(0)
 				sizes := map[config.ServerID]float64{}
 				for i := range test.servers + test.added {
 					id := config.ServerID(i + 1)
@@ -89,11 +99,11 @@ func TestARebalanceEvensOutDisksBySizeAndMovesLittle(t *testing.T) {
 				plan := must(c.admin.Rebalance(admin.Rebalance{}))(c)
 				c.watch(time.Minute, nil)
 				for id := range sizes {
-					worst = max(worst, math.Abs(float64(c.usedOn(id))-fair(id))/gib)
+					worst = max(worst, math.Abs(float64(c.usedOn(id))-fair(id))/fair(id))
 				}
 				copied := c.takeCopied()
-				c.Logf("moved %.2f of the least, and left a server %.1f slots from even", float64(copied)/least, worst)
-				if float64(copied) > 1.2*least || worst > 1.5 || copied != plan.Bytes {
+				c.Logf("moved %.2f of the least, and left a server %.1f%% from even", float64(copied)/least, 100*worst)
+				if float64(copied) > 1.2*least || worst > 0.05 || copied != plan.Bytes {
 					c.Errorf("it copied %d GiB, and foretold %d", copied/gib, plan.Bytes/gib)
 				}
 				equal(c, "groups that leave out a zone", len(c.groups(func(g *config.Group) bool { return !spansZones(g) })), 0)
