@@ -16,6 +16,8 @@ func holderMutants() []scriptedMutant {
 
 		{"no-epoch-at-boot", dir, lostDisk, "copies: ", one("proto/config/group.go", "if g.HasHolder(server) ||", "if false &&")},
 		{"lost-disk-keeps-its-epoch", dir, lostDisk, "copies: ", in("group.go", "case g.lost == 0:", "case false:")},
+		{"mix-epochs", dir, "TestAWriterAddsUpNoAcknowledgementsAcrossEpochs", "copies: ",
+			one("server/blob/stage.go", "\t\ts.enter(present)\n", "s.group = present\ns.sendMissing()\n")},
 
 		{"show-unsynced", dir, "TestAMemberShowsACopyOnlyOnceItIsSynced", "unsynced: ",
 			one("store/pieces/commit.go", "v.data.sync(v.rt)", "func() error { v.rt.Go(func() { _ = v.data.sync(v.rt) }); return nil }()")},
@@ -37,5 +39,8 @@ func holderMutants() []scriptedMutant {
 			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder(")},
 		{"drain-late", dir, "TestASlotThatComesBackStartsAfterTheDrop", "copies: ",
 			in("group.go", "h.Pieces.DropGroup(id)", "h.Runtime.Go(func() { h.Tasks.Sleep(3 * time.Second); h.Pieces.DropGroup(id) })")},
+
+		{"read-keeps-config", dir, "TestAReaderLearnsFromDrainedServersWhereABlobWent", "the download broke off",
+			one("server/peers/peers.go", "p.Behind(from.Config, from.Server)", "")},
 	}
 }

@@ -198,7 +198,6 @@ func TestASlotThatComesBackStartsAfterTheDrop(t *testing.T) {
 	r.finish()
 }
 
-// A reader with an old config learns from a drained server that there is a newer one. It must not take Absent for an answer.
 func TestADrainedServerHoldsNothing(t *testing.T) {
 	r, a, b, c := newRig(t)
 	stored := r.put(a, b, c)

@@ -298,7 +298,11 @@ func (r *rig) boot(s *server) {
 		Progressed: func() {}, Diskless: func(error) { r.kill(s) },
 	})
 	s.process, s.holder, s.reports = p, h, map[record.GroupID]wire.GroupProgress{}
-	r.net.Listen(p, h.Handle)
+	r.net.Listen(p, func(req *wire.Request) *wire.Reply {
+		reply := h.Handle(req)
+		reply.From = calls.Sender()
+		return reply
+	})
 	h.Start()
 }
 
