@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"baton.example/baton/internal/check/inject"
 	"baton.example/baton/internal/ops/local"
 )
 
@@ -35,83 +36,100 @@ func (c *cluster) gauge(server, series string) int64 {
 	return int64(value)
 }
 
-func (c *cluster) dirGauge(server, name, dir string) int64 {
+func (c *severalDisks) dirGauge(name, dir string) int64 {
 	c.t.Helper()
-	return c.gauge(server, fmt.Sprintf("baton_dir_%s{dir=%q}", name, dir))
+	return c.gauge("s1", fmt.Sprintf("baton_dir_%s{dir=%q}", name, dir))
 }
 
 // severalDisks is a cluster of three, whose s1 has two more directories, and a bucket of files that take one blob each.
 type severalDisks struct {
 	*cluster
-	dirs []string
+	dirs  []string
+	files int
 }
 
-const (
-	disksBucket = "disks"
-	disksFiles  = 90
-)
+const disksBucket = "disks"
 
-func startWithSeveralDisks(t *testing.T) severalDisks {
+// With faulty, s1 obeys the signals of package inject, for its second directory alone.
+func startWithSeveralDisks(t *testing.T, faulty bool) *severalDisks {
 	share(t)
-	c := severalDisks{cluster: startCluster(t, local.Options{Servers: 3})}
+	c := &severalDisks{cluster: startCluster(t, local.Options{Servers: 3})}
 	c.dirs = []string{c.Process("s1").Dir, t.TempDir(), t.TempDir()}
 	t.Cleanup(c.Stop) // before those directories are removed
 	c.kill("s1")
 	c.wipe("s1")
 	c.Process("s1").Command = append(c.Process("s1").Command, "--dir", c.dirs[1], "--dir", c.dirs[2])
-	c.restart("s1")
-	u := c.user("s2")
-	must(t, u.createBucket(disksBucket))
-	for i := range disksFiles {
-		must(t, u.put(disksBucket, fmt.Sprint(i), content(i, 100_000)))
+	if faulty {
+		program := filepath.Join(t.TempDir(), "baton")
+		must(t, build(program, "-tags", "inject"))
+		c.Process("s1").Command = append([]string{"env", inject.OnlyDir + "=" + c.dirs[1], program}, c.Process("s1").Command[1:]...)
 	}
+	c.restart("s1")
+	must(t, c.user("s2").createBucket(disksBucket))
+	c.addFiles("s2")
 	c.awaitAllPieces()
 	for _, dir := range c.dirs {
-		if used := c.dirGauge("s1", "used_bytes", dir); used < 100_000 {
+		if used := c.dirGauge("used_bytes", dir); used < 100_000 {
 			t.Fatalf("%s has %d bytes of pieces", dir, used)
 		}
 	}
 	return c
 }
 
-func (c severalDisks) awaitAllPieces() {
+// addFiles writes enough for each directory to get some.
+func (c *severalDisks) addFiles(server string) {
+	c.t.Helper()
+	u := c.user(server)
+	for range 90 {
+		must(c.t, u.put(disksBucket, fmt.Sprint(c.files), content(c.files, 100_000)))
+		c.files++
+	}
+}
+
+func (c *severalDisks) readFiles() {
+	c.t.Helper()
+	u := c.user("s1")
+	for i := range c.files {
+		must(c.t, u.expect(disksBucket, fmt.Sprint(i), content(i, 100_000)))
+	}
+}
+
+func (c *severalDisks) awaitAllPieces() {
 	c.t.Helper()
 	c.eventually(func() error {
-		if held, unfinished := c.gauge("s1", "baton_pieces"), c.gauge("s1", "baton_groups_unfinished"); held < disksFiles || unfinished != 0 {
-			return fmt.Errorf("s1 has %d of %d pieces, and %d groups to finish", held, disksFiles, unfinished)
+		if held, unfinished := c.gauge("s1", "baton_pieces"), c.gauge("s1", "baton_groups_unfinished"); held < int64(c.files) || unfinished != 0 {
+			return fmt.Errorf("s1 has %d of %d pieces, and %d groups to finish", held, c.files, unfinished)
 		}
 		return nil
 	})
 }
 
 // checkOnlyOneDiskWasLost ends by reading every file when only s1 has its bytes.
-func (c severalDisks) checkOnlyOneDiskWasLost(lost string) {
+func (c *severalDisks) checkOnlyOneDiskWasLost(lost string) {
 	c.t.Helper()
 	c.eventually(func() error {
-		if c.dirGauge("s1", "failed", lost) != 1 {
+		if c.dirGauge("failed", lost) != 1 {
 			return fmt.Errorf("%s has not failed", lost)
 		}
 		return nil
 	})
 	c.awaitAllPieces()
 	for _, dir := range c.dirs {
-		if dir != lost && c.dirGauge("s1", "failed", dir) != 0 {
+		if dir != lost && c.dirGauge("failed", dir) != 0 {
 			c.t.Errorf("%s has failed too", dir)
 		}
 	}
-	if fetched := c.gauge("s1", "baton_repair_pieces_total"); fetched == 0 || fetched >= disksFiles {
-		c.t.Errorf("s1 fetched %d of %d pieces, after losing one disk of three", fetched, disksFiles)
+	if fetched := c.gauge("s1", "baton_repair_pieces_total"); fetched == 0 || fetched >= int64(c.files) {
+		c.t.Errorf("s1 fetched %d of %d pieces, after losing one disk of three", fetched, c.files)
 	}
 	c.kill("s2", "s3")
 	must(c.t, os.RemoveAll(filepath.Join(c.Process("s2").Dir, "pieces")))
 	c.restart("s2")
-	for i := range disksFiles {
-		must(c.t, c.user("s1").expect(disksBucket, fmt.Sprint(i), content(i, 100_000)))
-	}
+	c.readFiles()
 }
 
 func TestAMissingDirectoryCostsOnlyItsPiecesAndIsNotRefilled(t *testing.T) {
-	c := startWithSeveralDisks(t)
+	c := startWithSeveralDisks(t, false)
 	c.kill("s1")
 	must(t, os.RemoveAll(c.dirs[1]))
 	c.restart("s1")
@@ -121,8 +139,30 @@ func TestAMissingDirectoryCostsOnlyItsPiecesAndIsNotRefilled(t *testing.T) {
 	}
 }
 
+func TestADiskThatFailsCostsOnlyItsPieces(t *testing.T) {
+	c := startWithSeveralDisks(t, true)
+	must(t, c.Signal("s1", inject.FailedDisk))
+	c.addFiles("s1")
+	c.checkOnlyOneDiskWasLost(c.dirs[1])
+}
+
+// The minute after which such a disk has failed passes in fake time, in the holder's TestAFailedDiskCostsOnlyItsGroups.
+func TestADiskThatHangsHoldsUpNoRequestAndNoOtherDisk(t *testing.T) {
+	c := startWithSeveralDisks(t, true)
+	before := c.dirGauge("used_bytes", c.dirs[2])
+	must(t, c.Signal("s1", inject.FrozenDisk))
+	c.addFiles("s1")
+	c.readFiles()
+	c.awaitStatus(c.Process("s1").Endpoint+"/-/ready", http.StatusOK)
+	if held := c.gauge("s1", "baton_pieces"); held >= int64(c.files) || c.dirGauge("used_bytes", c.dirs[2]) <= before {
+		t.Errorf("s1 has %d of %d pieces: one disk should have taken no more, and another should", held, c.files)
+	}
+	must(t, c.Signal("s1", inject.FrozenDisk))
+	c.awaitAllPieces()
+}
+
 func TestDirectoriesInAnotherOrder(t *testing.T) {
-	c := startWithSeveralDisks(t)
+	c := startWithSeveralDisks(t, false)
 	c.kill("s1")
 	command := c.Process("s1").Command
 	swap := func(a, b string) {

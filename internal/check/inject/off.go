@@ -13,8 +13,8 @@ const Enabled = false
 // Conn wraps a connection between two processes of the cluster.
 func Conn(c net.Conn) net.Conn { return c }
 
-// Sync precedes a sync, and its result follows it.
-func Sync() (done func()) { return func() {} }
+// Sync precedes a sync of the file at a path, and done follows it.
+func Sync(string) (done func(), _ error) { return func() {}, nil }
 
 // Device stands for work that takes a healthy device the given time.
 func Device(time.Duration) {}

@@ -6,8 +6,10 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -16,13 +18,13 @@ const Enabled = true
 
 const slowdown = 100
 
-type faults struct{ slow, frozen, cut atomic.Bool }
+type faults struct{ slow, frozen, failed, cut atomic.Bool }
 
 // process is global because signals are.
 var process = sync.OnceValue(func() *faults {
-	f, signals := &faults{}, make(chan os.Signal, 3)
-	signal.Notify(signals, SlowDisk, FrozenDisk, Cut)
-	bySignal := map[os.Signal]*atomic.Bool{SlowDisk: &f.slow, FrozenDisk: &f.frozen, Cut: &f.cut}
+	f, signals := &faults{}, make(chan os.Signal, 4)
+	signal.Notify(signals, SlowDisk, FrozenDisk, FailedDisk, Cut)
+	bySignal := map[os.Signal]*atomic.Bool{SlowDisk: &f.slow, FrozenDisk: &f.frozen, FailedDisk: &f.failed, Cut: &f.cut}
 	go func() {
 		for s := range signals {
 			fault := bySignal[s]
@@ -57,11 +59,17 @@ func (c conn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// Sync precedes a sync, and its result follows it.
-func Sync() (done func()) {
+// Sync precedes a sync of the file at a path, and done follows it.
+func Sync(path string) (done func(), err error) {
+	if !strings.HasPrefix(path, os.Getenv(OnlyDir)) {
+		return func() {}, nil
+	}
 	awaitEnd(&process().frozen)
+	if process().failed.Load() {
+		err = syscall.EIO
+	}
 	began := time.Now()
-	return func() { Device(time.Since(began)) }
+	return func() { Device(time.Since(began)) }, err
 }
 
 // Device stands for work that takes a healthy device the given time.

@@ -10,4 +10,8 @@ const (
 	Cut      = syscall.SIGUSR2 // nothing passes to or from the other processes; S3 clients still get through
 	// FrozenDisk is a real-time signal, which nothing sends by accident. No sync ends.
 	FrozenDisk = syscall.Signal(40)
+	FailedDisk = syscall.Signal(41) // every sync fails
 )
+
+// OnlyDir names the environment variable that, if set, keeps the faults of syncs to one directory.
+const OnlyDir = "INJECT_ONLY_DIR"

@@ -146,7 +146,11 @@ func (f osFile) ReadAt(b []byte, off int64) (int, error) {
 }
 
 func (f osFile) Sync() error {
-	defer inject.Sync()()
+	done, err := inject.Sync(f.Name())
+	defer done()
+	if err != nil {
+		return err
+	}
 	return call("sync", f.File, unix.Fdatasync)
 }
 
