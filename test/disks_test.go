@@ -17,10 +17,10 @@ import (
 	"baton.example/baton/internal/ops/local"
 )
 
-// gauge returns a series from a server's monitoring port, or -1 if it has none.
-func (c *cluster) gauge(server, series string) int64 {
+// gauge returns a series from the monitoring port of s1, or -1 if it has none.
+func (c *severalDisks) gauge(series string) int64 {
 	c.t.Helper()
-	req, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Process(server).Monitor+"/metrics", nil)
+	req, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Process("s1").Monitor+"/metrics", nil)
 	must(c.t, err)
 	resp, err := http.DefaultClient.Do(req)
 	must(c.t, err)
@@ -38,7 +38,7 @@ func (c *cluster) gauge(server, series string) int64 {
 
 func (c *severalDisks) dirGauge(name, dir string) int64 {
 	c.t.Helper()
-	return c.gauge("s1", fmt.Sprintf("baton_dir_%s{dir=%q}", name, dir))
+	return c.gauge(fmt.Sprintf("baton_dir_%s{dir=%q}", name, dir))
 }
 
 // severalDisks is a cluster of three, whose s1 has two more directories, and a bucket of files that take one blob each.
@@ -97,7 +97,7 @@ func (c *severalDisks) readFiles() {
 func (c *severalDisks) awaitAllPieces() {
 	c.t.Helper()
 	c.eventually(func() error {
-		if held, unfinished := c.gauge("s1", "baton_pieces"), c.gauge("s1", "baton_groups_unfinished"); held < int64(c.files) || unfinished != 0 {
+		if held, unfinished := c.gauge("baton_pieces"), c.gauge("baton_groups_unfinished"); held < int64(c.files) || unfinished != 0 {
 			return fmt.Errorf("s1 has %d of %d pieces, and %d groups to finish", held, c.files, unfinished)
 		}
 		return nil
@@ -119,7 +119,7 @@ func (c *severalDisks) checkOnlyOneDiskWasLost(lost string) {
 			c.t.Errorf("%s has failed too", dir)
 		}
 	}
-	if fetched := c.gauge("s1", "baton_repair_pieces_total"); fetched == 0 || fetched >= int64(c.files) {
+	if fetched := c.gauge("baton_repair_pieces_total"); fetched == 0 || fetched >= int64(c.files) {
 		c.t.Errorf("s1 fetched %d of %d pieces, after losing one disk of three", fetched, c.files)
 	}
 	c.kill("s2", "s3")
@@ -154,7 +154,7 @@ func TestADiskThatHangsHoldsUpNoRequestAndNoOtherDisk(t *testing.T) {
 	c.addFiles("s1")
 	c.readFiles()
 	c.awaitStatus(c.Process("s1").Endpoint+"/-/ready", http.StatusOK)
-	if held := c.gauge("s1", "baton_pieces"); held >= int64(c.files) || c.dirGauge("used_bytes", c.dirs[2]) <= before {
+	if held := c.gauge("baton_pieces"); held >= int64(c.files) || c.dirGauge("used_bytes", c.dirs[2]) <= before {
 		t.Errorf("s1 has %d of %d pieces: one disk should have taken no more, and another should", held, c.files)
 	}
 	must(t, c.Signal("s1", inject.FrozenDisk))
@@ -178,7 +178,7 @@ func TestDirectoriesInAnotherOrder(t *testing.T) {
 	swap(c.dirs[1], c.dirs[2])
 	c.restart("s1")
 	c.awaitAllPieces()
-	if fetched := c.gauge("s1", "baton_repair_pieces_total"); fetched != 0 {
+	if fetched := c.gauge("baton_repair_pieces_total"); fetched != 0 {
 		t.Errorf("s1 fetched %d pieces", fetched)
 	}
 }

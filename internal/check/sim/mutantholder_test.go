@@ -16,7 +16,7 @@ func holderMutants() []scriptedMutant {
 
 		{"no-epoch-at-boot", dir, lostDisk, "copies: ", one("proto/config/group.go", "if g.HasHolder(server) ||", "if false &&")},
 		{"lost-disk-keeps-its-epoch", dir, lostDisk, "copies: ", in("group.go", "case g.lost == 0:", "case false:")},
-		{"mix-epochs", dir, "TestAWriterAddsUpNoAcknowledgementsAcrossEpochs", "copies: ",
+		{"mix-epochs-after-a-boot", dir, "TestAWriterAddsUpNoAcknowledgementsAcrossEpochs", "copies: ",
 			one("server/blob/stage.go", "\t\ts.enter(present)\n", "s.group = present\ns.sendMissing()\n")},
 
 		{"show-unsynced", dir, "TestAMemberShowsACopyOnlyOnceItIsSynced", "unsynced: ",
