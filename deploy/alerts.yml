@@ -126,8 +126,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} planned windows should have opened."}
 
-      - alert: BatonFloorStuck
-        expr: max by (job) (baton_cluster_floor_age_seconds) > 86400
+      - alert: BatonErasingLate
+        expr: max by (job) (baton_cluster_erasing_late) > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "A route has completed no window for {{ $value | humanizeDuration }}."}
+        annotations: {summary: "Deleted files may outlast erase-within."}

@@ -44,7 +44,7 @@ tests:
       - {series: 'baton_cluster_server_room_ratio{job="a", server="s2"}', values: 0.05x60}
       - {series: 'baton_cluster_mass_outage{job="a"}', values: 1x60}
       - {series: 'baton_cluster_windows_overdue{job="a"}', values: 1x60}
-      - {series: 'baton_cluster_floor_age_seconds{job="a"}', values: 90000x60}
+      - {series: 'baton_cluster_erasing_late{job="a"}', values: 1x60}
       - {series: 'baton_cluster_server_up{job="a", server="s1"}', values: 0x60}
       - {series: 'baton_cluster_server_clock_offset_seconds{job="a", server="s2"}', values: -2x60}
       - {series: 'baton_cluster_server_clock_offset_seconds{job="a", server="s3"}', values: 1x60}

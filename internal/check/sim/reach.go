@@ -179,6 +179,7 @@ func (s *sim) countDelta(before *config.Config, d *config.Delta) {
 			s.reachIf(hastyWindow, r.Settled < r.Last().Num)
 			s.reachIf(disjointOwners, !slices.ContainsFunc(f.Owners[:], r.Last().Owners.Has))
 			s.reachIf(loanFixed, f.Loan)
+			s.countRenewedLoan(r, f)
 			s.reachIf(windowClosed, f.Closed)
 			s.reachIf(bucketReopened, r.Last().Closed && !f.Closed)
 		}

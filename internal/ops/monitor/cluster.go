@@ -52,6 +52,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	stuck(float64(s.Groups.TwoFaults), "two_faults")
 	stuck(float64(s.Groups.NoSuccessor), "no_successor")
 	gauge("baton_cluster_floor_age_seconds", "The age of the oldest floor. Nothing newer has been swept there.")(s.FloorAge.Seconds())
+	gauge("baton_cluster_erasing_late", "1 while deleted files may outlast erase-within.")(oneIf(s.Erasing.Late()))
 	gauge("baton_cluster_mass_outage", "1 while so many servers are down that none is replaced.")(oneIf(s.MassOutage))
 	overdue := 0
 	for _, p := range s.Plans {
