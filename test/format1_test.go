@@ -1,8 +1,17 @@
 package test
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
 	"time"
+
+	"baton.example/baton/internal/ops/admin"
 )
 
 const (
@@ -40,4 +49,149 @@ func (c *cluster) describeVersioned(server, bucket, key string, want []byte) ver
 	must(c.t, err)
 	must(c.t, answer.Body.Close())
 	return versionedFile{c.user(server).describe(c.t, bucket, key, want), answer.Header.Get("X-Baton-Version")}
+}
+
+func (m *midway) expectFiles(c *cluster, servers ...string) {
+	c.t.Helper()
+	for i, f := range m.Files {
+		same(c.t, "a file", c.describeVersioned(servers[i%len(servers)], f.Bucket, f.Key, nil), f)
+	}
+	for _, bucket := range midwayBuckets {
+		must(c.t, c.user(servers[0]).expect(bucket, "early-deleted", nil))
+	}
+}
+
+func (m *midway) completeUploads(c *cluster, server string) {
+	for _, open := range m.Open {
+		u := c.user(server)
+		must(c.t, u.complete(&upload{bucket: open.Bucket, key: open.Key, id: open.ID, parts: open.Parts}))
+		same(c.t, "an upload that was open", u.describe(c.t, open.Bucket, open.Key, nil).SHA256, open.SHA256)
+	}
+}
+
+func migrating(s *admin.Status) bool {
+	return s.Routes.Migrating > 0 || slices.ContainsFunc(s.Servers, func(s admin.Server) bool { return s.Old != nil })
+}
+
+// awaitMigration also waits for the segments of old chunks to be unlinked.
+func (c *cluster) awaitMigration(servers ...string) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if status := c.status(); migrating(status) {
+			return fmt.Errorf("%d routes are migrating: %v", status.Routes.Migrating, status.MigrationTroubles())
+		}
+		for _, name := range servers {
+			if left, err := filepath.Glob(filepath.Join(c.Process(name).Dir, "store", "blobs-*")); len(left) > 0 || err != nil {
+				return fmt.Errorf("%s still has %v: %w", name, left, err)
+			}
+		}
+		return nil
+	})
+}
+
+func TestFormat1OpensWholeInMidHandoverAndMidLoan(t *testing.T) {
+	share(t)
+	dir, m := unpackSpecimen[midway](t, midwayPath)
+	c := startSpecimen(t, dir, midwayServers, m.Addresses)
+	m.expectFiles(c, c.serversBut()...)
+	c.awaitMigration(c.serversBut()...) // while the loan lasts
+	m.expectFiles(c, c.serversBut()...)
+	m.completeUploads(c, "s1")
+	c.expectDisksWereRead(specimen{})
+
+	// No window starts before the last, so a clock from before the specimen could move nothing.
+	if now := c.status().Time; now.Before(m.Time) {
+		return
+	} else if now.Sub(m.Time) < 360*24*time.Hour {
+		scripted[admin.Cancelled](c, "cancel "+m.Loan)
+	}
+	for _, name := range []string{"s2", "s5"} {
+		c.prints("drain "+name+" --in 0s", "may be destroyed")
+		c.kill(name)
+		c.wipe(name)
+	}
+	m.expectFiles(c, c.serversBut("s2", "s5")...)
+}
+
+func TestFormat1SurvivesKillsWhileItMigrates(t *testing.T) {
+	share(t)
+	dir, m := unpackSpecimen[midway](t, midwayPath)
+	c := startSpecimen(t, dir, midwayServers, m.Addresses)
+	kills := 0
+	// Each run ends as soon as some server has freed old bytes.
+	for left := oldBytes(c.status()); kills == 0 || migrating(c.status()) && kills < 6; kills++ {
+		c.eventually(func() error {
+			for range 20 {
+				status := c.status()
+				if now := oldBytes(status); now < left || !migrating(status) {
+					left = now
+					return nil
+				}
+				left = max(left, oldBytes(status))
+				time.Sleep(5 * time.Millisecond)
+			}
+			return fmt.Errorf("%d bytes are left", left)
+		})
+		c.logf("%d bytes are left in format 1", left)
+		c.kill(c.serversBut()...)
+		c.restart(c.serversBut()...)
+	}
+	c.awaitMigration(c.serversBut()...)
+	m.expectFiles(c, c.serversBut()...)
+	m.completeUploads(c, "s1")
+}
+
+func oldBytes(s *admin.Status) (sum int64) {
+	for _, server := range s.Servers {
+		if server.Old != nil {
+			sum += server.Old.Bytes
+		}
+	}
+	return sum
+}
+
+// rotOld changes a byte of every stored copy of a text on a server.
+func rotOld(t *testing.T, dir, server, text string) {
+	segments, err := filepath.Glob(filepath.Join(dir, server, "store", "*.seg"))
+	must(t, err)
+	found := false
+	for _, path := range segments {
+		content, err := os.ReadFile(path)
+		must(t, err)
+		found = found || bytes.Contains(content, []byte(text))
+		must(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(text), []byte("?"+text[1:])), 0o600))
+	}
+	if !found {
+		t.Fatalf("%s does not have %q", server, text)
+	}
+}
+
+func TestFormat1WithRottenChunks(t *testing.T) {
+	share(t)
+	dir, m := unpackSpecimen[midway](t, midwayPath)
+	// No server has all of one file, and none has a chunk of another.
+	rotOld(t, dir, "s2", "resting/early-chunked at 0\n")
+	rotOld(t, dir, "s4", "resting/early-chunked at 0\n")
+	rotOld(t, dir, "s6", "resting/early-chunked at 209")
+	for _, server := range []string{"s2", "s4", "s6"} {
+		rotOld(t, dir, server, "resting/early-replaced at 0\n")
+	}
+	c := startSpecimen(t, dir, midwayServers, m.Addresses)
+	m.Files = slices.DeleteFunc(m.Files, func(f versionedFile) bool { return f.Bucket == "resting" && f.Key == "early-replaced" })
+	m.expectFiles(c, c.serversBut()...)
+
+	const report = `1 of its files, such as "early-replaced" in resting: no server supplies a chunk of it`
+	c.eventually(func() error {
+		out, err := c.typed("status")
+		if err == nil && strings.Count(out, report) != 3 {
+			err = fmt.Errorf("status does not report the lost file alone:\n%s", out)
+		}
+		return err
+	})
+	if _, err := c.typed("wait --until complete --timeout 100ms"); err == nil || !strings.Contains(err.Error(), report) {
+		t.Errorf("a wait ended with %v", err)
+	}
+	must(t, c.user("s1").delete("resting", "early-replaced"))
+	c.awaitMigration(c.serversBut()...)
+	m.expectFiles(c, c.serversBut()...)
 }

@@ -142,19 +142,26 @@ func TestSpecimensStillOpen(t *testing.T) {
 	}
 }
 
-// openSpecimen starts a copy on new ports. The members wait for the old addresses until those are declared lost.
 func openSpecimen(t *testing.T, path string) (*cluster, specimen) {
+	dir, s := unpackSpecimen[specimen](t, path)
+	return startSpecimen(t, dir, specimenServers, s.Addresses), s
+}
+
+func unpackSpecimen[Facts any](t *testing.T, path string) (dir string, facts Facts) {
 	archive, err := zip.OpenReader(path)
 	must(t, err)
 	defer archive.Close()
-	dir := t.TempDir()
+	dir = t.TempDir()
 	must(t, os.CopyFS(dir, archive))
 	writeSpecimenSecret(t, dir)
-	var s specimen
-	facts, err := os.ReadFile(filepath.Join(dir, specimenFacts))
+	text, err := os.ReadFile(filepath.Join(dir, specimenFacts))
 	must(t, err)
-	must(t, json.Unmarshal(facts, &s))
+	must(t, json.Unmarshal(text, &facts))
+	return dir, facts
+}
 
+// startSpecimen starts a copy on new ports. The members wait for the old addresses until those are declared lost.
+func startSpecimen(t *testing.T, dir string, servers int, addresses []string) *cluster {
 	key, err := secret.Load(filepath.Join(dir, "secret"))
 	must(t, err)
 	network := rpc.NewClient(key.TLS())
@@ -163,17 +170,17 @@ func openSpecimen(t *testing.T, path string) (*cluster, specimen) {
 	defer declaring.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	o := local.Options{Dir: dir, Servers: specimenServers, Settings: append(forgetful().Settings, "upload-expiry=0s")}
+	o := local.Options{Dir: dir, Servers: servers, Settings: append(forgetful().Settings, "upload-expiry=0s")}
 	o.Adjust = func(p *local.Process) {
 		if p.Name == "s1" {
 			members := strings.Split(p.Command[slices.Index(p.Command, "--controls")+1], ",")
 			// If this fails, so does the start.
 			declaring.Go(func() {
-				_, _ = ledger.Recover(ctx, network, members, s.Addresses, func(reason string) { t.Log(reason) })
+				_, _ = ledger.Recover(ctx, network, members, addresses, func(reason string) { t.Log(reason) })
 			})
 		}
 	}
-	return startCluster(t, o), s
+	return startCluster(t, o)
 }
 
 // expectDisksWereRead fails if a process gave up on its disk, which the others would hide by repairing it.

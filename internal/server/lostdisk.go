@@ -63,6 +63,9 @@ func windowsToCover(cfg *config.Config, self *config.Server) (windows []wire.Und
 		return nil, errors.New("a salvage has done without this server, so its disk may hold writes that no other has")
 	}
 	for r := range cfg.Routes() {
+		if r.Upgrade != nil && slices.Contains(r.Upgrade.Owners, self.ID) && len(cfg.OldHolders(r)) > 0 {
+			return nil, fmt.Errorf("route %d has bytes in format 1, of which the disk may hold one of only two copies", r.ID)
+		}
 		if !r.OwnedBefore(self.ID, self.Lost+1) {
 			continue
 		}

@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/format1"
 	"baton.example/baton/internal/server/handover"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/owner"
@@ -85,6 +86,7 @@ type running struct {
 	objects  *object.Service
 	blobs    *blob.Client
 	holder   *holder.Holder
+	old      *format1.Holder
 	changed  *handover.Changes
 }
 
@@ -135,13 +137,20 @@ func (s *Server) Boot() error {
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,
 		Progressed: reporter.Notify, Diskless: s.Diskless, Memory: s.RepairBytes, Page: s.ScanPage,
 	})
+	r.old, err = format1.Open(format1.Options{
+		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Peers: r.peers, Coord: r.objects.Coordinator, Blobs: r.blobs, Log: s.Log,
+	})
+	if err != nil {
+		return err
+	}
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)
 	s.configChanged(nil)
 	r.handover.Start()
 	r.holder.Start()
+	r.old.Start()
 	reclaim.Start(reclaim.Options{
-		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Confirmed: r.objects.Confirmed, Log: s.Log,
+		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Log: s.Log,
 		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
 	})
 	s.tasks.Go(func() { s.report(r, reporter) })
@@ -206,18 +215,14 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.owner.Query(req.Query)
 	case req.Commit != nil:
 		return r.owner.Commit(req.Commit)
-	case req.Stage != nil:
-		return r.owner.Stage(req.Stage, req.Payload)
 	case req.Withdraw != nil:
 		return r.owner.Withdraw(req.Withdraw)
-	case req.Release != nil:
-		return r.owner.Release(req.Release)
-	case req.Fetch != nil:
-		return r.owner.Fetch(req.Fetch)
+	case req.FetchOld != nil:
+		return r.old.Fetch(req.FetchOld)
+	case req.DropOld != nil:
+		return r.old.Drop(req.DropOld)
 	case req.List != nil:
 		return r.owner.List(req.List)
-	case req.Hold != nil:
-		return r.handover.Hold(req.Hold)
 	case req.Cover != nil:
 		return r.handover.Cover(req.Cover)
 	case req.Scan != nil:
@@ -245,7 +250,11 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		}
 		return &wire.Reply{Entries: []record.Entry{{Key: req.Locate.Key, Record: winner}}}
 	case req.Locate != nil:
-		return r.owner.Locate(req.Locate)
+		reply := r.owner.Locate(req.Locate)
+		if reply.Locate != nil {
+			reply.Locate.HasBlobs = r.old.Has(req.Locate.Key, req.Locate.Blobs)
+		}
+		return reply
 	}
 	return wire.Fail(errors.New("not a request for a server"))
 }

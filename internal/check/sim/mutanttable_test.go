@@ -95,10 +95,6 @@ func forgettingMutants() []mutant {
 		{"purge-by-version", safety, usual, slices.Concat(
 			one("store/records/tombstones.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
 			one("store/records/tombstones.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
-		{"sweep-ignores-tag", safety, usual, one("server/reclaim/judge.go", "b.Tag >= floor || ", "")},
-		{"no-retag", safety, usual, slices.Concat(
-			one("store/records/blobs.go", "next.Tag = max(old.Tag, op.Tag)\n\tt.setBlob", "if old.Chunks == 0 { next.Tag = op.Tag }\nt.setBlob"),
-			one("store/records/blobs.go", "\t\tnext.Tag = max(old.Tag, op.Tag)\n", ""))},
 		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if a.first == merging { entries = nil }\nreturn h.Owner.Merge(")},
 		{"complete-no-bytes", safety, usual, one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},
 		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},

@@ -194,9 +194,6 @@ func describeReply(r *wire.Reply) string {
 	if r.Since != 0 {
 		text += fmt.Sprint(" since ", r.Since)
 	}
-	if r.Missing != 0 {
-		text += fmt.Sprint(" missing ", r.Missing)
-	}
 	for i := range r.Entries {
 		text += fmt.Sprint(" ", recordText{&r.Entries[i].Record})
 		if !r.Entries[i].Promise.IsZero() {

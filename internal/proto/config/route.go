@@ -120,11 +120,6 @@ func (r *Route) Consulted(c record.WindowNum) []Window {
 	return r.Windows[r.Settled-r.Floor() : c-r.Floor()+1]
 }
 
-// Keepers returns the owners that were given the bytes of a record with this stamp. Later owners may not have them yet.
-func (r *Route) Keepers(stamp record.WindowNum) Owners {
-	return r.Window(min(max(stamp, r.Floor()), r.Last().Num)).Owners
-}
-
 // OwnedBefore reports whether the server owns a window of the chain that was fixed before a version.
 func (r *Route) OwnedBefore(id ServerID, v Version) bool {
 	return slices.ContainsFunc(r.Windows, func(w Window) bool { return w.FixedAt < v && w.Owners.Has(id) })

@@ -3,7 +3,6 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -48,24 +47,6 @@ func (m *Manifest) Names(id UploadID, p Part) bool {
 	}
 	i, found := slices.BinarySearchFunc(m.Parts, p.Number, func(p Part, n uint16) int { return cmp.Compare(p.Number, n) })
 	return found && m.Parts[i].Attempt == p.Attempt
-}
-
-// Pieces yields the format-1 blobs that hold the bytes of a key's record, in order, each with the key that it is stored under.
-func (r *Record) Pieces(k Key) iter.Seq2[Key, Blob] {
-	return func(yield func(Key, Blob) bool) {
-		for _, b := range r.OldBlobs {
-			if !yield(k, b) {
-				return
-			}
-		}
-		if m := r.Manifest; m != nil {
-			for _, p := range m.Parts {
-				if p.Blob.ID != (BlobID{}) && !yield(Key{k.Bucket, Upload{k.Name, m.Upload}.PartName(p)}, p.Blob) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // Uploads and parts are records under internal names. A file's name is UTF-8, which never has the byte 0xFF:

@@ -117,9 +117,6 @@ type Blob struct {
 	Size int64
 }
 
-// Chunks returns how many chunks the blob has.
-func (b Blob) Chunks() uint32 { return uint32((b.Size + ChunkSize - 1) / ChunkSize) }
-
 // Header is one piece of metadata that is stored with a file and returned with it.
 type Header struct{ Name, Value string }
 

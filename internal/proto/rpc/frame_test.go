@@ -65,9 +65,9 @@ func FuzzFrames(f *testing.F) {
 	key := record.Key{Bucket: 1, Name: "k"}
 	for _, m := range []msgp.Marshaler{
 		nil, ping(),
-		&wire.Request{Commit: &wire.Commit{Key: key}, Query: &wire.Query{Key: key}, Stage: &wire.Stage{}},
+		&wire.Request{Commit: &wire.Commit{Key: key}, Query: &wire.Query{Key: key}, PutCopy: &wire.PutCopy{}},
 		&wire.Request{Scan: &wire.Scan{Routes: make([]wire.ScanRoute, 2)}, Collect: &wire.Collect{Keys: []record.Key{key}}},
-		&wire.Request{Hold: &wire.Hold{Blobs: make([]record.Blob, 1)}, Report: &wire.Report{}, Register: &wire.Register{}},
+		&wire.Request{Locate: &wire.Locate{Key: key}, Report: &wire.Report{}, Register: &wire.Register{}},
 		&wire.Reply{Entries: make([]record.Entry, 2), Scan: &wire.ScanReply{Digests: make([]record.Digest, 1)}},
 		&wire.Reply{Watch: &wire.WatchReply{Deltas: [][]byte{{1}}, Snapshot: []byte{2}}},
 	} {

@@ -46,7 +46,7 @@ func echo(req *wire.Request) *wire.Reply { return &wire.Reply{From: req.From, Pa
 func ping() *wire.Request { return &wire.Request{Ping: &wire.Ping{}} }
 
 func stage(payload []byte) *wire.Request {
-	return &wire.Request{Stage: &wire.Stage{}, Payload: payload}
+	return &wire.Request{PutCopy: &wire.PutCopy{}, Payload: payload}
 }
 
 func (r *rig) call(req *wire.Request, timeout time.Duration) (*wire.Reply, error) {

@@ -737,76 +737,6 @@ func (z Certainty) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Chunk) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o, err = z.Blob.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	o = msgp.AppendUint32(o, z.Index)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Blob.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Blob")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Index, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Chunk) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1733,96 +1663,48 @@ func (z *Drop) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Fetch) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *DropOld) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Chunk.Key.MarshalMsg(o)
+	// map header, size 1
+	// string "Key"
+	o = append(o, 0x81, 0xa3, 0x4b, 0x65, 0x79)
+	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Key")
+		err = msgp.WrapError(err, "Key")
 		return
 	}
-	o, err = z.Chunk.Blob.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Blob")
-		return
-	}
-	o = msgp.AppendUint32(o, z.Chunk.Index)
-	o = msgp.AppendUint32(o, z.From)
-	o = msgp.AppendUint32(o, z.To)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *DropOld) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Chunk")
+			err = msgp.WrapError(err)
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.Chunk.Key.UnmarshalMsg(bts)
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			bts, err = z.Key.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Chunk", "Key")
+				err = msgp.WrapError(err, "Key")
 				return
 			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Chunk.Blob.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Chunk", "Blob")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Chunk.Index, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Chunk", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.From, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.To, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "To")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
+		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -1835,8 +1717,117 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Fetch) Msgsize() (s int) {
-	s = 1 + 1 + z.Chunk.Key.Msgsize() + z.Chunk.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+func (z *DropOld) Msgsize() (s int) {
+	s = 1 + 4 + z.Key.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FetchOld) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Key"
+	o = append(o, 0x86, 0xa3, 0x4b, 0x65, 0x79)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	// string "Blob"
+	o = append(o, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
+	o, err = z.Blob.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Blob")
+		return
+	}
+	// string "Index"
+	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint32(o, z.Index)
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendInt64(o, z.From)
+	// string "To"
+	o = append(o, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendInt64(o, z.To)
+	// string "Hold"
+	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+	o = msgp.AppendBool(o, z.Hold)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FetchOld) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			bts, err = z.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Blob":
+			bts, err = z.Blob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blob")
+				return
+			}
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		case "From":
+			z.From, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		case "To":
+			z.To, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		case "Hold":
+			z.Hold, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hold")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FetchOld) Msgsize() (s int) {
+	s = 1 + 4 + z.Key.Msgsize() + 5 + z.Blob.Msgsize() + 6 + msgp.Uint32Size + 5 + msgp.Int64Size + 3 + msgp.Int64Size + 5 + msgp.BoolSize
 	return
 }
 
@@ -2457,152 +2448,6 @@ func (z *Held) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Key"
-	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	// string "Blobs"
-	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o, err = z.Blobs[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
-			return
-		}
-	}
-	// string "Tag"
-	o = append(o, 0xa3, 0x54, 0x61, 0x67)
-	o, err = z.Tag.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Tag")
-		return
-	}
-	// string "Holders"
-	o = append(o, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
-	for za0002 := range z.Holders {
-		o, err = z.Holders[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Holders", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Key":
-			bts, err = z.Key.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Key")
-				return
-			}
-		case "Blobs":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blobs")
-				return
-			}
-			if zb0002 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Blobs) >= int(zb0002) {
-				z.Blobs = (z.Blobs)[:zb0002]
-			} else {
-				z.Blobs = make([]record.Blob, zb0002)
-			}
-			for za0001 := range z.Blobs {
-				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0001)
-					return
-				}
-			}
-		case "Tag":
-			bts, err = z.Tag.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tag")
-				return
-			}
-		case "Holders":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holders")
-				return
-			}
-			if zb0003 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Holders) >= int(zb0003) {
-				z.Holders = (z.Holders)[:zb0003]
-			} else {
-				z.Holders = make([]config.ServerID, zb0003)
-			}
-			for za0002 := range z.Holders {
-				bts, err = z.Holders[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Holders", za0002)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Hold) Msgsize() (s int) {
-	s = 1 + 4 + z.Key.Msgsize() + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Blobs {
-		s += z.Blobs[za0001].Msgsize()
-	}
-	s += 4 + z.Tag.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Holders {
-		s += z.Holders[za0002].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -2964,9 +2809,9 @@ func (z *ListReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Locate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 3
 	// string "Key"
-	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2982,17 +2827,6 @@ func (z *Locate) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Blobs[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Blobs", za0001)
-			return
-		}
-	}
-	// string "Manifest"
-	o = append(o, 0xa8, 0x4d, 0x61, 0x6e, 0x69, 0x66, 0x65, 0x73, 0x74)
-	if z.Manifest == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Manifest.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Manifest")
 			return
 		}
 	}
@@ -3056,23 +2890,6 @@ func (z *Locate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Manifest":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Manifest = nil
-			} else {
-				if z.Manifest == nil {
-					z.Manifest = new(record.Manifest)
-				}
-				bts, err = z.Manifest.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Manifest")
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3090,12 +2907,6 @@ func (z *Locate) Msgsize() (s int) {
 	s = 1 + 4 + z.Key.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
-	}
-	s += 9
-	if z.Manifest == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Manifest.Msgsize()
 	}
 	return
 }
@@ -3732,84 +3543,11 @@ func (z *Register) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Release) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Key"
-	o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	// string "Blob"
-	o = append(o, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
-	o, err = z.Blob.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Release) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Key":
-			bts, err = z.Key.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Key")
-				return
-			}
-		case "Blob":
-			bts, err = z.Blob.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blob")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Release) Msgsize() (s int) {
-	s = 1 + 4 + z.Key.Msgsize() + 5 + z.Blob.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -3843,69 +3581,65 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Missing == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x2000
-	}
 	if z.Scan == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x4000
 	}
 	if z.List == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x8000
 	}
 	if z.Watch == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x10000
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x20000
 	}
 	if z.Report == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x40000
 	}
 	if z.Locate == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x80000
 	}
 	if z.Held == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x100000
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x200000
 	}
 	if z.Claimed == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x400000
 	}
 	if z.Cover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x800000
 	}
 	if z.Time == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x1000000
 	}
 	if z.Arrivals == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.Key == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.Has == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.Lags == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3987,18 +3721,6 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBool(o, z.More)
 		}
-		// string "t"
-		o = append(o, 0xa1, 0x74)
-		o, err = z.Tag.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Tag")
-			return
-		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Missing"
-			o = append(o, 0xa7, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67)
-			o = msgp.AppendUint32(o, z.Missing)
-		}
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o, err = z.Version.MarshalMsg(o)
@@ -4013,7 +3735,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Changed")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -4026,7 +3748,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "List"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
 			if z.List == nil {
@@ -4039,7 +3761,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -4057,7 +3779,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Watch.Snapshot)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -4070,7 +3792,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -4082,7 +3804,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Report.Term)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -4101,7 +3823,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Locate.HasBlobs)
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -4113,7 +3835,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -4125,7 +3847,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Claimed"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			if z.Claimed == nil {
@@ -4138,7 +3860,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -4153,7 +3875,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -4172,7 +3894,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -4185,7 +3907,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -4198,7 +3920,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -4206,7 +3928,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0006])
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -4335,18 +4057,6 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.More, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "More")
-				return
-			}
-		case "t":
-			bts, err = z.Tag.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tag")
-				return
-			}
-		case "Missing":
-			z.Missing, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Missing")
 				return
 			}
 		case "Version":
@@ -4881,7 +4591,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 8 + msgp.Uint32Size + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
+	s += 2 + msgp.Uint64Size + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
 	if z.Scan == nil {
 		s += msgp.NilSize
 	} else {
@@ -5576,8 +5286,8 @@ func (z ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -5591,121 +5301,113 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Stage == nil {
+	if z.Withdraw == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Hold == nil {
+	if z.PutCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Withdraw == nil {
+	if z.GetCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Release == nil {
+	if z.Drop == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Fetch == nil {
+	if z.Scan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.PutCopy == nil {
+	if z.Collect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.GetCopy == nil {
+	if z.Ping == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Drop == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Scan == nil {
+	if z.Measure == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Collect == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Ping == nil {
+	if z.Claim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Locate == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Measure == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Tally == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Claim == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Cover == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.AskTime == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Compare == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.FetchPiece == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Arrived == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.HasPieces == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.CatchUp == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Watch == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Witness == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Register == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Report == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Bucket == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80000000
-	}
-	if z.Latest == nil {
-		zb0001Len--
-		zb0001Mask |= 0x100000000
-	}
 	if z.Admin == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5766,32 +5468,6 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "s"
-			o = append(o, 0xa1, 0x73)
-			if z.Stage == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Stage.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Stage")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Hold"
-			o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
-			if z.Hold == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Hold.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Hold")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Withdraw"
 			o = append(o, 0xa8, 0x57, 0x69, 0x74, 0x68, 0x64, 0x72, 0x61, 0x77)
 			if z.Withdraw == nil {
@@ -5814,43 +5490,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "Release"
-			o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65)
-			if z.Release == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				// map header, size 2
-				// string "Key"
-				o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
-				o, err = z.Release.Key.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Release", "Key")
-					return
-				}
-				// string "Blob"
-				o = append(o, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
-				o, err = z.Release.Blob.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Release", "Blob")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "g"
-			o = append(o, 0xa1, 0x67)
-			if z.Fetch == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Fetch.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Fetch")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			if z.PutCopy == nil {
@@ -5863,7 +5503,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			if z.GetCopy == nil {
@@ -5880,7 +5520,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.GetCopy.To)
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Drop"
 			o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
 			if z.Drop == nil {
@@ -5899,7 +5539,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -5912,7 +5552,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Collect"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74)
 			if z.Collect == nil {
@@ -5925,30 +5565,30 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Ping"
 			o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x67)
 			if z.Ping == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0005Len := uint32(1)
-				var zb0005Mask uint8 /* 1 bits */
-				_ = zb0005Mask
+				zb0004Len := uint32(1)
+				var zb0004Mask uint8 /* 1 bits */
+				_ = zb0004Mask
 				if z.Ping.Busy == false {
-					zb0005Len--
-					zb0005Mask |= 0x1
+					zb0004Len--
+					zb0004Mask |= 0x1
 				}
-				// variable map header, size zb0005Len
-				o = append(o, 0x80|uint8(zb0005Len))
-				if (zb0005Mask & 0x1) == 0 { // if not omitted
+				// variable map header, size zb0004Len
+				o = append(o, 0x80|uint8(zb0004Len))
+				if (zb0004Mask & 0x1) == 0 { // if not omitted
 					// string "Busy"
 					o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
 					o = msgp.AppendBool(o, z.Ping.Busy)
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -5961,7 +5601,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Measure"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65)
 			if z.Measure == nil {
@@ -5980,7 +5620,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Tally"
 			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
 			if z.Tally == nil {
@@ -5995,7 +5635,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Tally.Limit)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Claim"
 			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
 			if z.Claim == nil {
@@ -6008,7 +5648,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -6021,7 +5661,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -6032,7 +5672,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -6062,7 +5702,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -6085,7 +5725,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -6104,7 +5744,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -6123,7 +5763,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -6136,7 +5776,36 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "FetchOld"
+			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
+			if z.FetchOld == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.FetchOld.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FetchOld")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "DropOld"
+			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
+			if z.DropOld == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Key"
+				o = append(o, 0x81, 0xa3, 0x4b, 0x65, 0x79)
+				o, err = z.DropOld.Key.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DropOld", "Key")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -6162,7 +5831,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -6178,7 +5847,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -6201,7 +5870,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -6214,7 +5883,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -6227,7 +5896,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -6238,7 +5907,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -6342,40 +6011,6 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "s":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Stage = nil
-			} else {
-				if z.Stage == nil {
-					z.Stage = new(Stage)
-				}
-				bts, err = z.Stage.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Stage")
-					return
-				}
-			}
-		case "Hold":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Hold = nil
-			} else {
-				if z.Hold == nil {
-					z.Hold = new(Hold)
-				}
-				bts, err = z.Hold.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Hold")
-					return
-				}
-			}
 		case "Withdraw":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -6426,73 +6061,6 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Release":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Release = nil
-			} else {
-				if z.Release == nil {
-					z.Release = new(Release)
-				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Release")
-					return
-				}
-				if zb0003 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Release")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Key":
-						bts, err = z.Release.Key.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Release", "Key")
-							return
-						}
-					case "Blob":
-						bts, err = z.Release.Blob.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Release", "Blob")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Release")
-							return
-						}
-					}
-				}
-			}
-		case "g":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Fetch = nil
-			} else {
-				if z.Fetch == nil {
-					z.Fetch = new(Fetch)
-				}
-				bts, err = z.Fetch.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Fetch")
-					return
-				}
-			}
 		case "p":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -6521,19 +6089,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.GetCopy == nil {
 					z.GetCopy = new(GetCopy)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "GetCopy")
 					return
 				}
-				for zb0004 > 0 {
+				for zb0003 > 0 {
 					bts, err = z.GetCopy.Blob.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "GetCopy", "Blob")
 						return
 					}
-					if zb0004--; zb0004 == 0 {
+					if zb0003--; zb0003 == 0 {
 						break
 					}
 					z.GetCopy.From, bts, err = msgp.ReadInt64Bytes(bts)
@@ -6541,7 +6109,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "GetCopy", "From")
 						return
 					}
-					if zb0004--; zb0004 == 0 {
+					if zb0003--; zb0003 == 0 {
 						break
 					}
 					z.GetCopy.To, bts, err = msgp.ReadInt64Bytes(bts)
@@ -6549,10 +6117,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "GetCopy", "To")
 						return
 					}
-					if zb0004--; zb0004 == 0 {
+					if zb0003--; zb0003 == 0 {
 						break
 					}
-					for ; zb0004 > 0; zb0004-- {
+					for ; zb0003 > 0; zb0003-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -6572,18 +6140,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Drop == nil {
 					z.Drop = new(Drop)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Drop")
 					return
 				}
-				if zb0005 > zf88ce922limitMaps {
+				if zb0004 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Drop")
@@ -6591,20 +6159,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0006 uint32
-						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Drop", "Blobs")
 							return
 						}
-						if zb0006 > zf88ce922limitArrays {
+						if zb0005 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Drop.Blobs) >= int(zb0006) {
-							z.Drop.Blobs = (z.Drop.Blobs)[:zb0006]
+						if cap(z.Drop.Blobs) >= int(zb0005) {
+							z.Drop.Blobs = (z.Drop.Blobs)[:zb0005]
 						} else {
-							z.Drop.Blobs = make([]record.BlobID, zb0006)
+							z.Drop.Blobs = make([]record.BlobID, zb0005)
 						}
 						for za0001 := range z.Drop.Blobs {
 							bts, err = z.Drop.Blobs[za0001].UnmarshalMsg(bts)
@@ -6667,18 +6235,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Ping == nil {
 					z.Ping = new(Ping)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Ping")
 					return
 				}
-				if zb0007 > zf88ce922limitMaps {
+				if zb0006 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Ping")
@@ -6728,18 +6296,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Measure == nil {
 					z.Measure = new(Measure)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Measure")
 					return
 				}
-				if zb0008 > zf88ce922limitMaps {
+				if zb0007 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Measure")
@@ -6747,20 +6315,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Buckets":
-						var zb0009 uint32
-						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0008 uint32
+						zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Measure", "Buckets")
 							return
 						}
-						if zb0009 > zf88ce922limitArrays {
+						if zb0008 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Measure.Buckets) >= int(zb0009) {
-							z.Measure.Buckets = (z.Measure.Buckets)[:zb0009]
+						if cap(z.Measure.Buckets) >= int(zb0008) {
+							z.Measure.Buckets = (z.Measure.Buckets)[:zb0008]
 						} else {
-							z.Measure.Buckets = make([]record.BucketID, zb0009)
+							z.Measure.Buckets = make([]record.BucketID, zb0008)
 						}
 						for za0002 := range z.Measure.Buckets {
 							bts, err = z.Measure.Buckets[za0002].UnmarshalMsg(bts)
@@ -6789,18 +6357,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Tally == nil {
 					z.Tally = new(Tally)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tally")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0009 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Tally")
@@ -6873,18 +6441,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AskTime == nil {
 					z.AskTime = new(AskTime)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AskTime")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AskTime")
@@ -6911,18 +6479,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Compare == nil {
 					z.Compare = new(Compare)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Compare")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Compare")
@@ -6967,18 +6535,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FetchPiece == nil {
 					z.FetchPiece = new(FetchPiece)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FetchPiece")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FetchPiece")
@@ -7017,18 +6585,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Arrived")
@@ -7036,20 +6604,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Groups":
-						var zb0015 uint32
-						zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0014 uint32
+						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Arrived", "Groups")
 							return
 						}
-						if zb0015 > zf88ce922limitArrays {
+						if zb0014 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Arrived.Groups) >= int(zb0015) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0015]
+						if cap(z.Arrived.Groups) >= int(zb0014) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0014]
 						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0015)
+							z.Arrived.Groups = make([]record.GroupID, zb0014)
 						}
 						for za0003 := range z.Arrived.Groups {
 							bts, err = z.Arrived.Groups[za0003].UnmarshalMsg(bts)
@@ -7078,18 +6646,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+				if zb0015 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -7097,20 +6665,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0017 uint32
-						zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0016 uint32
+						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0017 > zf88ce922limitArrays {
+						if zb0016 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0017) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0017]
+						if cap(z.HasPieces.Blobs) >= int(zb0016) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0016]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0017)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0016)
 						}
 						for za0004 := range z.HasPieces.Blobs {
 							bts, err = z.HasPieces.Blobs[za0004].UnmarshalMsg(bts)
@@ -7143,6 +6711,67 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if err != nil {
 					err = msgp.WrapError(err, "CatchUp")
 					return
+				}
+			}
+		case "FetchOld":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FetchOld = nil
+			} else {
+				if z.FetchOld == nil {
+					z.FetchOld = new(FetchOld)
+				}
+				bts, err = z.FetchOld.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FetchOld")
+					return
+				}
+			}
+		case "DropOld":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.DropOld = nil
+			} else {
+				if z.DropOld == nil {
+					z.DropOld = new(DropOld)
+				}
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DropOld")
+					return
+				}
+				if zb0017 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0017 > 0 {
+					zb0017--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "DropOld")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Key":
+						bts, err = z.DropOld.Key.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "DropOld", "Key")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "DropOld")
+							return
+						}
+					}
 				}
 			}
 		case "Watch":
@@ -7449,35 +7078,11 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.List.Msgsize()
 	}
-	s += 2
-	if z.Stage == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Stage.Msgsize()
-	}
-	s += 5
-	if z.Hold == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Hold.Msgsize()
-	}
 	s += 9
 	if z.Withdraw == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + z.Withdraw.Route.Msgsize() + 7 + z.Withdraw.Ballot.Msgsize()
-	}
-	s += 8
-	if z.Release == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + 4 + z.Release.Key.Msgsize() + 5 + z.Release.Blob.Msgsize()
-	}
-	s += 2
-	if z.Fetch == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Fetch.Msgsize()
 	}
 	s += 2
 	if z.PutCopy == nil {
@@ -7592,6 +7197,18 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.CatchUp.Msgsize()
+	}
+	s += 9
+	if z.FetchOld == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FetchOld.Msgsize()
+	}
+	s += 8
+	if z.DropOld == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 4 + z.DropOld.Key.Msgsize()
 	}
 	s += 6
 	if z.Watch == nil {
@@ -8339,109 +7956,6 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sender) Msgsize() (s int) {
 	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize() + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Stage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Chunk.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Key")
-		return
-	}
-	o, err = z.Chunk.Blob.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk", "Blob")
-		return
-	}
-	o = msgp.AppendUint32(o, z.Chunk.Index)
-	o, err = z.Tag.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Tag")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Chunk")
-			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Chunk.Key.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Chunk", "Key")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Chunk.Blob.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Chunk", "Blob")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Chunk.Index, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Chunk", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Tag.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Tag")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Stage) Msgsize() (s int) {
-	s = 1 + 1 + z.Chunk.Key.Msgsize() + z.Chunk.Blob.Msgsize() + msgp.Uint32Size + z.Tag.Msgsize()
 	return
 }
 

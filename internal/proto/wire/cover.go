@@ -19,5 +19,5 @@ const (
 	Unfenced Coverage = iota // the window is out of date, or the server does not know it yet
 	Fenced
 	HasRecords // it has pulled for the window, and merged the logs
-	HasBytes   // and it has every blob of the records stamped before the window
+	HasBytes   // and it has every inline body of the records stamped before the window
 )

@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Under Query Commit Stage Fetch ScanRoute ScanVerdict
+//msgp:vartuple Under Query Commit ScanRoute ScanVerdict
 
 // Under heads every query, commit and scan: the window that it runs under, and the floor that it knew when it began.
 type Under struct {
@@ -54,42 +54,6 @@ type Commit struct {
 	Record record.Record
 	// WriteBack says that the record is no new file: a query has shown it. So a full disk takes it too.
 	WriteBack bool
-}
-
-// Chunk names one chunk of a blob.
-type Chunk struct {
-	Key   record.Key
-	Blob  record.BlobID
-	Index uint32
-}
-
-//msgp:vartuple Chunk
-
-// Stage asks a server to sync the Payload as a chunk, and to raise its blob's tag.
-type Stage struct {
-	Chunk Chunk
-	Tag   record.WindowNum
-}
-
-// Hold stages blobs again without sending them: the server fetches some of the chunks that it lacks from Holders,
-// and raises the tags. Missing says how many chunks it still lacks.
-type Hold struct {
-	Key     record.Key
-	Blobs   []record.Blob
-	Tag     record.WindowNum
-	Holders []config.ServerID
-}
-
-// Release tells a server that a blob's writer has given it up without ever sending a record that names it.
-type Release struct {
-	Key  record.Key
-	Blob record.BlobID
-}
-
-// Fetch asks for the bytes [From, To) of a chunk, which come back as the Payload with their blob's Tag.
-type Fetch struct {
-	Chunk    Chunk
-	From, To uint32
 }
 
 // Scan asks which entries of some routes have changed. One page comes back.
@@ -149,10 +113,9 @@ type Ping struct {
 // Locate asks what one server holds of a key, whatever the windows say. With Resolve, the server reads the key
 // as a coordinator instead, and Entries has the winner.
 type Locate struct {
-	Key      record.Key
-	Resolve  bool
-	Blobs    []record.Blob    // the blobs to look for
-	Manifest *record.Manifest // and the parts
+	Key     record.Key
+	Resolve bool
+	Blobs   []record.Blob // blobs from format 1 to look for
 }
 
 // LocateReply is what one server holds.

@@ -66,8 +66,8 @@ func (r *Request) FetchedBytes() int64 {
 		return record.MaxBlobSize
 	case r.GetCopy != nil:
 		return min(max(r.GetCopy.To-r.GetCopy.From, 0), record.MaxBlobSize) + record.BlockSize
-	case r.Fetch != nil && r.Fetch.To > r.Fetch.From:
-		return int64(r.Fetch.To - r.Fetch.From)
+	case r.FetchOld != nil:
+		return record.MaxBlobSize // the whole chunk is read, to check it
 	}
 	return 0
 }

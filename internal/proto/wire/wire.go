@@ -60,11 +60,7 @@ type Request struct {
 	Query    *Query    `msg:"q,omitempty"`
 	Commit   *Commit   `msg:"c,omitempty"`
 	List     *List     `msg:"l,omitempty"`
-	Stage    *Stage    `msg:"s,omitempty"`
-	Hold     *Hold     `msg:",omitempty"`
 	Withdraw *Withdraw `msg:",omitempty"`
-	Release  *Release  `msg:",omitempty"`
-	Fetch    *Fetch    `msg:"g,omitempty"`
 	PutCopy  *PutCopy  `msg:"p,omitempty"`
 	GetCopy  *GetCopy  `msg:"r,omitempty"`
 	Drop     *Drop     `msg:",omitempty"`
@@ -85,6 +81,10 @@ type Request struct {
 	HasPieces  *HasPieces  `msg:",omitempty"`
 	CatchUp    *CatchUp    `msg:",omitempty"`
 
+	// To a server that holds bytes in format 1.
+	FetchOld *FetchOld `msg:",omitempty"`
+	DropOld  *DropOld  `msg:",omitempty"`
+
 	// To a server or a control member.
 	Watch   *Watch   `msg:",omitempty"`
 	Witness *Witness `msg:",omitempty"`
@@ -103,7 +103,7 @@ type Request struct {
 // Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
 func (r *Request) Bulk() bool {
 	return r.PutCopy != nil || r.GetCopy != nil || r.Compare != nil || r.FetchPiece != nil ||
-		r.Stage != nil || r.Fetch != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
+		r.FetchOld != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
 }
 
 // Status is how a request, or one route of a scan, was taken.
@@ -117,7 +117,7 @@ const (
 	BelowPromise        // the commit is below a promise
 	NoRoute             // the route has been deleted
 	NotReady            // ask again: the server is behind on the config, has not pulled since it booted, or is busy
-	Absent              // no such chunk or bucket
+	Absent              // no such bytes or bucket
 	Exists              // the bucket exists
 	Full                // the disk is full
 	NotLeader           // this control member is not the controller
@@ -141,8 +141,6 @@ type Reply struct {
 	Room     int64            `msg:"r,omitempty"` // how many more bytes of pieces the sender takes
 	Sums     record.Sums      `msg:"k,omitempty"`
 	More     bool             `msg:",omitempty"`
-	Tag      record.WindowNum `msg:"t,omitempty"`
-	Missing  uint32           `msg:",omitempty"`
 	Version  config.Version   `msg:",omitempty"`
 	Changed  record.Seq       `msg:",omitempty"`
 

@@ -104,9 +104,6 @@ func (o *op) under() wire.Under {
 	return u
 }
 
-// holders returns the servers that may have a key's bytes: the owners of every window back to the floor.
-func (o *op) holders() []config.ServerID { return config.OwnersOf(o.chain.Windows) }
-
 // route picks the window to run under, by this server's clock or by what it has been told.
 func (o *op) route() error {
 	for {

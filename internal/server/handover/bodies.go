@@ -11,7 +11,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// A full server keeps the record of a small file without its body, as it does that of a large one, but only once it
+// A full server keeps the record of a small file without its body, but only once it
 // has seen the body on two other servers. So it can still pull and be part of a quorum, and no file rests on one disk.
 // When it is asked for such a body, it gets it from one of them.
 

@@ -69,8 +69,8 @@ func (h *Handover) hurry(route config.RouteID, server config.ServerID) {
 	}
 }
 
-// hasBytesBefore reports whether no record stamped before u's window lacks bytes here.
-// Later ones need no look: rule 3 put their bytes on two owners of that window or a later one.
+// hasBytesBefore reports whether no record stamped before u's window lacks its inline body here.
+// Later ones need no look: rule 3 put theirs on two owners of that window or a later one.
 func (h *Handover) hasBytesBefore(u wire.Under) (bool, error) {
 	r := h.Feed.Current().Route(u.Route)
 	if r == nil {

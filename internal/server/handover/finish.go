@@ -8,10 +8,10 @@ import (
 	"baton.example/baton/internal/sys/pace"
 )
 
-// finishEvery is how often the routes that lack only bytes are checked.
+// finishEvery is how often the routes that lack only inline bodies are checked.
 const finishEvery = 250 * time.Millisecond
 
-// finish records each window as finished once the bytes of all that was merged for it are here.
+// finish records each window as finished once the inline bodies of all that was merged for it are here.
 func (h *Handover) finish() {
 	for !h.Tasks.Stopped() {
 		h.mu.Lock()
@@ -33,8 +33,8 @@ func (h *Handover) finish() {
 	}
 }
 
-// hasBytes reports whether every key of the route has had its bytes here at some moment since the merge.
-// Keys that came to lack them later are left out, or a busy route would never finish: their writes staged bytes under this very window.
+// hasBytes reports whether every key of the route has had its inline body here at some moment since the merge.
+// Keys that came to lack one later are left out, or a busy route would never finish: two owners took their bodies under this very window.
 func (h *Handover) hasBytes(a *assignment) bool {
 	r := h.Feed.Current().Route(a.under.Route)
 	if r == nil {
@@ -46,7 +46,7 @@ func (h *Handover) hasBytes(a *assignment) bool {
 		return has
 	})
 	if err != nil {
-		h.Log.Error("cannot read the missing blobs", "error", err)
+		h.Log.Error("cannot read the missing bodies", "error", err)
 	}
 	return has && err == nil
 }

@@ -1,4 +1,4 @@
-// Package handover moves records and bytes to where the config says that they belong:
+// Package handover moves records to where the config says that they belong:
 // pre-copy, the pull at a boundary or a restart (rule 5), repair (rule 6), and finishing a window.
 //
 // All four are one mechanism. Each route gives this server an assignment, and each assignment names the servers whose change logs
@@ -57,7 +57,7 @@ type Handover struct {
 	sources     btree.Map[config.ServerID, *source]
 	// starts holds the next start of each route that has an assignment and a fixed window still to open.
 	starts *btree.BTreeG[start]
-	// fetching holds the assignments that have merged both other owners, and lack only bytes to finish.
+	// fetching holds the assignments that have merged both other owners, and lack only inline bodies to finish.
 	fetching btree.Map[config.RouteID, *assignment]
 	finisher env.Signal
 }
@@ -80,9 +80,7 @@ func New(o Options) *Handover {
 // Start begins the background work.
 func (h *Handover) Start() {
 	h.Tasks.Go(h.plan)
-	// A missing third copy must not wait for a whole route to arrive.
-	h.Tasks.Go(func() { h.fetch(resident) })
-	h.Tasks.Go(func() { h.fetch(incoming) })
+	h.Tasks.Go(h.healBodies)
 	h.Tasks.Go(h.finish)
 	h.Tasks.Go(func() {
 		for h.Tasks.Sleep(saveCursorsEvery) {

@@ -20,7 +20,7 @@ const (
 	following state = iota
 	pulling
 	merging  // reads both other owners to the end, so that the three agree on all that came before the window
-	fetching // waits for the bytes of the records that it has merged
+	fetching // waits for the inline bodies of the records that it has merged
 	finished
 	ended // late answers are discarded
 )

@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/format1"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
 )
@@ -74,7 +75,7 @@ func (s *Service) open(k record.Key, r *record.Record, offset, length int64, one
 
 func (s *Service) appendExtents(extents []blob.Extent, k record.Key, r *record.Record, offset, length int64) []blob.Extent {
 	if len(r.OldBlobs) > 0 {
-		return s.appendOldExtents(extents, k, r, offset, length)
+		return format1.Reader{Coord: s.Coordinator, Blobs: s.blobs}.AppendExtents(extents, k, r, offset, length)
 	}
 	return blob.AppendExtents(extents, r, offset, length)
 }

@@ -11,7 +11,7 @@ import (
 type (
 	// Ticket is a write that has been queued, and can be waited for.
 	Ticket = records.Ticket
-	// Missing is a key whose record is here without its bytes.
+	// Missing is a key whose record is here without its inline body.
 	Missing = records.Missing
 )
 
@@ -36,12 +36,12 @@ func (o *Owner) Tombstones(from record.Key, yield func(record.Key, record.Window
 	return o.Store.Tombstones(from, yield)
 }
 
-// MissingFrom yields the keys that lack bytes, from a key on and across buckets.
+// MissingFrom yields the keys that lack their bodies, from a key on and across buckets.
 func (o *Owner) MissingFrom(from record.Key, yield func(Missing) bool) error {
 	return o.Store.MissingFrom(from, yield)
 }
 
-// MissingIn yields the keys of one bucket that lack bytes.
+// MissingIn yields the keys of one bucket that lack their bodies.
 func (o *Owner) MissingIn(b record.BucketID, yield func(Missing) bool) error {
 	return o.Store.MissingIn(b, yield)
 }

@@ -15,7 +15,6 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
@@ -45,10 +44,6 @@ type Owner struct {
 	held       btree.Map[config.RouteID, *holding]
 	buckets    map[record.BucketID][]*holding // the same holdings
 	unreported btree.Set[config.RouteID]
-
-	stagingMu sync.Mutex
-	staging   map[wire.Chunk]*records.Ticket // the chunks on their way to the disk
-	released  []record.BlobID                // the last few
 }
 
 // Open loads the routes' states. A floor that has risen meanwhile is applied before the next decision on its route.
@@ -57,7 +52,7 @@ func Open(opts Options) (*Owner, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading routes: %w", err)
 	}
-	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}, staging: map[wire.Chunk]*records.Ticket{}}
+	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}}
 	loaded := opts.Store.Submit(records.Batch{})
 	for _, v := range values {
 		s, err := decodeState(v)

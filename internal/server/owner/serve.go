@@ -74,39 +74,19 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 	return a.reply()
 }
 
-// Fetch answers with part of a chunk, having checked all of it.
-func (o *Owner) Fetch(f *wire.Fetch) *wire.Reply {
-	data, tag, err := o.Store.ReadRange(f.Chunk.Key, f.Chunk.Blob, f.Chunk.Index, f.From, f.To)
-	if err != nil {
-		return Failure(err)
-	}
-	return &wire.Reply{Payload: data, Tag: tag}
-}
-
-// Locate says what this server holds of a key, for an operator. No protocol decision may rest on it.
+// Locate says which record this server holds of a key, for an operator. No protocol decision may rest on it.
 func (o *Owner) Locate(l *wire.Locate) *wire.Reply {
 	e, err := o.Store.Get(l.Key, false)
 	if err != nil {
 		return Failure(err)
 	}
-	held := &wire.LocateReply{Version: e.Record.Version, HasBlobs: true}
-	for k, b := range (&record.Record{OldBlobs: l.Blobs, Manifest: l.Manifest}).Pieces(l.Key) {
-		missing, err := o.Store.Missing(k, b)
-		if err != nil {
-			return Failure(err)
-		}
-		held.HasBlobs = held.HasBlobs && len(missing) == 0
-	}
-	return &wire.Reply{Locate: held}
+	return &wire.Reply{Locate: &wire.LocateReply{Version: e.Record.Version}}
 }
 
 // Failure returns the reply that reports an error of the store.
 func Failure(err error) *wire.Reply {
-	switch {
-	case errors.Is(err, records.ErrFull):
+	if errors.Is(err, records.ErrFull) {
 		return &wire.Reply{Status: wire.Full}
-	case errors.Is(err, records.ErrAbsent):
-		return &wire.Reply{Status: wire.Absent}
 	}
 	return wire.Fail(err)
 }

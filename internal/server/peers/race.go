@@ -1,13 +1,20 @@
 package peers
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
+
+const fetchTimeout = 2 * time.Second
+
+// ErrNoHolder means that no server handed the bytes over. That does not prove that none has them.
+var ErrNoHolder = errors.New("no server supplied the bytes")
 
 // Race is a request for bytes that any of several servers may have.
 type Race struct {

@@ -30,7 +30,7 @@ func (s *Store) runApplier() {
 				waiting[g.lane.id], left = append(waiting[g.lane.id], g.writes...), left+len(g.writes)
 			}
 		}
-		for _, l := range s.lanes {
+		for _, l := range s.openLanes() {
 			turn := waiting[l.id]
 			if l.id != journalLane {
 				turn = turn[:min(len(turn), bulkSlice)]
@@ -55,7 +55,7 @@ func (t *txn) apply(lane laneID, writes []*write) {
 		case w.batch != nil:
 			w.ticket.refused = t.applyBatch(w.batch, &w.frame)
 		case w.piece != nil:
-			w.ticket.refused = t.applyPiece(w.piece, w.piece.place(lane, &w.frame))
+			t.applyPiece(w.piece, w.piece.place(lane, &w.frame))
 		}
 		if w.ticket.refused {
 			t.s.noteDrop() // the frame holds what the store never took

@@ -8,11 +8,6 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-type blobName struct {
-	key record.Key
-	id  record.BlobID
-}
-
 func readTable[R any, P row[R], K comparable](s *Store, t table, name func([]byte) K, failure *error) map[K]R {
 	all := map[K]R{}
 	*failure = errors.Join(*failure, scanRows[R, P](t.all(s.index), func(key []byte, r *R) bool {
@@ -28,35 +23,22 @@ func audit(s *Store) (err error) {
 		k, _ := parseKey(key)
 		return k
 	}
-	blobOf := func(key []byte) blobName {
-		k, rest := parseKey(key)
-		return blobName{k, record.BlobID(rest)}
-	}
 	live := map[segmentID]int64{}
 	count := func(k record.Key, p place) {
 		if p.Len > 0 {
 			live[p.segment()] += int64(p.Len) + int64(len(k.Name)) + pieceOverhead
 		}
 	}
-	have := map[blobName]uint32{}
 	for key, p := range readTable[place](s, chunks, func(key []byte) string { return string(key) }, &err) {
-		b := blobOf([]byte(key))
-		have[b]++
-		count(b.key, p)
+		count(keyOf([]byte(key)), p)
 	}
-	named, wanted, tombstoneRows := map[blobName]bool{}, map[record.Key]bool{}, map[record.Key]tombstoneRow{}
+	wanted, tombstoneRows := map[record.Key]bool{}, map[record.Key]tombstoneRow{}
 	sized := map[record.BucketID]sizeRow{}
 	for k, r := range readTable[entryRow](s, entries, keyOf, &err) {
 		if was := sized[k.Bucket]; r.Record.Live {
 			sized[k.Bucket] = sizeRow{Files: was.Files + 1, Bytes: was.Bytes + r.Record.Size}
 		}
 		count(k, r.Body)
-		for _, b := range r.Record.OldBlobs {
-			named[blobName{k, b.ID}] = true
-			if have[blobName{k, b.ID}] < b.Chunks() {
-				wanted[k] = true
-			}
-		}
 		if r.lostBody() {
 			wanted[k] = true
 		}
@@ -64,25 +46,13 @@ func audit(s *Store) (err error) {
 			tombstoneRows[k] = tombstoneRow{r.forgettableFrom(), r.Seq}
 		}
 	}
-	blobRows := readTable[blobRow](s, blobs, blobOf, &err)
-	counted := maps.EqualFunc(blobRows, have, func(b blobRow, n uint32) bool { return b.Chunks == n })
-	rightlyLoose := true
-	for name, b := range blobRows {
-		rightlyLoose = rightlyLoose && b.Loose != named[name]
-		if !b.Loose {
-			delete(blobRows, name)
-		}
-	}
 	segmentRows := readTable[segmentRow](s, segments, func(key []byte) segmentID { return segmentID(numberOf(key)) }, &err)
 	maps.DeleteFunc(segmentRows, func(_ segmentID, r segmentRow) bool { return r.Live == 0 })
 	for what, ok := range map[string]bool{
-		"chunk counts": counted,
-		"sizes":        maps.Equal(s.sizes.rows, sized),
-		"looseness":    rightlyLoose,
-		"loose rows":   maps.Equal(readTable[blobRow](s, loose, blobOf, &err), blobRows),
-		"tombstones":   maps.Equal(readTable[tombstoneRow](s, tombstones, keyOf, &err), tombstoneRows),
-		"wants":        maps.EqualFunc(readTable[missingRow](s, missingRows, keyOf, &err), wanted, func(missingRow, bool) bool { return true }),
-		"live bytes":   maps.EqualFunc(segmentRows, live, func(r segmentRow, n int64) bool { return r.Live == n }),
+		"sizes":      maps.Equal(s.sizes.rows, sized),
+		"tombstones": maps.Equal(readTable[tombstoneRow](s, tombstones, keyOf, &err), tombstoneRows),
+		"wants":      maps.EqualFunc(readTable[missingRow](s, missingRows, keyOf, &err), wanted, func(missingRow, bool) bool { return true }),
+		"live bytes": maps.EqualFunc(segmentRows, live, func(r segmentRow, n int64) bool { return r.Live == n }),
 	} {
 		if !ok {
 			err = errors.Join(err, fmt.Errorf("audit: wrong %s", what))

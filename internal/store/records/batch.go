@@ -14,7 +14,6 @@ const maxListLen = 16384
 // Batch is a set of changes. They take effect in the order of the fields. An empty batch is a barrier.
 type Batch struct {
 	// RangeDeletes drops every entry in these spans, at a cost to the caller that does not depend on how many there are.
-	// Their blobs turn loose soon after.
 	RangeDeletes []record.Span
 	// Values sets named values. A nil Data deletes.
 	Values []Value
@@ -66,14 +65,14 @@ func (s *Store) Submit(b Batch) *Ticket {
 
 func (w *write) addEntry(e record.Entry) error {
 	r, body := &e.Record, place{}
-	longest := max(len(r.OldBlobs), len(r.Meta.Headers), len(r.Lineage))
+	longest := max(len(r.Blobs), len(r.OldBlobs), len(r.Meta.Headers), len(r.Lineage))
 	if r.Manifest != nil {
 		longest = max(longest, len(r.Manifest.Parts))
 	}
 	if longest > maxListLen || len(r.Inline) > record.InlineLimit ||
-		len(r.Inline) > 0 && (len(r.OldBlobs) > 0 || r.Manifest != nil || r.LacksInline()) {
+		len(r.Inline) > 0 && (!r.IsInline() || r.LacksInline()) {
 		return fmt.Errorf("the record of %q is malformed: size %d, %d inline bytes, %d blobs, and a longest list of %d",
-			e.Key.Name, r.Size, len(r.Inline), len(r.OldBlobs), longest)
+			e.Key.Name, r.Size, len(r.Inline), len(r.Blobs), longest)
 	}
 	if f := &w.frame; len(r.Inline) > 0 {
 		body = place{journalLane, seglog.Pos(f.DataLen), uint32(len(r.Inline)), seglog.Sum(0, r.Inline)}

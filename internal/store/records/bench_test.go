@@ -87,16 +87,6 @@ func BenchmarkCommit4KB(b *testing.B) {
 	}
 }
 
-func BenchmarkStage300KB(b *testing.B) {
-	for _, callers := range []int{1, 16} {
-		b.Run(fmt.Sprint("callers=", callers), func(b *testing.B) {
-			s, data := benchStore(b), content(300<<10, 1, 1)
-			b.SetBytes(int64(len(data)))
-			measure(b, callers, func(n int) error { return s.Stage(benchKey(n), record.BlobID{}, 0, 1, data).Wait() })
-		})
-	}
-}
-
 // load merges n records with the same body, in batches.
 func load(b *testing.B, s *Store, n int, body []byte) {
 	for at := 0; at < n; at += 1000 {
@@ -153,17 +143,4 @@ func BenchmarkOpenAfterACrash(b *testing.B) {
 		b.StartTimer()
 	}
 	must(b, s.Close())
-}
-
-func BenchmarkReadChunk300KB(b *testing.B) {
-	const n = 1000
-	s, data := benchStore(b), content(300<<10, 1, 1)
-	for i := range n {
-		must(b, s.Stage(benchKey(i), record.BlobID{}, 0, 1, data).Wait())
-	}
-	b.SetBytes(int64(len(data)))
-	measure(b, 1, func(int) error {
-		_, _, err := s.ReadChunk(benchKey(rand.IntN(n)), record.BlobID{}, 0)
-		return err
-	})
 }

@@ -76,10 +76,14 @@ func (s *Store) checkpoint() error {
 	}
 	s.applyMu.Lock()
 	s.unflushed = unflushed{}
+	applied := s.state.Applied
 	s.applyMu.Unlock()
 	if err := s.index.Flush(); err != nil {
 		return s.fail(err)
 	}
+	s.applyMu.Lock()
+	s.flushed = applied
+	s.applyMu.Unlock()
 	for _, id := range dead {
 		if err := s.files.remove(id); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return s.fail(err)

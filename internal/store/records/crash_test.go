@@ -3,7 +3,6 @@ package records
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +22,6 @@ type crashRun struct {
 	keys []record.Key
 	// possible lists the states that a crash may leave: the last acknowledged one, and those submitted since.
 	possible []reference
-	chunks   owedChunks
 	seen     record.Position
 	inFlight []*env.Latch
 	counter  uint64
@@ -46,7 +44,7 @@ func runCrashes(r *rig, steps int) {
 	defer r.end()
 	r.tuning.SegmentSize = world.Pick[int64](r.world, 1<<10, 4<<10)
 	r.tuning.Retention = world.Pick(r.world, time.Second, time.Hour)
-	c := &crashRun{rig: r, chunks: owedChunks{}}
+	c := &crashRun{rig: r}
 	c.possible = []reference{{entries: map[record.Key]record.Entry{}, values: map[string]string{}}}
 	for _, name := range []string{"", "a", "a\x00", "a\x00\x01", "a\x00\xffb", "ab"} {
 		c.keys = append(c.keys, record.Key{Bucket: 1, Name: name}, record.Key{Bucket: 2, Name: name})
@@ -100,7 +98,7 @@ func (c *crashRun) crashCopy() {
 
 // check returns the state that a store is in, which must be a possible one.
 func (c *crashRun) check(s *Store) (reference, error) {
-	err := errors.Join(audit(s), c.chunks.compare(s))
+	err := audit(s)
 	if c.seen.Epoch != 0 && !s.Continues(c.seen) {
 		err = errors.Join(err, fmt.Errorf("the log does not continue %v", c.seen))
 	}
@@ -118,18 +116,12 @@ func (c *crashRun) step() error {
 	w := c.world
 	k := world.Pick(w, c.keys...)
 	switch n := w.IntN(100); {
-	case n < 40:
+	case n < 68:
 		c.submit(c.randomBatch())
-	case n < 48:
+	case n < 80:
 		floor := record.WindowNum(w.IntN(int(c.counter/40) + 4))
 		c.next().forget(k, floor)
 		return c.Forget(k, floor)
-	case n < 68:
-		c.stage(chunkName{blobName{k, c.randomBlob().ID}, uint32(w.IntN(2))})
-	case n < 72:
-		c.retag(blobName{k, c.randomBlob().ID})
-	case n < 80:
-		return errors.Join(c.settle(), c.dropLoose())
 	case n < 90:
 		env.Sleep(c.process, w.UpTo(3*time.Millisecond))
 	case n < 94:
@@ -194,51 +186,9 @@ func (c *crashRun) settle() error {
 	return err
 }
 
-func (c *crashRun) stage(chunk chunkName) {
-	tag := record.WindowNum(c.world.IntN(9))
-	c.onAck(c.Stage(chunk.key, chunk.id, chunk.index, tag, chunk.data()), func() error {
-		c.chunks[chunk] = max(c.chunks[chunk], tag)
-		return nil
-	})
-}
-
-func (c *crashRun) retag(b blobName) {
-	tag, first := record.WindowNum(c.world.IntN(20)), chunkName{b, 0}
-	_, held := c.chunks[first]
-	ticket := c.Retag(b.key, b.id, tag)
-	c.onAck(ticket, func() error {
-		if held {
-			c.chunks[first] = max(c.chunks[first], tag)
-			if ticket.Refused() {
-				return fmt.Errorf("the retag of %v was refused", b)
-			}
-		}
-		return nil
-	})
-}
-
-func (c *crashRun) dropLoose() error {
-	var all []LooseBlob
-	err := c.Loose(record.Key{}, func(b LooseBlob) bool {
-		all = append(all, b)
-		return true
-	})
-	for _, b := range all {
-		r := c.possible[0].entries[b.Key].Record
-		if slices.ContainsFunc(r.OldBlobs, func(named record.Blob) bool { return named.ID == b.ID }) {
-			return fmt.Errorf("%v is loose, but its record names it", b)
-		}
-		if c.world.Chance(0.7) {
-			maps.DeleteFunc(c.chunks, func(n chunkName, _ record.WindowNum) bool { return n.blobName == blobName{b.Key, b.ID} })
-			err = errors.Join(err, c.DropBlob(b, r.Version))
-		}
-	}
-	return err
-}
-
-// randomBlob returns one of a few blobs of two chunks, so that writes meet.
+// randomBlob returns one of a few blobs, so that writes meet.
 func (c *crashRun) randomBlob() record.Blob {
-	return record.Blob{ID: record.BlobID{byte(c.world.IntN(3))}, Size: record.ChunkSize + 1}
+	return record.Blob{ID: record.BlobID{byte(c.world.IntN(3))}, Size: 1}
 }
 
 // randomVersion is usually, but not always, above those before it. It never repeats.

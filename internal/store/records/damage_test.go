@@ -11,45 +11,21 @@ import (
 	"baton.example/baton/internal/store/seglog"
 )
 
-// file is an inline file if its number is even, and otherwise a blob.
+// file is a small file, whose body is in its record.
 type file struct {
 	n, version, size int
 }
 
-func (f file) blob() record.Blob {
-	return record.Blob{ID: record.BlobID{byte(f.version), byte(f.version >> 8), byte(f.version >> 16)}, Size: int64(f.size)}
-}
-
 func (f file) inline() record.Entry { return inlineEntry(key(f.n), version(f.version), f.size) }
 
-// put writes a file, and drops the blob that it replaces. It runs as a task.
-func (f file) put(s *Store) error {
-	e := f.inline()
-	if f.n%2 != 0 {
-		if err := s.Stage(e.Key, f.blob().ID, 0, 1, e.Record.Inline).Wait(); err != nil {
-			return err
-		}
-		e = blobEntry(e.Key, e.Record.Version, f.blob())
-	}
-	return replace(s, e)
-}
+// put runs as a task.
+func (f file) put(s *Store) error { return replace(s, f.inline()) }
 
-func replace(s *Store, e record.Entry) error {
-	old, err := s.Get(e.Key, false)
-	err = errors.Join(err, s.Submit(Batch{Commit: &e}).Wait())
-	for _, b := range old.Record.OldBlobs {
-		err = errors.Join(err, s.DropBlob(LooseBlob{Key: e.Key, ID: b.ID, Tag: 1}, e.Record.Version))
-	}
-	return err
-}
+func replace(s *Store, e record.Entry) error { return s.Submit(Batch{Commit: &e}).Wait() }
 
 func (f file) check(s *Store) error {
 	e, err := s.Get(key(f.n), true)
-	data := e.Record.Inline
-	if f.n%2 != 0 && err == nil {
-		data, _, err = s.ReadChunk(e.Key, f.blob().ID, 0)
-	}
-	if e.Record.Version != version(f.version) || err == nil && !bytes.Equal(data, f.inline().Record.Inline) {
+	if e.Record.Version != version(f.version) || err == nil && !bytes.Equal(e.Record.Inline, f.inline().Record.Inline) {
 		return errors.New(e.Key.Name + " has the wrong version or bytes")
 	}
 	return err
@@ -117,8 +93,6 @@ func TestTheScrubberTurnsRotIntoWants(t *testing.T) {
 				r.must(err)
 			case errors.Is(err, ErrCorrupt):
 				r.must(r.wait(r.Heal(e)))
-			case errors.Is(err, ErrAbsent):
-				r.must(r.wait(r.Stage(e.Key, f.blob().ID, 0, 1, e.Record.Inline)))
 			default:
 				t.Fatalf("%v is wanted, and reading it gives %v", e.Key, err)
 			}

@@ -70,9 +70,7 @@ func usedStore(t *testing.T) (dir string, files []file) {
 			files = append(files, file{round*12 + i, 1, 2000})
 			must(t, files[len(files)-1].put(s))
 		}
-		for _, lane := range []laneID{0, journalLane} {
-			must(t, s.lanes[lane].roll(uint32(round+1)).Wait())
-		}
+		must(t, s.lanes[journalLane].roll(uint32(round+1)).Wait())
 		if round == 1 {
 			must(t, s.compact(segmentOf(journalLane, 1)))
 		}
@@ -84,7 +82,7 @@ func usedStore(t *testing.T) (dir string, files []file) {
 func TestEveryFileIsDamagedInEveryWay(t *testing.T) {
 	sound, files := usedStore(t)
 	tree := readTree(t, sound)
-	for _, kind := range []string{"journal-", "blobs-", "moved-", "ballast", ".sst", "MANIFEST-", "OPTIONS-", "marker.manifest", "marker.format", "LOCK"} {
+	for _, kind := range []string{"journal-", "moved-", "ballast", ".sst", "MANIFEST-", "OPTIONS-", "marker.manifest", "marker.format", "LOCK"} {
 		found := false
 		for path := range tree {
 			found = found || strings.Contains(path, kind)

@@ -73,7 +73,6 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) 
 	case order > 0:
 		next.Record, next.Body = e.Record, body
 	case order < 0:
-		t.noteNamed(e.Key, &e.Record)
 		if e.Record.Live {
 			t.s.noteDrop() // it was replaced before it arrived
 		}
@@ -90,7 +89,7 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) 
 }
 
 // replace is the only writer of entry rows. It keeps up everything that is derived from them.
-// now is the seq from which a blob is loose or a key lacks bytes.
+// now is the seq from which a key lacks its body.
 func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	if next.isZero() {
 		t.delete(entries.key(k))
@@ -107,12 +106,9 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	} else if old.forgettableFrom() > 0 {
 		t.delete(tombstones.key(k))
 	}
-	if old.Record.Version == next.Record.Version && old.lostBody() == next.lostBody() {
-		return
-	}
-	whole := t.rename(k, &old.Record, &next.Record, now) && !next.lostBody()
-	if !whole || old.lostBody() || len(old.Record.OldBlobs) > 0 {
-		t.setMissing(k, !whole, now)
+	// Format 1 also noted the keys that lacked chunks.
+	if old.lostBody() != next.lostBody() || len(old.Record.OldBlobs) > 0 {
+		t.setMissing(k, next.lostBody(), now)
 	}
 }
 

@@ -121,7 +121,7 @@ func (p *erasePass) goOn() bool {
 
 // endSegments ends each lane's open segment, unless it has no frames.
 func (s *Store) endSegments() error {
-	for _, l := range s.lanes {
+	for _, l := range s.openLanes() {
 		s.applyMu.Lock()
 		end := s.state.Applied[l.id]
 		s.applyMu.Unlock()

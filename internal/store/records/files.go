@@ -29,11 +29,18 @@ func newFileCache(d disk.FS) *fileCache {
 }
 
 func (c *fileCache) read(id segmentID, into []byte, offset int64) error {
+	return c.use(id, func(f disk.File) error {
+		_, err := f.ReadAt(into, offset)
+		return err
+	})
+}
+
+func (c *fileCache) use(id segmentID, do func(disk.File) error) error {
 	f, err := c.hold(id)
 	if err != nil {
 		return err
 	}
-	_, err = f.ReadAt(into, offset)
+	err = do(f.File)
 	c.mu.Lock()
 	last := f.letGo()
 	c.mu.Unlock()
@@ -75,7 +82,7 @@ func (f *openFile) letGo() *openFile {
 
 func (f *openFile) close() {
 	if f != nil {
-		_ = f.Close() // nothing was written through it
+		_ = f.Close() // nothing that was changed through it needs to last
 	}
 }
 

@@ -13,15 +13,15 @@ import (
 type table byte
 
 const (
-	blobs        table = 'b' // file key, blob id: blobRow
+	oldBlobs     table = 'b' // format 1's, and emptied at the upgrade
 	changes      table = 'c' // seq: changeRow
 	deadBodies   table = 'd' // lane, position: place
 	entries      table = 'e' // file key: entryRow
 	formats      table = 'f' // the format, as one byte
 	segments     table = 'g' // lane, number: segmentRow
 	epochs       table = 'h' // record.Epochs
-	chunks       table = 'k' // file key, blob id, index: place
-	loose        table = 'l' // file key, blob id: a copy of the blobRow
+	chunks       table = 'k' // file key, blob id, index: the place of a chunk from format 1
+	oldLoose     table = 'l' // like oldBlobs
 	marks        table = 'm' // tick: markRow
 	values       table = 'n' // name: data
 	scrubbed     table = 'r' // the key from which the scrubber goes on, or nothing
@@ -45,19 +45,12 @@ func numberOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 const (
 	escapedZero = "\x00\xff"
 	endOfName   = "\x00\x01"
-	idSize      = len(record.BlobID{})
 )
 
 func (t table) key(k record.Key) []byte {
-	b := append(make([]byte, 0, 1+8+len(k.Name)+len(endOfName)+idSize+4), byte(t))
+	b := append(make([]byte, 0, 1+8+len(k.Name)+len(endOfName)), byte(t))
 	b = binary.BigEndian.AppendUint64(b, uint64(k.Bucket))
 	return append(append(b, strings.ReplaceAll(k.Name, "\x00", escapedZero)...), endOfName...)
-}
-
-func (t table) blob(k record.Key, id record.BlobID) []byte { return append(t.key(k), id[:]...) }
-
-func chunkKey(k record.Key, id record.BlobID, index uint32) []byte {
-	return binary.BigEndian.AppendUint32(chunks.blob(k, id), index)
 }
 
 func valueKey(name string) []byte { return append(values.start(), name...) }
@@ -78,9 +71,4 @@ func prefixEnd(prefix []byte) []byte {
 func parseKey(key []byte) (k record.Key, rest []byte) {
 	name, rest, _ := bytes.Cut(key[9:], []byte(endOfName))
 	return record.Key{Bucket: record.BucketID(numberOf(key)), Name: strings.ReplaceAll(string(name), escapedZero, "\x00")}, rest
-}
-
-func parseChunkKey(key []byte) (record.Key, record.BlobID, uint32) {
-	k, rest := parseKey(key)
-	return k, record.BlobID(rest), binary.BigEndian.Uint32(rest[idSize:])
 }

@@ -37,7 +37,7 @@ func (t *Ticket) Wait() error {
 // Done reports whether Wait would return at once.
 func (t *Ticket) Done() bool { return t.done.IsOpen() }
 
-// Refused reports, after Wait, whether the batch's Commit was below a promise, or Retag found no blob.
+// Refused reports, after Wait, whether the batch's Commit was below a promise.
 func (t *Ticket) Refused() bool { return t.refused }
 
 func (t *Ticket) finish(err error) *Ticket {

@@ -120,24 +120,3 @@ func (m reference) compare(s *Store, keys []record.Key) error {
 	}
 	return err
 }
-
-type chunkName struct {
-	blobName
-	index uint32
-}
-
-func (c chunkName) data() []byte {
-	return content(50+int(c.id[0])*150, record.Hash(c.key.Name)+uint64(c.key.Bucket), uint64(c.id[0])<<8+uint64(c.index))
-}
-
-// owedChunks holds the chunks that the store has acknowledged and not dropped, each with its least tag.
-type owedChunks map[chunkName]record.WindowNum
-
-func (o owedChunks) compare(s *Store) error {
-	for c, least := range o {
-		if data, tag, err := s.ReadChunk(c.key, c.id, c.index); err != nil || !bytes.Equal(data, c.data()) || tag < least {
-			return errors.Join(err, fmt.Errorf("chunk %v has %d bytes and tag %d, want tag %d", c, len(data), tag, least))
-		}
-	}
-	return nil
-}

@@ -55,13 +55,13 @@ func Open(o Options) (*Store, error) {
 		return nil, errors.Join(err, s.release())
 	}
 	s.rt.Go(s.runApplier)
-	for _, l := range s.lanes {
+	for _, l := range s.openLanes() {
 		s.rt.Go(l.run)
 	}
 	if err := s.journal(&write{batch: &journalOp{Epoch: record.Epoch(s.rt.Uint64() | 1)}}).Wait(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	for _, task := range []func(){s.runCheckpoints, s.runRangeDeletes, s.runEraser, s.runCompactor, s.runScrubber} {
+	for _, task := range []func(){s.runCheckpoints, s.runRangeDeletes, s.runEraser, s.runCompactor, s.runScrubber, s.forgetMissingChunks} {
 		s.background.Go(task)
 	}
 	return s, nil
@@ -96,10 +96,13 @@ func (s *Store) recover(tuning Tuning) error {
 	default:
 		err = s.load(names)
 	}
-	s.recent.after = s.state.Head
+	s.recent.after, s.flushed = s.state.Head, s.state.Applied
 	s.showRecent()
 	for id := laneID(0); id < laneCount && err == nil; id++ {
 		err = s.replay(id)
+	}
+	if err == nil {
+		err = s.retireOldLane()
 	}
 	if err != nil {
 		return err
@@ -122,14 +125,14 @@ func (s *Store) create(names []string) error {
 			}
 		}
 	}
-	for id := range laneID(laneCount) {
+	for _, id := range []laneID{journalLane, movedLane} {
 		if err := seglog.Create(s.logOptions(id)); err != nil {
 			return err
 		}
 	}
 	err := s.transact(func(t *txn) {
 		t.rows.Set(formats.start(), []byte{format})
-		s.state.Applied = [laneCount]seglog.Pos{seglog.Start, seglog.Start, seglog.Start}
+		s.state.Applied = [laneCount]seglog.Pos{retired, seglog.Start, seglog.Start}
 		s.state.NotesDrops = true
 	})
 	if err != nil {
@@ -200,6 +203,9 @@ func (s *Store) removeDead(names []string) error {
 }
 
 func (s *Store) replay(id laneID) error {
+	if s.state.Applied[id] == retired {
+		return nil
+	}
 	var page []*write
 	apply := func() error {
 		defer func() { page = page[:0] }()

@@ -12,7 +12,7 @@ import (
 // compaction, which must rewrite a whole segment each time.
 var errMoved = errors.New("the bytes have moved")
 
-// piece is a run of file bytes in a segment: a chunk, or the inline body of a key's record.
+// piece is a run of file bytes in a segment: the inline body of a key's record, or a chunk from format 1.
 type piece struct {
 	key   record.Key
 	chunk bool
@@ -35,21 +35,15 @@ func (s *Store) submitPiece(lane laneID, op *pieceOp, data []byte) *Ticket {
 	return s.lanes[lane].submit(&write{frame: frame, piece: op, optional: len(data) > 0})
 }
 
-// applyPiece never brings back what has been dropped, except by staging. A move may overtake a newer copy, which is
-// harmless: a chunk of a blob, like the body of a version, has only ever one content.
-func (t *txn) applyPiece(op *pieceOp, at place) (refused bool) {
+// applyPiece never brings back a body that has been dropped. A move may overtake a newer copy, which is
+// harmless: the body of a version, like a chunk, has only ever one content.
+func (t *txn) applyPiece(op *pieceOp, at place) {
 	switch op.Kind {
-	case stageChunk:
-		t.stage(op, at)
-	case retagBlob:
-		return !t.retag(op)
-	case moveChunk:
-		var old place
-		if key := chunkKey(op.Key, op.Blob, op.Index); t.get(key, &old) {
-			t.setChunk(op.Key, key, old, at)
-		} else {
+	case stageChunk, moveChunk:
+		if !t.pointChunk(piece{op.Key, true, op.Blob, op.Index, at}, op.Kind == stageChunk) {
 			t.s.noteDrop()
 		}
+	case retagBlob:
 	case moveBody:
 		if old := t.entry(op.Key); old.Record.Version == op.Version && old.Record.LacksInline() && old.Record.Size == int64(at.Len) {
 			t.setBody(op.Key, old, at)
@@ -59,16 +53,15 @@ func (t *txn) applyPiece(op *pieceOp, at place) (refused bool) {
 	default:
 		t.check(fmt.Errorf("%w: a frame of kind %d", ErrCorrupt, op.Kind))
 	}
-	return false
 }
 
-// readPiece reads and checks a piece. It discards a damaged one, so that it is wanted.
-func (s *Store) readPiece(p piece) ([]byte, error) { return s.readPart(p, 0, p.place.Len) }
-
-// readPart is readPiece for the bytes [from, to).
-func (s *Store) readPart(p piece, from, to uint32) ([]byte, error) {
-	data := make([]byte, to-from)
-	err := seglog.Damage(s.readChecked(p.place, from, data))
+// readPiece reads and checks a piece. It discards a damaged one, so that it is missing from then on.
+func (s *Store) readPiece(p piece) ([]byte, error) {
+	data := make([]byte, p.place.Len)
+	err := seglog.Damage(s.files.read(p.place.segment(), data, p.place.Pos.Offset()))
+	if err == nil && seglog.Sum(0, data) != p.place.Sum {
+		err = ErrCorrupt
+	}
 	if err == nil {
 		return data, nil
 	} else if !errors.Is(err, ErrCorrupt) {
@@ -87,18 +80,14 @@ func (s *Store) readPart(p piece, from, to uint32) ([]byte, error) {
 
 // discard drops a piece, and reports whether the index still pointed at it.
 func (t *txn) discard(p piece) bool {
-	if !p.chunk {
-		old := t.entry(p.key)
-		if old.Body == p.place {
-			t.setBody(p.key, old, place{})
-		}
-		return old.Body == p.place
+	if p.chunk {
+		return t.discardChunk(p)
 	}
-	var at place
-	if t.get(chunkKey(p.key, p.blob, p.index), &at) && at == p.place {
-		t.loseChunk(p)
+	old := t.entry(p.key)
+	if old.Body == p.place {
+		t.setBody(p.key, old, place{})
 	}
-	return at == p.place
+	return old.Body == p.place
 }
 
 // piecePage returns some of the pieces that the index points to: inline bodies, and then chunks.
@@ -106,8 +95,9 @@ func (t *txn) discard(p piece) bool {
 func (s *Store) piecePage(from []byte) (page []piece, next []byte, err error) {
 	if len(from) > 0 && table(from[0]) == chunks {
 		next, err = scanPage(s.index, from, chunks.end(), func(key []byte, at *place) {
-			k, id, index := parseChunkKey(key)
-			page = append(page, piece{k, true, id, index, *at})
+			if at.Len > 0 {
+				page = append(page, chunkAt(key, *at))
+			}
 		})
 		return page, next, s.checked(err)
 	}

@@ -196,7 +196,7 @@ func inlineEntry(k record.Key, v record.Version, size int) record.Entry {
 }
 
 func blobEntry(k record.Key, v record.Version, blobs ...record.Blob) record.Entry {
-	return record.Entry{Key: k, Record: record.Record{Version: v, Origin: v, Stamp: v.Window, Live: true, Size: 1, OldBlobs: blobs}}
+	return record.Entry{Key: k, Record: record.Record{Version: v, Origin: v, Stamp: v.Window, Live: true, Size: 1, Blobs: blobs}}
 }
 
 func tombstone(k record.Key, v record.Version) record.Entry {

@@ -46,7 +46,7 @@ func newRowCache(index disk.Index, slots int64) *rowCache {
 
 // slot returns nil for the tables that are not cached. No cached one is ever deleted by range.
 func (c *rowCache) slot(key []byte) *slot {
-	if t := table(key[0]); t != entries && t != blobs && t != chunks && t != missingRows {
+	if t := table(key[0]); t != entries && t != missingRows {
 		return nil
 	}
 	return &c.slots[xxhash.Sum64(key)%uint64(len(c.slots))]

@@ -8,19 +8,18 @@ import (
 )
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow entryRow place blobRow changeRow markRow tombstoneRow
+//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow entryRow place changeRow markRow tombstoneRow
 //msgp:vartuple missingRow segmentRow rangeDeleteRow sizeRow
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
 
 // format is the version of everything in this file and in keys.go.
 const format = 1
 
-// laneID names a log. Open replays them in this order, so that a record finds the blobs that were staged for it,
-// and a moved body finds its record.
+// laneID names a log. Open replays them in this order, so that what was moved finds its row.
 type laneID uint8
 
 const (
-	blobLane    laneID = iota // staged chunks and tags
+	oldLane     laneID = iota // format 1's chunks; see oldchunks.go
 	journalLane               // batches, with their inline bodies
 	movedLane                 // what compaction keeps, apart from new data because it tends to live longer
 )
@@ -55,7 +54,7 @@ type forgetOp struct {
 type pieceKind uint8
 
 const (
-	stageChunk pieceKind = iota + 1
+	stageChunk pieceKind = iota + 1 // only format 1 wrote these two
 	retagBlob
 	moveChunk // takes effect only if the store still has the chunk
 	moveBody  // takes effect only if the key's record still has Version
@@ -67,7 +66,7 @@ type pieceOp struct {
 	Key     record.Key
 	Blob    record.BlobID
 	Index   uint32
-	Tag     record.WindowNum
+	Tag     record.WindowNum // unused since format 1
 	Version record.Version
 	Sum     uint32
 }
@@ -98,16 +97,6 @@ type entryRow struct {
 	Promise record.Version
 	Seq     record.Seq // of the last change
 	Body    place      // zero if the record has no inline body, or that is lost
-}
-
-// blobRow exists while the store has a chunk of the blob.
-type blobRow struct {
-	Tag    record.WindowNum
-	Chunks uint32
-	// Loose is false exactly if the row of the blob's key names it.
-	Loose   bool
-	NamedBy record.Version
-	Since   record.Seq
 }
 
 type changeRow struct{ Digest record.Digest }

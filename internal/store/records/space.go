@@ -42,7 +42,7 @@ func (s *Store) Usage() (used, free int64) {
 	return s.space.logBytes.Load() + s.index.Size(), s.space.free.Load()
 }
 
-// Full reports whether the disk has reached its reserve, and Stage refuses. Submit takes inline bodies for a little
+// Full reports whether the disk has reached its reserve, so that no new file should begin. Submit takes inline bodies for a little
 // longer, so that writes in flight and merges still fit.
 func (s *Store) Full() bool { return s.Room() <= 0 }
 

@@ -58,7 +58,7 @@ func TestADiskThatSomethingElseFillsLosesNothing(t *testing.T) {
 	r.idle(time.Second)
 	r.mem.SetCapacity(r.diskUse())
 	if err := r.put(file{99, 1, 2000}); !errors.Is(err, ErrFull) {
-		t.Fatalf("staging on a full device gives %v", err)
+		t.Fatalf("a write on a full device gives %v", err)
 	}
 	r.must(r.boot())
 	for _, f := range files[:20] {
@@ -98,8 +98,8 @@ func TestNothingOvertakesABatchThatCloseGivesUp(t *testing.T) {
 	}
 }
 
-// TestOverwritesStayWithinBounds overwrites the live data ten times. Write amplification is the bytes appended to all
-// lanes over those appended to the two that take new data.
+// TestOverwritesStayWithinBounds overwrites the live data ten times. Write amplification is the bytes appended to both
+// lanes over those appended to the journal.
 func TestOverwritesStayWithinBounds(t *testing.T) {
 	const count, size = 1000, 2000
 	for name, pick := range map[string]func(*rand.Rand) int{
@@ -129,7 +129,7 @@ func TestOverwritesStayWithinBounds(t *testing.T) {
 			}
 			r.must(audit(r.Store))
 			written := func(l laneID) float64 { return float64(r.state.Applied[l].Segment()) }
-			space, amplification := float64(peak)/(count*size), 1+written(movedLane)/(written(blobLane)+written(journalLane))
+			space, amplification := float64(peak)/(count*size), 1+written(movedLane)/written(journalLane)
 			t.Logf("peak space %.2f, write amplification %.2f", space, amplification)
 			if space > 1.5 || amplification > 2 {
 				t.Error("out of bounds")

@@ -1,9 +1,9 @@
-// Package records is one server's durable state: records, blobs, a change log and a few named values.
+// Package records is one server's durable state: records with their inline bodies, a change log and a few named values.
 //
 // Everything that a read shows has been synced. Batches take effect whole, in the order of their Submit calls.
 //
-// A write is appended to one of three logs, the lanes, then synced, and only then applied to the index. The lanes are
-// the only write-ahead log: the index records how far it has applied each, and Open replays the rest. File bytes stay
+// A write is appended to one of two logs, the lanes, then synced, and only then applied to the index. The lanes are
+// the only write-ahead log: the index records how far it has applied each, and Open replays the rest. Bodies stay
 // where they were appended until compaction moves them. docs/storage.md has the formats.
 package records
 
@@ -25,8 +25,6 @@ import (
 )
 
 var (
-	// ErrAbsent means that the store certainly does not have the chunk. Damage is never reported this way.
-	ErrAbsent = errors.New("no such chunk")
 	// ErrCorrupt means that stored bytes fail their checksum.
 	ErrCorrupt = disk.ErrCorrupt
 	// ErrFormat means that the data is sound, but in a format that this version cannot read.
@@ -69,7 +67,7 @@ type Tuning struct {
 	// IndexCache and RowCache are the bytes of Pebble's cache, and of the one in front of it.
 	IndexCache, RowCache int64
 	// LaneQueue bounds the file bytes that a lane holds in memory. Other writes are small, and bounded by the
-	// tasks that wait for them. Third copies, which nobody waits for, fill whatever room there is, so more only adds delay.
+	// tasks that wait for them.
 	LaneQueue int64
 }
 
@@ -104,7 +102,6 @@ type Store struct {
 	synced  *env.Mailbox[syncedGroup] // bounded by the lanes' queues
 	applied env.Latch                 // the applier has returned
 	files   *fileCache
-	skipped skipBuffers
 	space   *space
 	sizes   bucketSizes
 	gaps    gaps
@@ -120,6 +117,7 @@ type Store struct {
 	// applyMu orders every change to the index, and guards the fields up to the next blank line.
 	applyMu   sync.Mutex
 	state     stateRow
+	flushed   [laneCount]seglog.Pos // no replay reads a lane before here
 	segments  btree.Map[segmentID, segmentRow]
 	unflushed unflushed
 	recent    recentChanges
@@ -137,6 +135,8 @@ type Store struct {
 	failure atomic.Pointer[error]
 	closed  atomic.Bool
 }
+
+func (s *Store) openLanes() []*lane { return s.lanes[journalLane:] }
 
 func (s *Store) clock() time.Duration { return s.clockBase + s.rt.Elapsed() }
 
@@ -163,7 +163,7 @@ func (s *Store) Close() error {
 		return ErrClosed
 	}
 	s.background.Stop()
-	for _, l := range s.lanes {
+	for _, l := range s.openLanes() {
 		l.stop()
 	}
 	s.synced.Put(syncedGroup{})

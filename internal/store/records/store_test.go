@@ -25,7 +25,7 @@ func expect[T comparable](r *rig, what string, got []T, want ...T) {
 
 func TestNothingShowsBeforeItIsSynced(t *testing.T) {
 	r := started(t, 1)
-	e, blob, head, syncs := inlineEntry(key(1), version(1), 10), record.BlobID{1}, r.Head(), 0
+	e, head, syncs := inlineEntry(key(1), version(1), 10), r.Head(), 0
 	first := r.Submit(Batch{Commit: &e, Values: []Value{{"fence", []byte{1}}}})
 	barrier := r.Submit(Batch{})
 	r.mem.OnSync(func() {
@@ -39,16 +39,9 @@ func TestNothingShowsBeforeItIsSynced(t *testing.T) {
 	if !first.Done() || !sameEntry(r.get(e.Key), e) {
 		t.Fatal("the barrier passed an earlier batch")
 	}
-	r.mem.OnSync(func() {
-		syncs++
-		if _, _, err := r.ReadChunk(e.Key, blob, 0); !errors.Is(err, ErrAbsent) {
-			t.Errorf("a chunk shows before its sync: %v", err)
-		}
-	})
-	r.must(r.wait(r.Stage(e.Key, blob, 0, 1, []byte("data"))))
 	r.mem.OnSync(nil)
-	if syncs != 2 {
-		t.Fatalf("%d syncs, want 2", syncs)
+	if syncs != 1 {
+		t.Fatalf("%d syncs, want 1", syncs)
 	}
 }
 
@@ -65,60 +58,24 @@ func TestWritesShareASync(t *testing.T) {
 	}
 }
 
-func TestWantsLastUntilEveryChunkHasArrived(t *testing.T) {
-	r, k := started(t, 1), key(1)
-	a, b := record.Blob{ID: record.BlobID{1}, Size: record.ChunkSize + 1}, record.Blob{ID: record.BlobID{2}, Size: 1}
+func TestABodyIsMissingUntilItArrives(t *testing.T) {
+	r := started(t, 1)
+	bare := func(v int) Batch {
+		e := inlineEntry(key(1), version(v), 5)
+		e.Record.Inline = nil
+		return Batch{Merge: []record.Entry{e}}
+	}
 	before := r.Head().Seq
-	r.commit(blobEntry(k, version(1), a))
+	r.must(r.wait(r.Submit(bare(1))))
 	want := collect(r, r.MissingFrom)
 	if len(want) != 1 || want[0].Since <= before || want[0].Since > r.Head().Seq {
-		t.Fatalf("wants %v after a commit between %d and %d", want, before, r.Head().Seq)
+		t.Fatalf("missing %v after a merge between %d and %d", want, before, r.Head().Seq)
 	}
-	r.commit(blobEntry(k, version(2), a, b))
-	for range 2 {
-		r.must(r.wait(r.Stage(k, a.ID, 1, 1, []byte("x"))))
-	}
-	r.must(r.wait(r.Stage(k, b.ID, 0, 1, []byte("y"))))
-	missing, err := r.Missing(k, a)
-	r.must(err)
-	expect(r, "missing", missing, 0)
-	expect(r, "wants", collect(r, r.MissingFrom), want...)
-	r.must(r.wait(r.Stage(k, a.ID, 0, 1, []byte("z"))))
-	expect(r, "wants", collect(r, r.MissingFrom))
-}
-
-func TestABlobIsDroppedOnlyAsItWasSeen(t *testing.T) {
-	r, k, blob := started(t, 1), key(1), record.Blob{ID: record.BlobID{1}, Size: 1}
-	survives := func(why string, b LooseBlob, seen record.Version) {
-		t.Helper()
-		r.must(r.DropBlob(b, seen))
-		if _, _, err := r.ReadChunk(k, blob.ID, 0); err != nil {
-			t.Fatalf("dropped although %s: %v", why, err)
-		}
-	}
-	r.must(r.wait(r.Stage(k, blob.ID, 0, 3, []byte("x"))))
-	staged := LooseBlob{Key: k, ID: blob.ID, Tag: 3, Since: r.Head().Seq}
-	expect(r, "loose", collect(r, r.Loose), staged)
-
-	r.commit(blobEntry(k, version(1), blob))
-	expect(r, "loose", collect(r, r.Loose))
-	survives("its record names it", staged, version(1))
-
-	r.commit(tombstone(k, version(5)))
-	expect(r, "named by", []record.Version{collect(r, r.Loose)[0].NamedBy}, version(1))
-	r.commit(blobEntry(k, version(2), blob))
-	expect(r, "named by a loser", []record.Version{collect(r, r.Loose)[0].NamedBy}, version(2))
-	survives("the record has changed", staged, version(1))
-
-	r.must(r.wait(r.Retag(k, blob.ID, 4)))
-	survives("its tag has risen", staged, version(5))
-
-	r.must(r.DropBlob(collect(r, r.Loose)[0], version(5)))
-	retag := r.Retag(k, blob.ID, 5)
-	r.must(r.wait(retag))
-	if _, _, err := r.ReadChunk(k, blob.ID, 0); !errors.Is(err, ErrAbsent) || !retag.Refused() {
-		t.Fatalf("after the drop a read gives %v, and refused is %v", err, retag.Refused())
-	}
+	r.must(r.wait(r.Submit(bare(2))))
+	r.must(r.wait(r.Heal(inlineEntry(key(1), version(1), 5))))
+	expect(r, "missing", collect(r, r.MissingFrom), want...)
+	r.must(r.wait(r.Heal(inlineEntry(key(1), version(2), 5))))
+	expect(r, "missing", collect(r, r.MissingFrom))
 }
 
 func (r *rig) forgettableFloors() (floors []record.WindowNum) {
@@ -141,15 +98,16 @@ func TestLitterNamesTheFloorAtWhichItGoes(t *testing.T) {
 }
 
 func TestManyVoidsHideAtOnceAndAreErasedLater(t *testing.T) {
-	r, blob := started(t, 1, func(r *rig) { r.tuning.SegmentSize = 1 << 20 }), record.Blob{ID: record.BlobID{1}, Size: 1}
+	r := started(t, 1, func(r *rig) { r.tuning.SegmentSize = 1 << 20 })
 	var fill, rangeDelete Batch
 	for i := range 5000 {
 		k := record.Key{Bucket: record.BucketID(i + 1), Name: "a"}
-		fill.Merge = append(fill.Merge, blobEntry(k, version(9), blob), tombstone(key(i), version(9)))
+		bare := inlineEntry(k, version(9), 1)
+		bare.Record.Inline = nil
+		fill.Merge = append(fill.Merge, bare, tombstone(key(i), version(9)))
 		rangeDelete.RangeDeletes = append(rangeDelete.RangeDeletes, record.Span{Bucket: k.Bucket, To: 1<<64 - 1})
 	}
 	last := record.Key{Bucket: 5000, Name: "a"}
-	r.must(r.wait(r.Stage(last, blob.ID, 0, 1, []byte("x"))))
 	r.must(r.wait(r.Submit(fill)))
 	rangeDelete.Merge = []record.Entry{inlineEntry(key(7), version(1), 5)}
 	r.must(r.wait(r.Submit(rangeDelete)))
@@ -163,8 +121,8 @@ func TestManyVoidsHideAtOnceAndAreErasedLater(t *testing.T) {
 	var err error
 	rows := readTable[entryRow](r.Store, entries, func(key []byte) string { return string(key) }, &err)
 	r.must(errors.Join(err, audit(r.Store)))
-	if len(rows) != 1 || r.view.Load().rangeDeletes.Len() > 0 || len(collect(r, r.Loose)) != 1 {
-		t.Fatalf("%d rows, %d rangeDeletes and %d loose blobs are left", len(rows), r.view.Load().rangeDeletes.Len(), len(collect(r, r.Loose)))
+	if len(rows) != 1 || r.view.Load().rangeDeletes.Len() > 0 {
+		t.Fatalf("%d rows and %d range deletes are left", len(rows), r.view.Load().rangeDeletes.Len())
 	}
 }
 
@@ -244,8 +202,6 @@ func TestMalformedWritesAreRefused(t *testing.T) {
 		"no body":        r.Submit(Batch{Commit: &bare}),
 		"no healing":     r.Heal(bare),
 		"too many blobs": r.Submit(Batch{Merge: []record.Entry{blobEntry(key(1), version(1), make([]record.Blob, maxListLen+1)...)}}),
-		"empty chunk":    r.Stage(key(1), record.BlobID{}, 0, 1, nil),
-		"long chunk":     r.Stage(key(1), record.BlobID{}, 0, 1, make([]byte, record.ChunkSize+1)),
 	} {
 		if r.wait(ticket) == nil {
 			t.Errorf("%s was accepted", name)
@@ -253,7 +209,7 @@ func TestMalformedWritesAreRefused(t *testing.T) {
 	}
 	r.commit(blobEntry(key(1), version(1), make([]record.Blob, maxListLen)...))
 	r.must(r.boot())
-	expect(r, "blobs", []int{len(r.get(key(1)).Record.OldBlobs)}, maxListLen)
+	expect(r, "blobs", []int{len(r.get(key(1)).Record.Blobs)}, maxListLen)
 }
 
 func TestCloseFinishesQueuedWrites(t *testing.T) {

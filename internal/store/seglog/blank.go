@@ -16,13 +16,16 @@ func (r *Reader) Blank(frame Pos) error {
 	} else if err != nil {
 		return err
 	}
-	return r.each(at+FrameOverhead, at+h.size(), func(at int64, b []byte) error {
+	blank := func(at int64, b []byte) error {
 		if isZero(b) {
 			return nil
 		}
 		clear(b)
 		return r.file.WriteAt(at, b)
-	})
+	}
+	// The data is taken apart from the meta, so that a hole in its place is not filled.
+	data := at + FrameOverhead + int64(h.metaLen)
+	return errors.Join(r.each(at+FrameOverhead, data, blank), r.each(data, at+h.size(), blank))
 }
 
 // Sync makes the work of Blank durable.

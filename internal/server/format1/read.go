@@ -1,0 +1,98 @@
+package format1
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/peers"
+)
+
+// chunkSize is the size of every chunk of an old blob but the last.
+const chunkSize = 1 << 20
+
+// Reader reads files that have not been migrated.
+type Reader struct {
+	Coord *coord.Coordinator
+	Blobs *blob.Client
+}
+
+// oldRange is a run of a file's bytes that lies within one chunk.
+type oldRange struct {
+	wire.FetchOld
+	offset int64 // in the file
+}
+
+// rangesOf cuts a range of a record's bytes at the ends of its chunks. Format 1 gave a record one blob.
+func rangesOf(k record.Key, r *record.Record, offset, length int64) (ranges []oldRange) {
+	for end := offset + length; offset < end; {
+		from := offset % chunkSize
+		to := min(chunkSize, from+end-offset)
+		ranges = append(ranges, oldRange{wire.FetchOld{Key: k, Blob: r.OldBlobs[0].ID, Index: uint32(offset / chunkSize), From: from, To: to}, offset})
+		offset += to - from
+	}
+	return ranges
+}
+
+func (o *oldRange) check(reply *wire.Reply) error {
+	if int64(len(reply.Payload)) != o.To-o.From {
+		return fmt.Errorf("%d bytes came in place of %d", len(reply.Payload), o.To-o.From)
+	}
+	return nil
+}
+
+// AppendExtents is blob.AppendExtents for a record that has OldBlobs.
+func (r Reader) AppendExtents(extents []blob.Extent, k record.Key, file *record.Record, offset, length int64) []blob.Extent {
+	origin, ranges := file.Origin, rangesOf(k, file, offset, length)
+	for _, wanted := range ranges {
+		wanted.Hold = len(ranges) > 1 || record.IsPart(k.Name)
+		extents = append(extents, blob.Extent{Fetch: func() blob.Pending { return r.fetch(wanted, origin) }})
+	}
+	return extents
+}
+
+// fetch asks the route's old holders. If none has the bytes, the file may have been migrated since its record was read.
+func (r Reader) fetch(wanted oldRange, origin record.Version) blob.Pending {
+	cfg := r.Coord.Config()
+	route := cfg.RouteOf(wanted.Key)
+	if route == nil {
+		return func() ([]byte, error) { return nil, coord.ErrNoSuchBucket }
+	}
+	race := r.Coord.Peers.Race(wire.Request{FetchOld: &wanted.FetchOld}, cfg.OldHolders(route), config.Owners{})
+	return func() (data []byte, err error) {
+		err = race.Wait(func(reply *wire.Reply) error {
+			data = reply.Payload
+			return wanted.check(reply)
+		})
+		if err == nil {
+			return data, nil
+		}
+		data, errMigrated := r.fetchMigrated(wanted, origin)
+		if errMigrated != nil {
+			return nil, errors.Join(err, errMigrated)
+		}
+		return data, nil
+	}
+}
+
+func (r Reader) fetchMigrated(wanted oldRange, origin record.Version) ([]byte, error) {
+	now, err := r.Coord.Confirmed(wanted.Key, coord.Patience)
+	if err != nil {
+		return nil, err
+	}
+	if now.Origin != origin || len(now.Blobs) == 0 {
+		return nil, peers.ErrNoHolder
+	}
+	body, err := r.Blobs.Open(blob.AppendExtents(nil, &now, wanted.offset, wanted.To-wanted.From), true)
+	if err != nil {
+		return nil, err
+	}
+	var data bytes.Buffer
+	_, err = body.WriteTo(&data)
+	return data.Bytes(), err
+}

@@ -1,0 +1,111 @@
+package handover
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// healEvery is the least pause between two walks over the keys that lack their inline bodies.
+	healEvery   = 250 * time.Millisecond
+	healers     = 8
+	missingPage = 256
+)
+
+// healBodies gets back from other owners the inline bodies that have rotted here, or that a full disk had no room for.
+func (h *Handover) healBodies() {
+	var nextWarning atomic.Int64
+	for pause := healEvery; h.Tasks.Sleep(pause); {
+		if h.Owner.Full() {
+			h.behind.Store(true)
+			pause = healEvery
+			continue
+		}
+		var walking time.Duration
+		var failed atomic.Bool
+		for from, more := (record.Key{}), true; more && !h.Tasks.Stopped(); {
+			began := h.Runtime.Elapsed()
+			var keys []record.Key
+			keys, from, more = h.missingKeys(from)
+			walking += h.Runtime.Elapsed() - began
+			env.Each(h.Runtime, keys, healers, func(k record.Key) {
+				err := h.healKey(k)
+				if err == nil {
+					return
+				}
+				failed.Store(true)
+				if now := h.Runtime.Elapsed(); int64(now) >= nextWarning.Load() {
+					nextWarning.Store(int64(now + warnEvery))
+					h.Log.Warn("cannot fetch a file's bytes", "bucket", k.Bucket, "key", k.Name, "error", err)
+				}
+			})
+		}
+		if !failed.Load() {
+			h.behind.Store(false)
+		}
+		// A former owner's keys stay until the floor rises. Walking past them takes a tenth of a core at most.
+		pause = max(healEvery, 10*walking)
+	}
+}
+
+// Behind reports whether this server has been full, and has not fetched since then all the bodies that it missed.
+func (h *Handover) Behind() bool { return h.behind.Load() }
+
+// missingKeys looks at one page of the keys that lack their bodies, and returns those of routes that this server has or will get.
+func (h *Handover) missingKeys(from record.Key) (keys []record.Key, next record.Key, more bool) {
+	var page []record.Key
+	if err := h.Owner.MissingFrom(from, func(w owner.Missing) bool {
+		page = append(page, w.Key)
+		return len(page) < missingPage
+	}); err != nil {
+		h.Log.Error("cannot read the missing bodies", "error", err)
+	}
+	cfg := h.Feed.Current()
+	for _, k := range page {
+		next = k.Next()
+		if r := cfg.RouteOf(k); r != nil && slices.Contains(config.OwnersOf(windowsFrom(r, h.openWindow(r))), h.self) {
+			keys = append(keys, k)
+		}
+	}
+	return keys, next, len(page) == missingPage
+}
+
+func (h *Handover) openWindow(r *config.Route) *config.Window {
+	return r.Current(h.Peers.Now(), h.Owner.Standing(r.ID).Fence)
+}
+
+func (h *Handover) healKey(k record.Key) error {
+	r := h.Feed.Current().RouteOf(k)
+	if r == nil {
+		return nil
+	}
+	if h.Owner.Full() {
+		return owner.ErrFull
+	}
+	e, err := h.Owner.LocalEntry(k, true) // it may have been replaced since it was listed
+	if errors.Is(err, owner.ErrCorrupt) && e.Record.LacksInline() {
+		return h.heal(r, &e, h.without(config.OwnersOf(r.Windows)))
+	}
+	return err
+}
+
+// heal replaces a rotten inline body by another server's copy of the same version.
+func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.ServerID) error {
+	req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, h.openWindow(r))}, Keys: []record.Key{e.Key}}
+	h.Peers.Rank(holders)
+	for _, id := range holders {
+		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
+		if err == nil && len(reply.Entries) == 1 && reply.Entries[0].Record.Version == e.Record.Version && !reply.Entries[0].Record.LacksInline() {
+			return h.Owner.Heal(reply.Entries[0])
+		}
+	}
+	return h.Displace(e.Key, e.Record.Version, scanTimeout)
+}

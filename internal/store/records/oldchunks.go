@@ -1,0 +1,214 @@
+package records
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/seglog"
+)
+
+// Format 1 kept files' bytes in this store, as chunks. They came in by a lane of their own, and compaction moved some to
+// the moved lane. No chunk is added any more. Package format1 reads them and drops them through this file, until none is left.
+
+// ErrAbsent means that the store certainly does not have the chunk. Damage is never reported this way.
+var ErrAbsent = errors.New("no such chunk")
+
+// retired is the applied position of a lane that takes no more frames. Every segment of it has ended.
+const retired = seglog.Pos(math.MaxUint32 << 32)
+
+func chunkPrefix(k record.Key, id record.BlobID) []byte { return append(chunks.key(k), id[:]...) }
+
+func chunkKey(k record.Key, id record.BlobID, index uint32) []byte {
+	return binary.BigEndian.AppendUint32(chunkPrefix(k, id), index)
+}
+
+// chunkAt returns the chunk that a row of the table points to. Its place is zero if it has rotted.
+func chunkAt(key []byte, at place) piece {
+	k, rest := parseKey(key)
+	return piece{k, true, record.BlobID(rest), binary.BigEndian.Uint32(rest[len(record.BlobID{}):]), at}
+}
+
+// retireOldLane follows the first replay of a store from format 1. Its cost does not depend on the number of chunks.
+func (s *Store) retireOldLane() error {
+	old := s.lanes[oldLane]
+	if old == nil {
+		return nil
+	}
+	s.lanes[oldLane] = nil
+	// This ends the last segment. Without room for that, compaction takes it for damaged, and goes by the index.
+	err := old.log.Reserve(0, 0)
+	if errors.Is(err, seglog.ErrNoRoom) {
+		err = nil
+	}
+	if err := errors.Join(err, old.log.Close()); err != nil {
+		return err
+	}
+	err = s.transact(func(t *txn) {
+		t.rows.DeleteRange(oldBlobs.start(), oldBlobs.end())
+		t.rows.DeleteRange(oldLoose.start(), oldLoose.end())
+		s.state.Applied[oldLane] = retired
+	})
+	if err == nil {
+		err = s.index.Flush()
+	}
+	if err != nil {
+		return err
+	}
+	s.flushed = s.state.Applied
+	names, err := s.disk.List()
+	return cmp.Or(err, s.removeDead(names))
+}
+
+// forgetMissingChunks deletes the rows by which format 1 noted that a record's chunks were not here. No handover waits for those now.
+func (s *Store) forgetMissingChunks() {
+	for from := missingRows.start(); from != nil && !s.background.Stopped(); s.background.Sleep(rangeDeletePause) {
+		var keys []record.Key
+		var err error
+		from, err = scanPage(s.index, from, missingRows.end(), func(key []byte, _ *missingRow) {
+			k, _ := parseKey(key)
+			keys = append(keys, k)
+		})
+		if s.checked(err) != nil || len(keys) == 0 {
+			return
+		}
+		err = s.update(func(t *txn) {
+			for _, k := range keys {
+				if !t.entry(k).lostBody() {
+					t.setMissing(k, false, 0)
+				}
+			}
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+// pointChunk points a chunk's row at a place. Unless create is set, the store must still have the chunk, and it reports whether it does.
+func (t *txn) pointChunk(p piece, create bool) bool {
+	key, old := chunkKey(p.key, p.blob, p.index), place{}
+	if !t.get(key, &old) && !create {
+		return false
+	}
+	t.put(key, &p.place)
+	t.repoint(p.key, old, p.place)
+	return true
+}
+
+// discardChunk reports whether the index still pointed at a rotten chunk. Its row stays, so that the key is still listed
+// for migration, and a file that has rotted everywhere is reported.
+func (t *txn) discardChunk(p piece) bool {
+	var at place
+	if !t.get(chunkKey(p.key, p.blob, p.index), &at) || at != p.place {
+		return false
+	}
+	p.place = place{}
+	return t.pointChunk(p, false)
+}
+
+// ReadOldChunk returns a chunk, checked against its checksum.
+func (s *Store) ReadOldChunk(k record.Key, id record.BlobID, index uint32) ([]byte, error) {
+	for {
+		p := piece{key: k, chunk: true, blob: id, index: index}
+		found, err := s.get(chunkKey(k, id, index), &p.place)
+		switch {
+		case err != nil:
+			return nil, err
+		case !found:
+			return nil, ErrAbsent
+		case p.place.Len == 0:
+			return nil, fmt.Errorf("%w: the chunk has rotted", ErrCorrupt)
+		}
+		if data, err := s.readPiece(p); !errors.Is(err, errMoved) {
+			return data, err
+		}
+	}
+}
+
+// CountOldChunks returns how many chunks of a blob the store has, leaving out those that it has found rotten.
+func (s *Store) CountOldChunks(k record.Key, id record.BlobID) (n int, err error) {
+	prefix := chunkPrefix(k, id)
+	err = scanRows(s.index.Range(prefix, prefixEnd(prefix)), func(_ []byte, at *place) bool {
+		if at.Len > 0 {
+			n++
+		}
+		return true
+	})
+	return n, s.checked(err)
+}
+
+// OldKeys returns the first keys that have chunks, from a key on and in order across buckets.
+func (s *Store) OldKeys(from record.Key, limit int) (keys []record.Key, err error) {
+	err = s.index.Range(chunks.key(from), chunks.end())(func(key, _ []byte) bool {
+		if k, _ := parseKey(key); len(keys) == 0 || keys[len(keys)-1] != k {
+			keys = append(keys, k)
+		}
+		return len(keys) < limit
+	})
+	return keys, s.checked(err)
+}
+
+// OldBytes returns an upper bound of the chunks' size: it includes the inline bodies that compaction has moved.
+func (s *Store) OldBytes() (sum int64) {
+	s.applyMu.Lock()
+	defer s.applyMu.Unlock()
+	s.segments.Scan(func(id segmentID, r segmentRow) bool {
+		if id.lane() != journalLane {
+			sum += r.Live
+		}
+		return true
+	})
+	return sum
+}
+
+// DropOld drops all of a key's chunks. A crash may bring their rows back, though not their bytes.
+//
+// It gives their space back at once. Keys are migrated in no order of segment, so waiting for compaction would take
+// a quarter more disk, and would write each chunk several times.
+func (s *Store) DropOld(k record.Key) error {
+	var holes []place
+	err := s.update(func(t *txn) {
+		prefix := chunks.key(k)
+		t.check(scanRows(t.rows.Range(prefix, prefixEnd(prefix)), func(key []byte, at *place) bool {
+			t.delete(key)
+			t.repoint(k, *at, place{})
+			// A replay would take a hole for damage.
+			if at.Len > 0 && at.Pos.Segment() < s.flushed[at.Lane].Segment() {
+				holes = append(holes, *at)
+			}
+			return true
+		}))
+	})
+	for i := 0; i < len(holes) && err == nil; i++ {
+		err = s.punch(holes[i])
+	}
+	return err
+}
+
+func (s *Store) punch(at place) error {
+	id, from := at.segment(), at.Pos.Offset()
+	err := s.files.use(id, func(f disk.File) error { return f.Punch(from, int64(at.Len)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // the segment has gone meanwhile
+	} else if err != nil {
+		return err
+	}
+	wholePages := (from+int64(at.Len))/disk.PageSize - (from+disk.PageSize-1)/disk.PageSize
+	freed := max(wholePages, 0) * disk.PageSize
+	return s.update(func(t *txn) {
+		if r, known := s.segments.Get(id); known {
+			r.Size -= freed
+			s.space.logBytes.Add(-freed)
+			t.setSegment(id, r)
+		}
+	})
+}
+
+// FlushOld makes the drops so far durable, and unlinks the segments that they have emptied.
+func (s *Store) FlushOld() error { return s.checkpoint() }
