@@ -169,13 +169,12 @@ func rotOld(t *testing.T, dir, server, text string) {
 func TestFormat1WithRottenChunks(t *testing.T) {
 	share(t)
 	dir, m := unpackSpecimen[midway](t, midwayPath)
-	// No server has all of one file, and none has a chunk of another.
-	rotOld(t, dir, "s2", "resting/early-chunked at 0\n")
+	// Of the bucket's three owners one has lost its disk. Neither of the others has all of one file, or any of another.
+	must(t, os.RemoveAll(filepath.Join(dir, "s2", "store")))
 	rotOld(t, dir, "s4", "resting/early-chunked at 0\n")
 	rotOld(t, dir, "s6", "resting/early-chunked at 209")
-	for _, server := range []string{"s2", "s4", "s6"} {
-		rotOld(t, dir, server, "resting/early-replaced at 0\n")
-	}
+	rotOld(t, dir, "s4", "resting/early-replaced at 0\n")
+	rotOld(t, dir, "s6", "resting/early-replaced at 0\n")
 	c := startSpecimen(t, dir, midwayServers, m.Addresses)
 	m.Files = slices.DeleteFunc(m.Files, func(f versionedFile) bool { return f.Bucket == "resting" && f.Key == "early-replaced" })
 	m.expectFiles(c, c.serversBut()...)
@@ -183,7 +182,7 @@ func TestFormat1WithRottenChunks(t *testing.T) {
 	const report = `1 of its files, such as "early-replaced" in resting: no server supplies a chunk of it`
 	c.eventually(func() error {
 		out, err := c.typed("status")
-		if err == nil && strings.Count(out, report) != 3 {
+		if err == nil && strings.Count(out, report) != 2 {
 			err = fmt.Errorf("status does not report the lost file alone:\n%s", out)
 		}
 		return err

@@ -20,7 +20,7 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(holderMutants(), []scriptedMutant{
+	return slices.Concat(holderMutants(), format1Mutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
@@ -52,12 +52,6 @@ func scriptedMutants() []scriptedMutant {
 		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
 		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/object/claims.go", "s.tellKeepers(claim)", "")},
 
-		{"sweep-unconfirmed", "check/sim", "TestTheSweepTakesNoBlobForALoneRecord", "bytes: ", one("server/reclaim/judge.go", "if j.mine.Stamp >= floor {", "if false {")},
-		{"superseded-by-a-lone-record", "check/sim", "TestALoneRecordReleasesNoBlob", "bytes: ", one("server/reclaim/judge.go", "j.mine.Origin.Above(b.NamedBy) {",
-			"j.mine.Origin.Above(b.NamedBy) {\nif true { return true, nil }")},
-		{"drop-by-version", "check/sim", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ", slices.Concat(
-			one("server/reclaim/judge.go", "j.mine.Origin.Above(", "j.mine.Version.Above("),
-			one("server/reclaim/judge.go", "j.confirmed.Origin.Above(", "j.confirmed.Version.Above("))},
 		{"no-barrier", "check/sim", "TestNoOwnerFinishesBeforeAllHavePulled", "floor: ", one("server/handover/state.go", "r.AllPulled == open.Num && ", "")},
 		{"owner-merges-a-planned-owner", "check/sim", "TestAnOwnerTakesNothingFromAPlannedOwner", "has .*Live:true",
 			one("server/handover/assignment.go", "return a.first != pulling &&", "return false &&")},
@@ -77,7 +71,7 @@ func scriptedMutants() []scriptedMutant {
 		{"cursor-survives-rollback", "server/owner", "TestACursorIsVoidOnceARolledBackLogHasGrownPastIt", "the scan showed",
 			one("server/owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Epoch != 0 && c.Log.Seq <= head.Seq &&")},
 		{"rotten-lone-body-stays", "check/sim", "TestARottenBodyThatNobodyElseHasHoldsUpNoFloor", "the floors are",
-			one("server/handover/fetch.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
+			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
 			one("server/object/complete.go", "case held.alone:", "default:")},

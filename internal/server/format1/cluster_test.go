@@ -179,7 +179,8 @@ func (c *cluster) upgrade(last []config.Delta, down ...*node) {
 	c.ledger = memledger.New(c.World, "c1")
 	c.ledger.Appended = func(delta []byte) {
 		next, _, err := c.config.Apply(delta)
-		if c.config = next; err != nil {
+		c.config = next
+		if err != nil {
 			c.Fail(err)
 		}
 	}
