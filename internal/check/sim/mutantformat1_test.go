@@ -1,6 +1,6 @@
 //go:build mutants
 
-package sim
+package sim_test
 
 // format1Mutants break the migration from format 1.
 func format1Mutants() []scriptedMutant {

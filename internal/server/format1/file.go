@@ -1,6 +1,7 @@
 package format1
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -78,8 +79,11 @@ func (f *file) copyChecked(old *record.Record) (*blob.Upload, error) {
 		body := &oldBody{file: f, sources: slices.Concat(sources[first:], sources[:first]), left: rangesOf(f.key, old, 0, old.Size)}
 		digest := md5.New()
 		upload, err := f.Blobs.Upload(f.key, body, old.Size, digest)
-		if err != nil || !checkable || slices.Equal(digest.Sum(nil), want) {
-			return upload, err
+		if err != nil {
+			return nil, cmp.Or(body.err, err)
+		}
+		if !checkable || slices.Equal(digest.Sum(nil), want) {
+			return upload, nil
 		}
 		upload.End(false)
 	}
@@ -99,15 +103,16 @@ type oldBody struct {
 	sources []config.ServerID
 	left    []oldRange
 	inHand  []byte
+	err     error
 }
 
-func (b *oldBody) Read(into []byte) (n int, err error) {
+func (b *oldBody) Read(into []byte) (int, error) {
 	if len(b.inHand) == 0 {
-		if b.inHand, err = b.next(); err != nil {
-			return 0, err
+		if b.inHand, b.err = b.next(); b.err != nil {
+			return 0, b.err
 		}
 	}
-	n = copy(into, b.inHand)
+	n := copy(into, b.inHand)
 	b.inHand = b.inHand[n:]
 	return n, nil
 }
