@@ -54,7 +54,8 @@ func blobsOf(st *pieces.Store) map[record.BlobID]bool {
 // hasPiece reports whether a server holds a blob, whether it is up or not.
 func (s *sim) hasPiece(n *node, id record.BlobID) bool {
 	if n.pieces != nil {
-		if has, err := n.pieces.Peek(id); err == nil {
+		has, err := n.pieces.Peek(id)
+		if err == nil && (has || n.pieces.Disks()[0].Err == nil) {
 			return has
 		}
 		// Its disk has failed a sync. The server is about to stop, and will come back with what is synced.
