@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
@@ -91,7 +90,7 @@ func TestSalvageServesWhatIsLeftAndNeverCountsTheOldDisks(t *testing.T) {
 	first := content(1, 100<<10)
 	must(t, u.put(bucket, "file", first))
 	c.eventually(func() error {
-		if at := scripted[admin.Location](c, "locate "+bucket+" file"); !slices.Contains(at.Bytes, survivor) || len(at.Record) < 3 {
+		if at := scripted[admin.Location](c, "locate "+bucket+" file"); at.Copies < 3 || len(at.Record) < 3 {
 			return fmt.Errorf("not on all three yet: %+v", at)
 		}
 		return nil

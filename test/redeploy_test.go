@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
@@ -180,20 +181,37 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	borrower := c.serversBut(owners...)[0]
 
 	// Nothing reads during this one, since a read that finds the third owner slow writes its file to the borrower.
+	c.awaitComplete()
 	var before []admin.Server
 	c.eventually(func() error { // the figures in status lag behind the writes
 		before = c.status().Servers
-		if i := slices.IndexFunc(before, func(s admin.Server) bool { return s.Name != borrower && s.Used < files/2*(inline+blob) }); i >= 0 {
+		if i := slices.IndexFunc(before, func(s admin.Server) bool { return s.Name != borrower && s.Used < files/2*inline }); i >= 0 {
 			return fmt.Errorf("%s reports only %d bytes", before[i].Name, before[i].Used)
 		}
 		return nil
 	})
-	c.restartEach(c.Terminate, func(server string) (err error) {
-		if server == borrower { // a restart within a chain that it has borrowed in would make it pull
-			_, err = c.operator.Wait(t.Context(), admin.Complete, patience, nil)
+	pieces := map[string]int64{}
+	for i := 1; i < files; i += 2 {
+		for _, server := range c.locate(bucket, name(i)).Bytes {
+			pieces[server]++
 		}
-		return err
+	}
+	checkPieces := func() error {
+		for _, s := range c.status().Servers {
+			if s.Pieces > pieces[s.Name] {
+				return fmt.Errorf("%s had %d pieces, and now has %d", s.Name, pieces[s.Name], s.Pieces)
+			}
+		}
+		return nil
+	}
+	c.restartEach(c.Terminate, func(server string) error {
+		if server == borrower { // a restart within a chain that it has borrowed in would make it pull
+			c.awaitRoutesComplete()
+		}
+		time.Sleep(2 * time.Second) // for the controller to find it down, and for any copying to show
+		return checkPieces()
 	})
+	must(t, checkPieces())
 	for i, s := range c.status().Servers {
 		if grown := s.Used - before[i].Used; grown >= files/2*inline/2 {
 			t.Errorf("%s has grown by %d bytes (the borrower is %s)", s.Name, grown, borrower)
