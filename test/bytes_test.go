@@ -43,12 +43,13 @@ func TestAMoveCopiesNoBlob(t *testing.T) {
 	share(t)
 	const buckets, size = 50, 4<<20 + 1
 	c := startCluster(t, local.Options{Servers: 6})
+	booted := c.written()
 	u, bucket := c.user("s1"), func(i int) string { return fmt.Sprint("films-", i) }
 	for i := range buckets {
 		must(t, errors.Join(u.createBucket(bucket(i)), u.put(bucket(i), "film", content(i, size))))
 	}
 	c.awaitComplete()
-	filled := c.written()
+	filled := c.written() - booted
 	if filled < 3*buckets*size {
 		t.Skipf("this file system's writes are not counted: three copies of %d bytes took %d", buckets*size, filled)
 	}
@@ -59,7 +60,7 @@ func TestAMoveCopiesNoBlob(t *testing.T) {
 
 	c.move(admin.Move{Routes: buckets, Replace: 3, In: time.Second})
 	c.awaitComplete()
-	moved := c.written() - filled
+	moved := c.written() - booted - filled
 	c.logf("the disks wrote %d bytes to store %d, and %d to move them", filled, buckets*size, moved)
 	if moved > buckets*size/20 {
 		t.Errorf("moving files of %d bytes wrote %d", buckets*size, moved)
@@ -96,16 +97,19 @@ func TestADeadOrPausedServerCostsNewFilesNoCopy(t *testing.T) {
 	}
 }
 
-// expectNewFilesAvoid writes through one server. That learns of the victim's fault from the first copies that it sends there,
-// and from then on every blob must get three copies elsewhere.
+// expectNewFilesAvoid writes through a server that has sent the victim no copy yet. Once the controller knows of the fault,
+// every blob must get three copies elsewhere.
 func (c *cluster) expectNewFilesAvoid(bucket, victim string) {
 	c.t.Helper()
 	const files, size = 12, 1<<20 + 1
 	u := c.user(c.serversBut(victim)[0])
-	for i := range 40 {
-		must(c.t, u.put(bucket, fmt.Sprint("early-", i), content(i, 20_000)))
-		time.Sleep(75 * time.Millisecond)
-	}
+	c.eventually(func() error {
+		if !slices.ContainsFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == victim && (s.Health == admin.Down || s.Full) }) {
+			return fmt.Errorf("%s passes for healthy", victim)
+		}
+		return nil
+	})
+	time.Sleep(2 * time.Second) // for the servers to hear of it
 	for i := range files {
 		must(c.t, u.put(bucket, fmt.Sprint("file-", i), content(i, size)))
 	}

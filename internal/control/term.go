@@ -32,8 +32,9 @@ type term struct {
 	loads       *loads
 	holdings    *holdings
 	time        *timekeeper
-	health      atomic.Pointer[place.Healths] // as of the last round
-	noSuccessor atomic.Int64                  // how many groups have a slot that no server can take
+	health      atomic.Pointer[place.Healths]     // as of the last round
+	unfit       atomic.Pointer[[]config.ServerID] // for new copies
+	noSuccessor atomic.Int64                      // how many groups have a slot that no server can take
 
 	began, polled, maintained time.Duration
 	config                    *config.Config
@@ -218,6 +219,16 @@ func (t *term) checkHealth() {
 		maps.Copy(t.dirty, state.routes)
 	}
 	t.health.Store(&all)
+	t.unfit.Store(new(unfitServers(all, t.member.heartbeats.spaces(t.config.ServerCount()))))
+}
+
+func unfitServers(health place.Healths, spaces []space) (servers []config.ServerID) {
+	for id, s := range spaces {
+		if health[id] == place.Down || s.full() {
+			servers = append(servers, config.ServerID(id))
+		}
+	}
+	return servers
 }
 
 // round drafts one delta from the waiting requests and the dirty routes, writes it, and answers.

@@ -3798,10 +3798,35 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Report == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 1
-				// string "Term"
-				o = append(o, 0x81, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-				o = msgp.AppendUint64(o, z.Report.Term)
+				// check for omitted fields
+				zb0003Len := uint32(2)
+				var zb0003Mask uint8 /* 2 bits */
+				_ = zb0003Mask
+				if z.Report.Unfit == nil {
+					zb0003Len--
+					zb0003Mask |= 0x2
+				}
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
+
+				// skip if no fields are to be emitted
+				if zb0003Len != 0 {
+					// string "Term"
+					o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+					o = msgp.AppendUint64(o, z.Report.Term)
+					if (zb0003Mask & 0x2) == 0 { // if not omitted
+						// string "Unfit"
+						o = append(o, 0xa5, 0x55, 0x6e, 0x66, 0x69, 0x74)
+						o = msgp.AppendArrayHeader(o, uint32(len(z.Report.Unfit)))
+						for za0003 := range z.Report.Unfit {
+							o, err = z.Report.Unfit[za0003].MarshalMsg(o)
+							if err != nil {
+								err = msgp.WrapError(err, "Report", "Unfit", za0003)
+								return
+							}
+						}
+					}
+				}
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
@@ -3827,10 +3852,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-			for za0003 := range z.Held {
-				o, err = z.Held[za0003].MarshalMsg(o)
+			for za0004 := range z.Held {
+				o, err = z.Held[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0003)
+					err = msgp.WrapError(err, "Held", za0004)
 					return
 				}
 			}
@@ -3839,10 +3864,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0004 := range z.Usage {
-				o, err = z.Usage[za0004].MarshalMsg(o)
+			for za0005 := range z.Usage {
+				o, err = z.Usage[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0004)
+					err = msgp.WrapError(err, "Usage", za0005)
 					return
 				}
 			}
@@ -3870,8 +3895,8 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Routes"
 				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Cover.Routes)))
-				for za0005 := range z.Cover.Routes {
-					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0005]))
+				for za0006 := range z.Cover.Routes {
+					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0006]))
 				}
 			}
 		}
@@ -3924,18 +3949,18 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
-			for za0006 := range z.Has {
-				o = msgp.AppendBool(o, z.Has[za0006])
+			for za0007 := range z.Has {
+				o = msgp.AppendBool(o, z.Has[za0007])
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0007 := range z.Lags {
-				o, err = z.Lags[za0007].MarshalMsg(o)
+			for za0008 := range z.Lags {
+				o, err = z.Lags[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0007)
+					err = msgp.WrapError(err, "Lags", za0008)
 					return
 				}
 			}
@@ -4256,6 +4281,29 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Report", "Term")
 							return
 						}
+					case "Unfit":
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Report", "Unfit")
+							return
+						}
+						if zb0009 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Report.Unfit) >= int(zb0009) {
+							z.Report.Unfit = (z.Report.Unfit)[:zb0009]
+						} else {
+							z.Report.Unfit = make([]config.ServerID, zb0009)
+						}
+						for za0003 := range z.Report.Unfit {
+							bts, err = z.Report.Unfit[za0003].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Report", "Unfit", za0003)
+								return
+							}
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -4276,18 +4324,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Locate == nil {
 					z.Locate = new(LocateReply)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Locate")
 					return
 				}
-				if zb0009 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Locate")
@@ -4316,48 +4364,48 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Held":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Held")
-				return
-			}
-			if zb0010 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Held) >= int(zb0010) {
-				z.Held = (z.Held)[:zb0010]
-			} else {
-				z.Held = make([]Held, zb0010)
-			}
-			for za0003 := range z.Held {
-				bts, err = z.Held[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Held", za0003)
-					return
-				}
-			}
-		case "Usage":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Usage")
+				err = msgp.WrapError(err, "Held")
 				return
 			}
 			if zb0011 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Usage) >= int(zb0011) {
-				z.Usage = (z.Usage)[:zb0011]
+			if cap(z.Held) >= int(zb0011) {
+				z.Held = (z.Held)[:zb0011]
 			} else {
-				z.Usage = make([]BucketUsage, zb0011)
+				z.Held = make([]Held, zb0011)
 			}
-			for za0004 := range z.Usage {
-				bts, err = z.Usage[za0004].UnmarshalMsg(bts)
+			for za0004 := range z.Held {
+				bts, err = z.Held[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0004)
+					err = msgp.WrapError(err, "Held", za0004)
+					return
+				}
+			}
+		case "Usage":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Usage")
+				return
+			}
+			if zb0012 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Usage) >= int(zb0012) {
+				z.Usage = (z.Usage)[:zb0012]
+			} else {
+				z.Usage = make([]BucketUsage, zb0012)
+			}
+			for za0005 := range z.Usage {
+				bts, err = z.Usage[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0005)
 					return
 				}
 			}
@@ -4389,18 +4437,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cover == nil {
 					z.Cover = new(CoverReply)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cover")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cover")
@@ -4408,30 +4456,30 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0013 uint32
-						zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0014 uint32
+						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Cover", "Routes")
 							return
 						}
-						if zb0013 > zf88ce922limitArrays {
+						if zb0014 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Cover.Routes) >= int(zb0013) {
-							z.Cover.Routes = (z.Cover.Routes)[:zb0013]
+						if cap(z.Cover.Routes) >= int(zb0014) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0014]
 						} else {
-							z.Cover.Routes = make([]Coverage, zb0013)
+							z.Cover.Routes = make([]Coverage, zb0014)
 						}
-						for za0005 := range z.Cover.Routes {
+						for za0006 := range z.Cover.Routes {
 							{
-								var zb0014 uint8
-								zb0014, bts, err = msgp.ReadUint8Bytes(bts)
+								var zb0015 uint8
+								zb0015, bts, err = msgp.ReadUint8Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Cover", "Routes", za0005)
+									err = msgp.WrapError(err, "Cover", "Routes", za0006)
 									return
 								}
-								z.Cover.Routes[za0005] = Coverage(zb0014)
+								z.Cover.Routes[za0006] = Coverage(zb0015)
 							}
 						}
 					default:
@@ -4454,18 +4502,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Time == nil {
 					z.Time = new(ClusterTime)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Time")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0016 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Time")
@@ -4528,48 +4576,48 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Has":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Has")
-				return
-			}
-			if zb0016 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Has) >= int(zb0016) {
-				z.Has = (z.Has)[:zb0016]
-			} else {
-				z.Has = make([]bool, zb0016)
-			}
-			for za0006 := range z.Has {
-				z.Has[za0006], bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Has", za0006)
-					return
-				}
-			}
-		case "Lags":
 			var zb0017 uint32
 			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lags")
+				err = msgp.WrapError(err, "Has")
 				return
 			}
 			if zb0017 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lags) >= int(zb0017) {
-				z.Lags = (z.Lags)[:zb0017]
+			if cap(z.Has) >= int(zb0017) {
+				z.Has = (z.Has)[:zb0017]
 			} else {
-				z.Lags = make([]GroupLag, zb0017)
+				z.Has = make([]bool, zb0017)
 			}
-			for za0007 := range z.Lags {
-				bts, err = z.Lags[za0007].UnmarshalMsg(bts)
+			for za0007 := range z.Has {
+				z.Has[za0007], bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0007)
+					err = msgp.WrapError(err, "Has", za0007)
+					return
+				}
+			}
+		case "Lags":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+			if zb0018 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lags) >= int(zb0018) {
+				z.Lags = (z.Lags)[:zb0018]
+			} else {
+				z.Lags = make([]GroupLag, zb0018)
+			}
+			for za0008 := range z.Lags {
+				bts, err = z.Lags[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0008)
 					return
 				}
 			}
@@ -4623,7 +4671,10 @@ func (z *Reply) Msgsize() (s int) {
 	if z.Report == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + msgp.Uint64Size
+		s += 1 + 5 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+		for za0003 := range z.Report.Unfit {
+			s += z.Report.Unfit[za0003].Msgsize()
+		}
 	}
 	s += 7
 	if z.Locate == nil {
@@ -4632,12 +4683,12 @@ func (z *Reply) Msgsize() (s int) {
 		s += 1 + 8 + z.Locate.Version.Msgsize() + 9 + msgp.BoolSize
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Held {
-		s += z.Held[za0003].Msgsize()
+	for za0004 := range z.Held {
+		s += z.Held[za0004].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0004 := range z.Usage {
-		s += z.Usage[za0004].Msgsize()
+	for za0005 := range z.Usage {
+		s += z.Usage[za0005].Msgsize()
 	}
 	s += 8
 	if z.Claimed == nil {
@@ -4670,8 +4721,8 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Key.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 5 + msgp.ArrayHeaderSize
-	for za0007 := range z.Lags {
-		s += z.Lags[za0007].Msgsize()
+	for za0008 := range z.Lags {
+		s += z.Lags[za0008].Msgsize()
 	}
 	return
 }
@@ -5227,12 +5278,37 @@ func (z *Report) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Term"
-	o = append(o, 0x81, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-	o = msgp.AppendUint64(o, z.Term)
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Unfit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Term"
+		o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+		o = msgp.AppendUint64(o, z.Term)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Unfit"
+			o = append(o, 0xa5, 0x55, 0x6e, 0x66, 0x69, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unfit)))
+			for za0001 := range z.Unfit {
+				o, err = z.Unfit[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unfit", za0001)
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -5264,6 +5340,29 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Term")
 				return
 			}
+		case "Unfit":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unfit")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unfit) >= int(zb0002) {
+				z.Unfit = (z.Unfit)[:zb0002]
+			} else {
+				z.Unfit = make([]config.ServerID, zb0002)
+			}
+			for za0001 := range z.Unfit {
+				bts, err = z.Unfit[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unfit", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5277,8 +5376,11 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReportReply) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint64Size
+func (z *ReportReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Unfit {
+		s += z.Unfit[za0001].Msgsize()
+	}
 	return
 }
 

@@ -88,7 +88,11 @@ func (u Usage) Room() int64 { return u.Free - u.Reserved }
 func (u Usage) Full() bool { return u.Known() && u.Room() <= 0 }
 
 // ReportReply names the controller's term. A controller keeps progress only in memory, so a new term needs all of it.
-type ReportReply struct{ Term uint64 }
+type ReportReply struct {
+	Term uint64
+	// Unfit are the servers that are down, or have no room for pieces. It is only advice.
+	Unfit []config.ServerID `msg:",omitempty"`
+}
 
 // BucketAction is a step in the life of a bucket.
 type BucketAction uint8

@@ -22,6 +22,7 @@ const (
 type holders struct {
 	mu    sync.Mutex
 	known map[config.ServerID]*holderState
+	unfit []config.ServerID // by the controller's word
 }
 
 type holderState struct {
@@ -35,6 +36,14 @@ type holderState struct {
 
 	failed, full bool
 	probed       time.Duration
+}
+
+// HearUnfit replaces the servers that the controller takes to be down or full. Finding that out by sending them copies would cost
+// each writer's first blobs their third.
+func (c *Client) HearUnfit(servers []config.ServerID) {
+	c.holders.mu.Lock()
+	defer c.holders.mu.Unlock()
+	c.holders.unfit = servers
 }
 
 // of needs the lock.
@@ -101,7 +110,7 @@ func (h *holders) judge(g *config.Group, excused []config.ServerID, now time.Dur
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, id := range g.Holders[:config.Copies] {
-		if slices.Contains(excused, id) {
+		if slices.Contains(excused, id) || slices.Contains(h.unfit, id) {
 			f.unfit++
 			continue
 		}
