@@ -5933,9 +5933,9 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SlotMove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 3
 	// string "Group"
-	o = append(o, 0x84, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -5947,9 +5947,6 @@ func (z *SlotMove) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "To"
 	o = append(o, 0xa2, 0x54, 0x6f)
 	o = msgp.AppendUint32(o, uint32(z.To))
-	// string "GiveUp"
-	o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
-	o = msgp.AppendBool(o, z.GiveUp)
 	return
 }
 
@@ -5997,12 +5994,6 @@ func (z *SlotMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.To = ServerID(zb0002)
 			}
-		case "GiveUp":
-			z.GiveUp, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "GiveUp")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6017,7 +6008,7 @@ func (z *SlotMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SlotMove) Msgsize() (s int) {
-	s = 1 + 6 + z.Group.Msgsize() + 5 + msgp.IntSize + 3 + msgp.Uint32Size + 7 + msgp.BoolSize
+	s = 1 + 6 + z.Group.Msgsize() + 5 + msgp.IntSize + 3 + msgp.Uint32Size
 	return
 }
 

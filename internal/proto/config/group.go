@@ -79,8 +79,6 @@ type SlotMove struct {
 	Group record.GroupID
 	Slot  int
 	To    ServerID
-	// GiveUp lets comparisons do without the server that had the slot.
-	GiveUp bool
 }
 
 // GroupEpoch names an epoch of a group.
@@ -134,9 +132,6 @@ func (e *editor) moveSlot(m SlotMove) error {
 		g.Epoch, g.Holders = Epoch(e.Version), slices.Clone(g.Holders)
 		g.Holders[m.Slot] = m.To
 		g.Former, g.GivenUp = append(without(g.Former, m.To), from), without(g.GivenUp, m.To)
-		if m.GiveUp {
-			g.GivenUp = append(g.GivenUp, from)
-		}
 		return nil
 	})
 }

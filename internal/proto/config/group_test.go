@@ -28,7 +28,7 @@ func TestAGroupKeepsItsFormerHoldersUntilItsLatestEpochCompletes(t *testing.T) {
 	want(Delta{Boots: boots[3:]}, true, []ServerID{1, 2, 3}, nil)
 	want(Delta{Boots: boots[:1]}, false, []ServerID{1, 2, 3}, nil)
 	earlier := c.Group(1).Epoch
-	want(Delta{MoveSlots: []SlotMove{{Group: 1, Slot: 0, To: 4, GiveUp: true}}}, false, []ServerID{4, 2, 3, 1}, []ServerID{1})
+	want(Delta{MoveSlots: []SlotMove{{Group: 1, Slot: 0, To: 4}}, GiveUpMembers: []GroupMember{{1, 1}}}, false, []ServerID{4, 2, 3, 1}, []ServerID{1})
 	want(Delta{MoveSlots: []SlotMove{{Group: 1, Slot: 1, To: 1}}}, false, []ServerID{4, 1, 3, 2}, nil)
 	if change(Delta{CompleteGroups: []GroupEpoch{{1, earlier}}}) == nil {
 		t.Fatal("an epoch completed that is not the latest")

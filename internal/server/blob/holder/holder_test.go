@@ -183,7 +183,10 @@ func TestTheLeastRedundantGroupIsRepairedFirst(t *testing.T) {
 		r.putIn(urgent, a, b, e)
 	}
 	r.wipe(e)
-	r.change(config.Delta{MoveSlots: []config.SlotMove{{Group: 1, Slot: 2, To: d.id}, {Group: urgent, Slot: 2, To: d.id, GiveUp: true}}})
+	r.change(config.Delta{
+		MoveSlots:     []config.SlotMove{{Group: 1, Slot: 2, To: d.id}, {Group: urgent, Slot: 2, To: d.id}},
+		GiveUpMembers: []config.GroupMember{{Group: urgent, Server: e.id}},
+	})
 	r.within(time.Minute, "completing the urgent group", func() bool { return r.config.Group(urgent).IsComplete() })
 	if info, _ := d.holder.Pieces.Group(1); info.Pieces > count/2 {
 		t.Errorf("the group that had three copies got %d of %d pieces first", info.Pieces, count)

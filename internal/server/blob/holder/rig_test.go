@@ -246,7 +246,10 @@ func (r *rig) move(heirs ...*server) {
 func (r *rig) replace(old, heir *server) {
 	r.wipe(old)
 	slot := slices.Index(r.group().Holders, old.id)
-	r.change(config.Delta{MoveSlots: []config.SlotMove{{Group: 1, Slot: slot, To: heir.id, GiveUp: true}}})
+	r.change(config.Delta{
+		MoveSlots:     []config.SlotMove{{Group: 1, Slot: slot, To: heir.id}},
+		GiveUpMembers: []config.GroupMember{{Group: 1, Server: old.id}},
+	})
 }
 
 func (r *rig) awaitComplete() {
