@@ -15,6 +15,8 @@ const (
 	quietPingEvery = 10 * time.Second
 	// refreshEvery is how often cursors move past a stretch of log that changes no entry, well before it is trimmed.
 	refreshEvery = 10 * time.Minute
+	// refreshShares keeps that true under a short erase-within, for which a log is trimmed to an eighth of it.
+	refreshShares = 32
 )
 
 // pinger decides when a source is pinged. Only changing is touched outside the source's task.
@@ -33,7 +35,7 @@ func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
 	if !p.changing.Swap(false) && !busy && now-p.pinged < quietPingEvery {
 		return now.Truncate(repairEvery) + repairEvery // the quiet sources share one wake-up
 	}
-	refresh := now-p.refreshed >= refreshEvery
+	refresh := now-p.refreshed >= min(refreshEvery, h.Feed.Current().Settings.EraseDeadline()/refreshShares)
 	p.mine, p.pinged = mine, now
 	if refresh {
 		p.refreshed = now
