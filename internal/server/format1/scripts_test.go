@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/check/format1disk"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -87,11 +88,11 @@ func TestMigratingNeverUndoesAWrite(t *testing.T) {
 	copied, written := false, false
 	c.block(func(p *world.Packet) bool {
 		copied = copied || p.Request.PutCopy != nil
-		return p.Request.PutCopy != nil && !written
+		return p.Request.PutCopy != nil && p.From != "s5" && !written
 	})
 	c.upgrade(nil)
 	c.until("copying", func() bool { return copied })
-	data := content(2, 100)
+	data := content(2, blobSize)
 	c.do(c.nodes[4].process, func() error {
 		_, err := write(c.nodes[4].objects, "k", data)
 		return err
@@ -101,7 +102,7 @@ func TestMigratingNeverUndoesAWrite(t *testing.T) {
 	c.expect("k", data)
 }
 
-// The record that names a migrator's blobs reaches one owner. Whoever migrates next, the old bytes must still be there.
+// The record that names a migrator's blobs reaches only its own disk, or none if the route has moved. Whoever migrates next, the old bytes must still be there.
 func TestAMigratorThatDiesInMidCommitLosesNothing(t *testing.T) {
 	for seed := range uint64(6) {
 		c := newCluster(t, seed)
@@ -113,9 +114,10 @@ func TestAMigratorThatDiesInMidCommitLosesNothing(t *testing.T) {
 			}
 			return p.Request.Commit != nil
 		})
-		c.upgrade(nil)
+		owners := []config.Owners{{1, 2, 3}, {4, 5, 6}}[seed%2]
+		c.upgrade([]config.Delta{{Fix: []config.Fix{{Route: 1, Owners: owners}}}})
 		c.until("committing", func() bool { return migrator != nil })
-		c.Run(c.Between(0, 30*time.Second))
+		c.Run(time.Duration(seed/2) * 15 * time.Second) // the longest wait outlasts the commit's patience
 		c.cutPower(migrator)
 		lift()
 		c.expect("k", data)
