@@ -37,7 +37,7 @@ func etagOf(body []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(body)) }
 func testDigestsAtEverySize(t *testing.T, c *cluster, bucket string) {
 	u := c.user("s2")
 	for chunks := 1; chunks <= 6; chunks++ {
-		for size := chunks*record.ChunkSize - 1; size <= chunks*record.ChunkSize+1; size++ {
+		for size := chunks*record.MaxBlobSize - 1; size <= chunks*record.MaxBlobSize+1; size++ {
 			body, key := content(size, size), fmt.Sprint(size)
 			out, err := u.sdk.PutObject(u.ctx, &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: bytes.NewReader(body)})
 			must(t, errors.Join(err, u.expect(bucket, key, body)))

@@ -92,7 +92,7 @@ func errUnsignedFraming() error {
 // digest returns the MD5 that the body's reader must feed, or nil. A body of one chunk feeds it itself as it arrives, since
 // there is no later chunk whose reading could overlap with the hashing.
 func (b *body) digest() hash.Hash {
-	b.feedsMD5 = b.md5 != nil && b.size <= record.ChunkSize
+	b.feedsMD5 = b.md5 != nil && b.size <= record.MaxBlobSize
 	if b.feedsMD5 {
 		return nil
 	}

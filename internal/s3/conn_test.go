@@ -140,7 +140,7 @@ func TestWithNoRoomToSpoolUploadsAreAdmittedByBytes(t *testing.T) {
 	large, medium := strings.Repeat("x", 2*streamingBytes), strings.Repeat("x", freeBytes+1)
 	// fill stalls enough uploads to take a bucket's half, and returns once the probe is refused.
 	fill := func(path, probe string) (last *socket) {
-		for range streamingBytes / record.ChunkSize {
+		for range streamingBytes / record.MaxBlobSize {
 			last = f.open(f.signed(http.MethodPut, path, large), len(large)-len(medium))
 		}
 		for deadline := time.Now().Add(30 * time.Second); f.do(http.MethodPut, probe, medium).code != "SlowDown"; {
@@ -173,7 +173,7 @@ func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 		return 0, coord.ErrUnavailable
 	}))
 	defer close(release)
-	for range streamingBytes / record.ChunkSize {
+	for range streamingBytes / record.MaxBlobSize {
 		f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
 		<-admitted
 	}

@@ -112,11 +112,11 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 func (d *download) pick(r *record.Record) (offset, length int64) {
 	_, offset, length = d.plan(r)
 	d.memory.release()
-	d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.ChunkSize))
+	d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize))
 	if d.refusal != nil {
 		return 0, 0
 	}
-	d.unreserved = max(length-record.ChunkSize, 0)
+	d.unreserved = max(length-record.MaxBlobSize, 0)
 	return offset, length
 }
 

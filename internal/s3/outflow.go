@@ -100,6 +100,6 @@ func (o *outflow) CatchUp() error {
 	if o.trial == 0 {
 		from = o.q.downloads.quick
 	}
-	*o.memory, err = from.await(o.q.r.Context(), o.q.bucket, record.ChunkSize)
+	*o.memory, err = from.await(o.q.r.Context(), o.q.bucket, record.MaxBlobSize)
 	return err
 }

@@ -22,8 +22,8 @@ func noise(size int) string {
 
 func TestStalledUploadsShutNobodyOut(t *testing.T) {
 	f := start(t, oneStreamPerBucket, func(f *fixture) { f.limits.prompt = time.Millisecond })
-	large := noise(2*record.ChunkSize + 5)
-	withheld := []int{1, 5, 6, record.ChunkSize, len(large) - 1, len(large)}
+	large := noise(2*record.MaxBlobSize + 5)
+	withheld := []int{1, 5, 6, record.MaxBlobSize, len(large) - 1, len(large)}
 	var stalled []*socket
 	for i := range 3 * len(withheld) {
 		stalled = append(stalled, f.open(f.signed(http.MethodPut, "/files/slow", large), withheld[i%len(withheld)]))

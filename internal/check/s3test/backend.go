@@ -118,14 +118,14 @@ func (b *Backend) Write(w object.Write) (_ record.Version, err error) {
 // readChunks asks for a body as a coordinator does.
 func readChunks(body blob.PacedBody, size int64) ([]byte, error) {
 	all := make([]byte, 0, size)
-	for left := size; left > 0; left -= record.ChunkSize {
+	for left := size; left > 0; left -= record.MaxBlobSize {
 		var chunk []byte
 		var err error
 		if left < size {
-			chunk, err = body.TryNext(min(left, record.ChunkSize))
+			chunk, err = body.TryNext(min(left, record.MaxBlobSize))
 		}
 		if chunk == nil && err == nil {
-			chunk, err = body.Next(min(left, record.ChunkSize))
+			chunk, err = body.Next(min(left, record.MaxBlobSize))
 		}
 		if err != nil {
 			return nil, err

@@ -62,7 +62,7 @@ func (s *sim) beginUpload(k *key, sent func(*upload)) {
 	for offset := int64(0); len(u.parts) == 0 || s.Chance(0.5); offset += u.parts[len(u.parts)-1].size {
 		p := &part{offset: offset, size: s.Int64N(world.Pick[int64](s.World, 1, 100, 100, 100, 2*record.InlineLimit))}
 		if s.storming && s.Chance(s.pLarge) {
-			p.size += record.ChunkSize
+			p.size += record.MaxBlobSize
 		}
 		u.parts = append(u.parts, p)
 	}

@@ -18,7 +18,7 @@ type Reached map[Mark]int
 
 const (
 	blobWritten        Mark = "blob written"
-	largeWritten       Mark = "blob of several chunks written"
+	largeWritten       Mark = "file of several blobs written"
 	conditionalWritten Mark = "conditional write took effect"
 	conditionFailed    Mark = "condition failed"
 	reservedTwice      Mark = "reserved write acknowledged twice"
@@ -153,7 +153,7 @@ func (s *sim) reachIf(m Mark, reached bool) {
 
 func (s *sim) countWrite(c *call) {
 	s.reachIf(blobWritten, c.size > record.InlineLimit)
-	s.reachIf(largeWritten, c.size > record.ChunkSize)
+	s.reachIf(largeWritten, c.size > record.MaxBlobSize)
 	s.reachIf(conditionalWritten, c.Condition != history.Always)
 }
 

@@ -25,7 +25,7 @@ func (s *sim) newWrite(k *key, remove, conditional bool) *call {
 	c.Value = history.Value(len(s.calls))
 	switch {
 	case s.storming && s.Chance(s.pLarge):
-		c.size = world.Pick[int64](s.World, 1, 1, 2, 6)*record.ChunkSize + 1 + s.Int64N(100) // 6 is more than an upload holds
+		c.size = world.Pick[int64](s.World, 1, 1, 2, 6)*record.MaxBlobSize + 1 + s.Int64N(100) // 6 is more than an upload holds
 	case s.Chance(s.pBlob):
 		c.size = record.InlineLimit + 1 + s.Int64N(100)
 	default:

@@ -104,12 +104,8 @@ func (v Version) String() string {
 	return fmt.Sprintf("%08x.%016x.%016x", uint32(v.Window), v.Counter, uint64(v.Write))
 }
 
-const (
-	// InlineLimit is the size of the largest body that is kept in its record.
-	InlineLimit = 16 << 10
-	// ChunkSize is the size of every chunk of a blob but the last. It is part of the stored format.
-	ChunkSize = 1 << 20
-)
+// InlineLimit is the size of the largest body that is kept in its record.
+const InlineLimit = 16 << 10
 
 // Blob is a run of immutable bytes.
 type Blob struct {

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"baton.example/baton/internal/check/format1disk"
 	"baton.example/baton/internal/check/memledger"
@@ -157,6 +160,17 @@ func (c *cluster) openStore(n *node, p *world.Process) (*records.Store, error) {
 	})
 }
 
+// routeState is what an owner stores before any record of a route. Without it, a floor that rises would not drop the records.
+func routeState() records.Value {
+	data := msgp.AppendMapHeader([]byte{1}, 5)
+	for _, field := range []string{"Route", "Fence", "Floor", "Mark"} {
+		data = msgp.AppendUint(msgp.AppendString(data, field), 1)
+	}
+	span := record.Span{Bucket: 1, To: math.MaxUint64}
+	data, _ = span.MarshalMsg(msgp.AppendString(data, "Span")) // numbers always encode
+	return records.Value{Name: "route/0000000000000001", Data: data}
+}
+
 // writeDisk returns the boot that format 1 registered.
 func (c *cluster) writeDisk(n *node) (boot config.Boot) {
 	c.do(c.outside, func() error {
@@ -165,7 +179,11 @@ func (c *cluster) writeDisk(n *node) (boot config.Boot) {
 			return err
 		}
 		boot = config.Boot{Name: n.name, Zone: n.name, Address: n.name, Intact: true, Log: store.Head()}
-		if err := errors.Join(store.Submit(records.Batch{Merge: n.entries}).Wait(), store.Close()); err != nil {
+		held := records.Batch{Merge: n.entries}
+		if len(n.entries) > 0 {
+			held.Values = []records.Value{routeState()}
+		}
+		if err := errors.Join(store.Submit(held).Wait(), store.Close()); err != nil {
 			return err
 		}
 		files, index := n.disk.Mount(c.outside)
