@@ -87,6 +87,7 @@ type running struct {
 	blobs    *blob.Client
 	holder   *holder.Holder
 	old      *format1.Holder
+	reclaim  *reclaim.Reclaimer
 	changed  *handover.Changes
 }
 
@@ -130,7 +131,7 @@ func (s *Server) Boot() error {
 		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp,
 	}), r.blobs)
 	r.handover = handover.New(handover.Options{
-		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
+		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
 		Displace: r.objects.Displace, Log: s.Log,
 	})
 	r.holder = holder.New(holder.Options{
@@ -143,16 +144,18 @@ func (s *Server) Boot() error {
 	if err != nil {
 		return err
 	}
+	r.reclaim = reclaim.New(reclaim.Options{
+		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Feed: feed, Owner: r.owner, Self: self.ID,
+		Confirmed: r.objects.Confirmed, Log: s.Log,
+		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
+	})
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)
 	s.configChanged(nil)
 	r.handover.Start()
 	r.holder.Start()
 	r.old.Start()
-	reclaim.Start(reclaim.Options{
-		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Owner: r.owner, Self: self.ID, Log: s.Log,
-		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
-	})
+	r.reclaim.Start()
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil
 }
@@ -229,6 +232,12 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.owner.Scan(req.Scan)
 	case req.Collect != nil:
 		return r.owner.Collect(req.Collect)
+	case req.Inspect != nil:
+		return r.owner.Inspect(req.Inspect)
+	case req.Downloads != nil:
+		return r.owner.RenewHolds(req.Downloads)
+	case req.Notes != nil:
+		return r.reclaim.Hear(req.Notes)
 	case req.Measure != nil:
 		return r.owner.Measure(req.Measure)
 	case req.Claim != nil:

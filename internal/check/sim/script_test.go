@@ -70,8 +70,10 @@ func repairs() requests {
 }
 
 // newScript starts a cluster with one route. Every put is of a blob. With SIM_TRACE set, it prints a trace.
-func newScript(t *testing.T) *script {
-	settings := config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour, UploadExpiry: time.Hour}
+func newScript(t *testing.T) *script { return newScriptWithGrace(t, time.Second) }
+
+func newScriptWithGrace(t *testing.T, grace time.Duration) *script {
+	settings := config.Settings{RenewEvery: time.Hour, Grace: grace, ReplaceAfter: time.Hour, UploadExpiry: time.Hour}
 	s := &script{sim: scriptedWith(t, scriptServers, settings, filesBucket), t: t, blocks: map[int]requests{}, engaged: map[*node]bool{}}
 	if os.Getenv("SIM_TRACE") != "" {
 		s.Trace = t.Output()

@@ -113,6 +113,10 @@ func (s *sim) begin() {
 	}
 	s.await("creating the buckets", 5*time.Second, func() bool { return int(s.config.LastBucket) == len(s.buckets()) })
 	s.watchInvariants()
+	if s.Chance(pLoseReleases) {
+		s.Logf("every release will be lost")
+		s.loseReleases()
+	}
 	if s.prefilled {
 		p := &prober{sim: s, limit: refusalLimit}
 		p.everyKey(p.put)

@@ -69,7 +69,7 @@ func (s *sim) tidy() error {
 			return fmt.Errorf("%v: %w", name.Key, err)
 		}
 	}
-	return nil
+	return s.noGarbage()
 }
 
 func (s *sim) onlyFiles(n *node) (extra error) {

@@ -956,6 +956,166 @@ func (z *Meta) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.State))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Key.Bucket))
+	o = msgp.AppendString(o, z.Key.Name)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o = msgp.AppendBytes(o, (z.Blobs[za0001])[:])
+	}
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+			z.State = NoteState(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		for zb0003 > 0 {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Key", "Bucket")
+					return
+				}
+				z.Key.Bucket = BucketID(zb0004)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Key.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key", "Name")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Blobs) >= int(zb0005) {
+			z.Blobs = (z.Blobs)[:zb0005]
+		} else {
+			z.Blobs = make([]BlobID, zb0005)
+		}
+		for za0001 := range z.Blobs {
+			bts, err = msgp.ReadExactBytes(bts, (z.Blobs[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Note) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + msgp.ArrayHeaderSize + (len(z.Blobs) * (16 * (msgp.ByteSize))) + z.Origin.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NoteState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NoteState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = NoteState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NoteState) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4

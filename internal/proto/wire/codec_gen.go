@@ -1580,6 +1580,122 @@ func (z *DiskState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Downloads) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Holds"
+	o = append(o, 0x81, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
+	for za0001 := range z.Holds {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Holds[za0001].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds", za0001, "Key")
+			return
+		}
+		o, err = z.Holds[za0001].First.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds", za0001, "First")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Downloads) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Holds":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Holds) >= int(zb0002) {
+				z.Holds = (z.Holds)[:zb0002]
+			} else {
+				z.Holds = make([]FileHold, zb0002)
+			}
+			for za0001 := range z.Holds {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holds", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					bts, err = z.Holds[za0001].Key.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Holds", za0001, "Key")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Holds[za0001].First.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Holds", za0001, "First")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Downloads) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Holds {
+		s += 1 + z.Holds[za0001].Key.Msgsize() + z.Holds[za0001].First.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Drop) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -1901,6 +2017,159 @@ func (z *FetchPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchPiece) Msgsize() (s int) {
 	s = 1 + 5 + z.Blob.Msgsize() + 6 + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FileHold) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FileHold) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.First.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FileHold) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.First.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
+	o, err = z.Promise.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Promise")
+		return
+	}
+	o = msgp.AppendBool(o, z.Names)
+	o = msgp.AppendBool(o, z.Held)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Promise.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Promise")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Names, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Held, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Finding) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + z.Promise.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2444,6 +2713,256 @@ func (z *Held) Msgsize() (s int) {
 		s += 1 + z.Routes[za0001].Route.Msgsize() + z.Routes[za0001].Window.Msgsize()
 	}
 	s += msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Inspect) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Routes"
+	o = append(o, 0x83, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0001 := range z.Routes {
+		o, err = z.Routes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001)
+			return
+		}
+	}
+	// string "Questions"
+	o = append(o, 0xa9, 0x51, 0x75, 0x65, 0x73, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Questions)))
+	for za0002 := range z.Questions {
+		o, err = z.Questions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Questions", za0002)
+			return
+		}
+	}
+	// string "Sweep"
+	o = append(o, 0xa5, 0x53, 0x77, 0x65, 0x65, 0x70)
+	o = msgp.AppendBool(o, z.Sweep)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Inspect) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Routes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routes")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Routes) >= int(zb0002) {
+				z.Routes = (z.Routes)[:zb0002]
+			} else {
+				z.Routes = make([]Under, zb0002)
+			}
+			for za0001 := range z.Routes {
+				bts, err = z.Routes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Routes", za0001)
+					return
+				}
+			}
+		case "Questions":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Questions")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Questions) >= int(zb0003) {
+				z.Questions = (z.Questions)[:zb0003]
+			} else {
+				z.Questions = make([]Question, zb0003)
+			}
+			for za0002 := range z.Questions {
+				bts, err = z.Questions[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Questions", za0002)
+					return
+				}
+			}
+		case "Sweep":
+			z.Sweep, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sweep")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Inspect) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Routes {
+		s += z.Routes[za0001].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Questions {
+		s += z.Questions[za0002].Msgsize()
+	}
+	s += 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InspectReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Routes"
+	o = append(o, 0x82, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0001 := range z.Routes {
+		o, err = z.Routes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001)
+			return
+		}
+	}
+	// string "Findings"
+	o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
+	for za0002 := range z.Findings {
+		o, err = z.Findings[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InspectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Routes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Routes")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Routes) >= int(zb0002) {
+				z.Routes = (z.Routes)[:zb0002]
+			} else {
+				z.Routes = make([]RouteFinding, zb0002)
+			}
+			for za0001 := range z.Routes {
+				bts, err = z.Routes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Routes", za0001)
+					return
+				}
+			}
+		case "Findings":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Findings")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Findings) >= int(zb0003) {
+				z.Findings = (z.Findings)[:zb0003]
+			} else {
+				z.Findings = make([]Finding, zb0003)
+			}
+			for za0002 := range z.Findings {
+				bts, err = z.Findings[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Findings", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InspectReply) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Routes {
+		s += z.Routes[za0001].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Findings {
+		s += z.Findings[za0002].Msgsize()
+	}
 	return
 }
 
@@ -3064,6 +3583,126 @@ func (z *Measure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Notes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Released"
+	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Released)))
+	for za0001 := range z.Released {
+		o, err = z.Released[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Released", za0001)
+			return
+		}
+	}
+	// string "Adopt"
+	o = append(o, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Adopt)))
+	for za0002 := range z.Adopt {
+		o, err = z.Adopt[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopt", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Notes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Released":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Released")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Released) >= int(zb0002) {
+				z.Released = (z.Released)[:zb0002]
+			} else {
+				z.Released = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Released {
+				bts, err = z.Released[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Released", za0001)
+					return
+				}
+			}
+		case "Adopt":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adopt")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Adopt) >= int(zb0003) {
+				z.Adopt = (z.Adopt)[:zb0003]
+			} else {
+				z.Adopt = make([]record.Note, zb0003)
+			}
+			for za0002 := range z.Adopt {
+				bts, err = z.Adopt[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adopt", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Notes) Msgsize() (s int) {
+	s = 1 + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Released {
+		s += z.Released[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Adopt {
+		s += z.Adopt[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z OldBytes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -3409,6 +4048,109 @@ func (z *Query) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt(o, z.Route)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Whole)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Route, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Blobs) >= int(zb0002) {
+			z.Blobs = (z.Blobs)[:zb0002]
+		} else {
+			z.Blobs = make([]record.BlobID, zb0002)
+		}
+		for za0001 := range z.Blobs {
+			bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Whole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Whole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Question) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + z.Key.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Reach) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3546,8 +4288,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -3617,29 +4359,33 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Cover == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Time == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Arrivals == nil {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Key == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Has == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Lags == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Lags == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3886,6 +4632,19 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Inspect"
+			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
+			if z.Inspect == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Inspect.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Inspect")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -3900,7 +4659,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -3919,7 +4678,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -3932,7 +4691,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -3945,7 +4704,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -3953,7 +4712,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0007])
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -4426,6 +5185,23 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Inspect":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Inspect = nil
+			} else {
+				if z.Inspect == nil {
+					z.Inspect = new(InspectReply)
+				}
+				bts, err = z.Inspect.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Inspect")
+					return
+				}
+			}
 		case "Cover":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4695,6 +5471,12 @@ func (z *Reply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Claimed.Msgsize()
+	}
+	s += 8
+	if z.Inspect == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Inspect.Msgsize()
 	}
 	s += 6
 	if z.Cover == nil {
@@ -5388,8 +6170,8 @@ func (z *ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -5455,61 +6237,73 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Compare == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.FetchPiece == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Arrived == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.HasPieces == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.CatchUp == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.FetchOld == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.DropOld == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Watch == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Witness == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Register == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Report == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Bucket == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Latest == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Admin == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Bucket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5775,6 +6569,58 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Inspect"
+			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
+			if z.Inspect == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Inspect.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Inspect")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Downloads"
+			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
+			if z.Downloads == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Holds"
+				o = append(o, 0x81, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Downloads.Holds)))
+				for za0003 := range z.Downloads.Holds {
+					// array header, size 2
+					o = append(o, 0x92)
+					o, err = z.Downloads.Holds[za0003].Key.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Downloads", "Holds", za0003, "Key")
+						return
+					}
+					o, err = z.Downloads.Holds[za0003].First.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Downloads", "Holds", za0003, "First")
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Notes"
+			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
+			if z.Notes == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Notes.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Notes")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -5804,7 +6650,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -5827,7 +6673,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -5837,16 +6683,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Groups"
 				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
-				for za0003 := range z.Arrived.Groups {
-					o, err = z.Arrived.Groups[za0003].MarshalMsg(o)
+				for za0004 := range z.Arrived.Groups {
+					o, err = z.Arrived.Groups[za0004].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Arrived", "Groups", za0003)
+						err = msgp.WrapError(err, "Arrived", "Groups", za0004)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -5856,16 +6702,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
-				for za0004 := range z.HasPieces.Blobs {
-					o, err = z.HasPieces.Blobs[za0004].MarshalMsg(o)
+				for za0005 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0005].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "HasPieces", "Blobs", za0004)
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -5878,7 +6724,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -5891,7 +6737,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -5907,7 +6753,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -5933,7 +6779,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -5949,7 +6795,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -5972,7 +6818,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -5985,7 +6831,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -5998,7 +6844,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -6009,7 +6855,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -6570,6 +7416,127 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Inspect":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Inspect = nil
+			} else {
+				if z.Inspect == nil {
+					z.Inspect = new(Inspect)
+				}
+				bts, err = z.Inspect.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Inspect")
+					return
+				}
+			}
+		case "Downloads":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Downloads = nil
+			} else {
+				if z.Downloads == nil {
+					z.Downloads = new(Downloads)
+				}
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Downloads")
+					return
+				}
+				if zb0011 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0011 > 0 {
+					zb0011--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Downloads")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Holds":
+						var zb0012 uint32
+						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Downloads", "Holds")
+							return
+						}
+						if zb0012 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Downloads.Holds) >= int(zb0012) {
+							z.Downloads.Holds = (z.Downloads.Holds)[:zb0012]
+						} else {
+							z.Downloads.Holds = make([]FileHold, zb0012)
+						}
+						for za0003 := range z.Downloads.Holds {
+							var zb0013 uint32
+							zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Downloads", "Holds", za0003)
+								return
+							}
+							for zb0013 > 0 {
+								bts, err = z.Downloads.Holds[za0003].Key.UnmarshalMsg(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Downloads", "Holds", za0003, "Key")
+									return
+								}
+								if zb0013--; zb0013 == 0 {
+									break
+								}
+								bts, err = z.Downloads.Holds[za0003].First.UnmarshalMsg(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Downloads", "Holds", za0003, "First")
+									return
+								}
+								if zb0013--; zb0013 == 0 {
+									break
+								}
+								for ; zb0013 > 0; zb0013-- {
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err)
+										return
+									}
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Downloads")
+							return
+						}
+					}
+				}
+			}
+		case "Notes":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Notes = nil
+			} else {
+				if z.Notes == nil {
+					z.Notes = new(Notes)
+				}
+				bts, err = z.Notes.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Notes")
+					return
+				}
+			}
 		case "Compare":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -6581,18 +7548,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Compare == nil {
 					z.Compare = new(Compare)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Compare")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0014 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Compare")
@@ -6637,18 +7604,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FetchPiece == nil {
 					z.FetchPiece = new(FetchPiece)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FetchPiece")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0015 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FetchPiece")
@@ -6687,18 +7654,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0016 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Arrived")
@@ -6706,25 +7673,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Groups":
-						var zb0014 uint32
-						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0017 uint32
+						zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Arrived", "Groups")
 							return
 						}
-						if zb0014 > zf88ce922limitArrays {
+						if zb0017 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Arrived.Groups) >= int(zb0014) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0014]
+						if cap(z.Arrived.Groups) >= int(zb0017) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0017]
 						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0014)
+							z.Arrived.Groups = make([]record.GroupID, zb0017)
 						}
-						for za0003 := range z.Arrived.Groups {
-							bts, err = z.Arrived.Groups[za0003].UnmarshalMsg(bts)
+						for za0004 := range z.Arrived.Groups {
+							bts, err = z.Arrived.Groups[za0004].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Arrived", "Groups", za0003)
+								err = msgp.WrapError(err, "Arrived", "Groups", za0004)
 								return
 							}
 						}
@@ -6748,18 +7715,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0018 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -6767,25 +7734,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0016 uint32
-						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0019 uint32
+						zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0016 > zf88ce922limitArrays {
+						if zb0019 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0016) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0016]
+						if cap(z.HasPieces.Blobs) >= int(zb0019) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0019]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0016)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0019)
 						}
-						for za0004 := range z.HasPieces.Blobs {
-							bts, err = z.HasPieces.Blobs[za0004].UnmarshalMsg(bts)
+						for za0005 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0005].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HasPieces", "Blobs", za0004)
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
 								return
 							}
 						}
@@ -6843,18 +7810,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0017 > zf88ce922limitMaps {
+				if zb0020 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -6887,18 +7854,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0018 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -6943,18 +7910,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0019 > zf88ce922limitMaps {
+				if zb0022 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -6987,18 +7954,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0020 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -7071,18 +8038,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0024 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -7109,18 +8076,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0022 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -7265,6 +8232,27 @@ func (z *Request) Msgsize() (s int) {
 		s += 1
 	}
 	s += 8
+	if z.Inspect == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Inspect.Msgsize()
+	}
+	s += 10
+	if z.Downloads == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.ArrayHeaderSize
+		for za0003 := range z.Downloads.Holds {
+			s += 1 + z.Downloads.Holds[za0003].Key.Msgsize() + z.Downloads.Holds[za0003].First.Msgsize()
+		}
+	}
+	s += 6
+	if z.Notes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Notes.Msgsize()
+	}
+	s += 8
 	if z.Compare == nil {
 		s += msgp.NilSize
 	} else {
@@ -7281,8 +8269,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0003 := range z.Arrived.Groups {
-			s += z.Arrived.Groups[za0003].Msgsize()
+		for za0004 := range z.Arrived.Groups {
+			s += z.Arrived.Groups[za0004].Msgsize()
 		}
 	}
 	s += 10
@@ -7290,8 +8278,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0004 := range z.HasPieces.Blobs {
-			s += z.HasPieces.Blobs[za0004].Msgsize()
+		for za0005 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0005].Msgsize()
 		}
 	}
 	s += 8
@@ -7354,6 +8342,76 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.StringPrefixSize + len(z.Admin.Command) + 3 + msgp.StringPrefixSize + len(z.Admin.By)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RouteFinding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	o = msgp.AppendBool(o, z.KnowsHolds)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RouteFinding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KnowsHolds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnowsHolds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RouteFinding) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.Since.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -74,6 +74,11 @@ type Request struct {
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
 
+	// To an owner, about what may be garbage.
+	Inspect   *Inspect   `msg:",omitempty"`
+	Downloads *Downloads `msg:",omitempty"`
+	Notes     *Notes     `msg:",omitempty"`
+
 	// To a member of a group, from another or from an operator.
 	Compare    *Compare    `msg:",omitempty"`
 	FetchPiece *FetchPiece `msg:",omitempty"`
@@ -102,7 +107,7 @@ type Request struct {
 
 // Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
 func (r *Request) Bulk() bool {
-	return r.PutCopy != nil || r.GetCopy != nil || r.Compare != nil || r.FetchPiece != nil ||
+	return r.PutCopy != nil || r.GetCopy != nil || r.Compare != nil || r.FetchPiece != nil || r.Inspect != nil || r.Notes != nil ||
 		r.FetchOld != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
 }
 
@@ -153,6 +158,7 @@ type Reply struct {
 	Held    []Held        `msg:",omitempty"`
 	Usage   []BucketUsage `msg:",omitempty"`
 	Claimed *Claim        `msg:",omitempty"`
+	Inspect *InspectReply `msg:",omitempty"`
 	Cover   *CoverReply   `msg:",omitempty"`
 	Time    *ClusterTime  `msg:",omitempty"` // answers AskTime, Report and Latest
 

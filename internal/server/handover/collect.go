@@ -64,6 +64,8 @@ func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Di
 			return nil, err
 		}
 		switch {
+		case p.mayHaveMissed(h.self, i, &mine.Record, d):
+			wanted = append(wanted, d)
 		case !d.Version.Above(mine.Record.Version) && !d.Promise.Above(mine.Promise):
 		case p.links[i].assignment.onlyTracks(h.self, p.source.id):
 			p.verdicts[i].Status = wire.NotReady // until a fellow owner has supplied it, or a floor has dropped it
@@ -72,6 +74,16 @@ func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Di
 		}
 	}
 	return wanted, nil
+}
+
+// mayHaveMissed reports whether a pull shows a record that a write has replaced before it reached this new owner.
+// The old owners never see that write, so unless the record is merged here, nobody notes its blobs (rule B4).
+func (p *page) mayHaveMissed(self config.ServerID, i int, mine *record.Record, d record.Digest) bool {
+	a := p.links[i].assignment
+	if !p.request.Pull || mine.Stamp < a.under.Window || d.Version.IsZero() || d.Version.Window >= a.under.Window {
+		return false
+	}
+	return mine.Version.Above(d.Version) && !a.windows[0].Owners.Has(self)
 }
 
 // collectAll collects the entries a batch at a time. Unless it is a pull, it may rest between batches.

@@ -19,7 +19,6 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
-	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -35,7 +34,6 @@ const (
 type Options struct {
 	Runtime env.Runtime
 	Tasks   *env.Group
-	Store   *records.Store
 	Feed    *feed.Feed
 	Owner   *owner.Owner
 	Peers   *peers.Peers

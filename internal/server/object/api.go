@@ -33,6 +33,7 @@ var (
 type Service struct {
 	*coord.Coordinator
 	blobs *blob.Client
+	holds *blob.Holds
 	// As copies a Service, so all state is behind pointers.
 	recency *recency
 	meters  *meters
@@ -41,7 +42,10 @@ type Service struct {
 
 // New returns a Service.
 func New(records *coord.Coordinator, blobs *blob.Client) *Service {
-	return &Service{Coordinator: records, blobs: blobs, recency: new(recency), meters: new(meters), tidying: new(atomic.Int32)}
+	return &Service{
+		Coordinator: records, blobs: blobs, holds: blob.NewHolds(records.Peers),
+		recency: new(recency), meters: new(meters), tidying: new(atomic.Int32),
+	}
 }
 
 // Write is a request to store or delete a file.

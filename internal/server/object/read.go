@@ -48,7 +48,7 @@ func (s *Service) readOnce(req Read) (*File, error) {
 	}
 	if offset, length := req.Range(&file.Record); length > 0 {
 		oneBlob := req.OneChunk != nil && req.OneChunk()
-		if file.Body, err = s.open(found.Key, &file.Record, offset, length, oneBlob); err != nil {
+		if file.Body, err = s.openHeld(found.Key, &file.Record, offset, length, oneBlob); err != nil {
 			return nil, err
 		}
 	}

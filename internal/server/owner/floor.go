@@ -17,6 +17,7 @@ func (o *Owner) applyFloor(h *holding, r *config.Route) bool {
 		return true
 	case r != nil && r.Floor() == h.Finished:
 		h.raiseFloor(r.Floor())
+		h.floorSince = o.Runtime.Elapsed()
 		h.proposals.dropBefore(h.Floor)
 		owners := r.Windows[0].Owners
 		h.Cursors = slices.DeleteFunc(h.Cursors, func(c sourceCursor) bool { return !owners.Has(c.Source) })
@@ -25,7 +26,7 @@ func (o *Owner) applyFloor(h *holding, r *config.Route) bool {
 		return true
 	}
 	o.remove(h)
-	o.Store.Submit(records.Batch{RangeDeletes: []record.Span{h.Span}, Values: []records.Value{{Name: stateName(h.Route)}}})
+	o.Store.Submit(records.Batch{RangeDeletes: []record.Span{h.Span}, BucketDeleted: r == nil, Values: []records.Value{{Name: stateName(h.Route)}}})
 	return false
 }
 

@@ -44,6 +44,8 @@ type Owner struct {
 	held       btree.Map[config.RouteID, *holding]
 	buckets    map[record.BucketID][]*holding // the same holdings
 	unreported btree.Set[config.RouteID]
+
+	holds holds
 }
 
 // Open loads the routes' states. A floor that has risen meanwhile is applied before the next decision on its route.
@@ -72,6 +74,8 @@ func (o *Owner) Held() []config.RouteID {
 }
 
 func (o *Owner) add(h *holding) {
+	h.since = o.Runtime.Elapsed()
+	h.floorSince = h.since
 	o.held.Set(h.Route, h)
 	o.buckets[h.Span.Bucket] = append(o.buckets[h.Span.Bucket], h)
 }

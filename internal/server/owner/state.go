@@ -3,6 +3,7 @@ package owner
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -49,6 +50,9 @@ type holding struct {
 	pulled       record.WindowNum
 	cursorsMoved bool
 	proposals    proposals
+
+	// since is when this server began to hold the route, or booted. floorSince is when Floor last rose, if that is later.
+	since, floorSince time.Duration
 
 	served   int // requests since the load was last measured
 	reported wire.RouteLoad

@@ -1,8 +1,12 @@
-// Package reclaim forgets what no request can need any more: tombstones and promises (rule 7), and
-// the parts of ended uploads. Dropping a route's records when its floor rises is the owner's part.
+// Package reclaim forgets what no request can need any more. That includes the parts of ended uploads.
+// Dropping a route's records when its floor rises is the owner's part.
 //
-// Each pass acts on the config as it stood a grace period ago. That lets slow requests end undisturbed.
-// It adds no safety: the marks refuse whatever is slower still.
+// Blobs go by notes (rule B4): an owner writes one when a record with blobs is displaced, and the sweep when it cannot
+// find a piece live (rule B5). One loop takes the notes that have waited out grace, asks the owners about them, and
+// tells the members to drop those that the verdicts in verdict.go call dead.
+//
+// Tombstones and promises go by floors (rule 7). Each pass acts on the config as it stood a grace period ago, which lets
+// slow requests end undisturbed. That adds no safety: the marks refuse whatever is slower still.
 package reclaim
 
 import (
@@ -13,7 +17,8 @@ import (
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/owner"
-	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -28,11 +33,14 @@ const (
 type Options struct {
 	Runtime env.Runtime
 	Tasks   *env.Group
-	Store   *records.Store
+	Peers   *peers.Peers
+	Pieces  *pieces.Store
 	Feed    *feed.Feed
 	Owner   *owner.Owner
 	Self    config.ServerID
-	// Expired and Tidy are coord.Coordinator's.
+	// Confirmed reads a key by rule 4.
+	Confirmed func(record.Key, time.Duration) (record.Record, error)
+	// Expired and Tidy are object.Service's.
 	Expired func(record.UploadID, *record.Record) bool
 	Tidy    func(record.BucketID, record.Upload) error
 	Log     *slog.Logger
@@ -48,8 +56,28 @@ func (o Options) sleepGrace(least time.Duration) bool {
 	return false
 }
 
+// Reclaimer is safe for concurrent use.
+type Reclaimer struct {
+	Options
+	calls    caller
+	released released
+	refused  refusals
+}
+
+// New returns a Reclaimer that has not started.
+func New(o Options) *Reclaimer {
+	return &Reclaimer{
+		Options: o,
+		calls:   caller{peers: o.Peers, silent: map[config.ServerID]bool{}},
+		refused: refusals{until: map[config.RouteID]time.Duration{}},
+	}
+}
+
 // Start begins reclaiming in the background.
-func Start(o Options) {
+func (r *Reclaimer) Start() {
+	o := r.Options
+	o.Tasks.Go((&releaser{Reclaimer: r}).run)
+	o.Tasks.Go((&sweeper{Reclaimer: r, cursors: map[record.GroupID]owner.SweepCursor{}}).run)
 	o.Tasks.Go(func() { walkUploads(o) })
 	o.Tasks.Go(func() {
 		for {

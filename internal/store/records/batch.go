@@ -15,6 +15,10 @@ const maxListLen = 16384
 type Batch struct {
 	// RangeDeletes drops every entry in these spans, at a cost to the caller that does not depend on how many there are.
 	RangeDeletes []record.Span
+	// BucketDeleted says that those entries live on nowhere else, so each that has blobs leaves a Note.
+	BucketDeleted bool
+	// Notes adds notes, dated now.
+	Notes []record.Note
 	// Values sets named values. A nil Data deletes.
 	Values []Value
 	// Merge keeps the higher record and the higher promise of each key. A record of equal version changes nothing.
@@ -36,10 +40,11 @@ type Value struct {
 // Only a batch that is essential or carries inline bodies (ErrFull, ErrBusy), or has a malformed record, can be
 // turned away. Any other failure is fatal. What the batch's entries and values point to must not change afterwards.
 func (s *Store) Submit(b Batch) *Ticket {
-	if len(b.RangeDeletes)+len(b.Values)+len(b.Merge) == 0 && b.Commit == nil {
+	if len(b.RangeDeletes)+len(b.Notes)+len(b.Values)+len(b.Merge) == 0 && b.Commit == nil {
 		return s.lanes[journalLane].submit(&write{barrier: true})
 	}
 	w := &write{batch: &journalOp{RangeDeletes: append([]record.Span(nil), b.RangeDeletes...), Commit: b.Commit != nil}}
+	w.batch.Notes, w.batch.BucketDeleted = b.Notes, b.BucketDeleted
 	for _, v := range b.Values {
 		w.batch.Values = append(w.batch.Values, valueOp{v.Name, v.Data, v.Data == nil})
 	}
@@ -119,7 +124,10 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 		t.beginEpoch(op.Epoch)
 	}
 	for i, span := range op.RangeDeletes {
-		t.addRangeDelete(rangeDelete{rangeDeleteRow{span, seq}, uint64(seq) + uint64(i)})
+		t.addRangeDelete(rangeDelete{rangeDeleteRow{span, seq, op.BucketDeleted}, uint64(seq) + uint64(i)})
+	}
+	for i := range op.Notes {
+		t.addNote(&op.Notes[i])
 	}
 	for _, v := range op.Values {
 		if v.Delete {

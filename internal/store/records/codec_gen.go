@@ -207,8 +207,8 @@ func (z *forgetOp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendDuration(o, z.Clock)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -264,6 +264,15 @@ func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
+	for za0005 := range z.Notes {
+		o, err = z.Notes[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Notes", za0005)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.BucketDeleted)
 	return
 }
 
@@ -463,6 +472,35 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Notes")
+			return
+		}
+		if cap(z.Notes) >= int(zb0008) {
+			z.Notes = (z.Notes)[:zb0008]
+		} else {
+			z.Notes = make([]record.Note, zb0008)
+		}
+		for za0005 := range z.Notes {
+			bts, err = z.Notes[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Notes", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BucketDeleted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketDeleted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -498,6 +536,11 @@ func (z *journalOp) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Forget.Key.Msgsize() + z.Forget.Floor.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Notes {
+		s += z.Notes[za0005].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -862,8 +905,8 @@ func (z *place) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *rangeDeleteRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -874,6 +917,7 @@ func (z *rangeDeleteRow) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Seq")
 		return
 	}
+	o = msgp.AppendBool(o, z.BucketDeleted)
 	return
 }
 
@@ -902,6 +946,14 @@ func (z *rangeDeleteRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BucketDeleted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketDeleted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -916,7 +968,7 @@ func (z *rangeDeleteRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *rangeDeleteRow) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + z.Seq.Msgsize()
+	s = 1 + z.Span.Msgsize() + z.Seq.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -60,6 +60,9 @@ func (s *Store) Entries(from record.Key, yield func(*record.Entry) bool) error {
 func (t *txn) entry(k record.Key) *entryRow {
 	r := new(entryRow)
 	if t.get(entries.key(k), r) && t.view.hides(k, r.Seq) {
+		if t.view.bucketDeleted(k.Bucket) {
+			t.noteDisplaced(k, &r.Record, &record.Record{})
+		}
 		t.replace(k, r, &entryRow{}, t.s.state.Head)
 		*r = entryRow{}
 	}
@@ -72,7 +75,9 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) 
 	switch order := e.Record.Version.Compare(old.Record.Version); {
 	case order > 0:
 		next.Record, next.Body = e.Record, body
+		t.noteDisplaced(e.Key, &old.Record, &e.Record)
 	case order < 0:
+		t.noteDisplaced(e.Key, &e.Record, &old.Record)
 		if e.Record.Live {
 			t.s.noteDrop() // it was replaced before it arrived
 		}

@@ -27,6 +27,7 @@ const (
 	scrubbed     table = 'r' // the key from which the scrubber goes on, or nothing
 	state        table = 's' // stateRow
 	tombstones   table = 't' // file key: tombstoneRow
+	notes        table = 'u' // time, first blob id: record.Note
 	rangeDeletes table = 'v' // a number that grows: rangeDeleteRow
 	missingRows  table = 'w' // file key: missingRow
 	sizes        table = 'z' // bucket: sizeRow

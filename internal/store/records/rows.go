@@ -38,6 +38,9 @@ type journalOp struct {
 	// Bodies has an element for each entry, whose Pos counts from the start of the frame's data.
 	Bodies []place
 	Forget *forgetOp
+	Notes  []record.Note
+	// BucketDeleted is that of the Batch.
+	BucketDeleted bool
 }
 
 type valueOp struct {
@@ -116,8 +119,9 @@ type missingRow struct{ Since record.Seq }
 
 // rangeDeleteRow hides the entries of a span that were last changed at or before Seq.
 type rangeDeleteRow struct {
-	Span record.Span
-	Seq  record.Seq
+	Span          record.Span
+	Seq           record.Seq
+	BucketDeleted bool
 }
 
 // sizeRow sums a bucket's live records. Parts leaves out those that were stored before it existed.

@@ -1,0 +1,46 @@
+//go:build mutants
+
+package sim_test
+
+import "slices"
+
+// reclaimMutants break rules B4 and B5. Most have the name of a switch in the model of those rules.
+func reclaimMutants() []scriptedMutant {
+	const verdict, release, sweep, inspect = "server/reclaim/verdict.go", "server/reclaim/release.go", "server/reclaim/sweep.go", "server/reclaim/inspect.go"
+	const lost, left, cut = "bytes: ", "untidy: |it keeps blob", "the download was cut"
+	script := func(name, test, says string, edits ...[]edit) scriptedMutant {
+		return scriptedMutant{name, "check/sim", test, says, slices.Concat(edits...)}
+	}
+	return []scriptedMutant{
+		script("sweep-ignores-promise", "TestTheSweepWaitsForARoundThatHasItsPromise", lost,
+			one(verdict, "case differs, promisedAbove(shown.Version, answers):", "case differs:")),
+		script("sweep-ignores-fence", "TestTheSweepObeysTheFence", lost,
+			one(inspect, " || route.Current(now, 0) != floor", ""),
+			one("server/owner/admit.go", "case u.Window < v.fence():", "case u.Window < v.fence() && u.Config < v.config.Version:")),
+		script("sweep-counts-restarted", "TestTheSweepDoesNotCountARestartedOwner", lost,
+			one(verdict, "	answers = counted([]config.Window{*floor}, answers)\n", "")),
+		script("sweep-no-mark", "TestTheSweepsMarkRefusesALateWriteBack", lost, one("server/owner/inspect.go", "if sweep && h.Mark", "if false && h.Mark")),
+		script("sweep-two-owners", "TestTheSweepHearsAllThreeOwners", lost, one(verdict, "len(answers) < len(floor.Owners)", "len(answers) < config.Quorum")),
+		script("sweep-unequal", "TestTheSweepNeedsTheOwnersToAgree", lost,
+			one(verdict, "return a.Version != shown.Version", "return a.Names != shown.Names")),
+		script("sweep-closed-late", "TestTheSweepGoesByTheErasThatItsFloorKnew", lost,
+			one(inspect, "!sweepable(floor, ", "!sweepable(&config.Window{OpenEra: r.Feed.Current().OpenEra}, "),
+			one(sweep, "route.Windows[0].OpenEra", "max(route.Windows[0].OpenEra, cfg.OpenEra)")),
+		script("sweep-open-era", "TestTheSweepGoesByTheErasThatItsFloorKnew", lost,
+			one(verdict, "id.Era() >= floor.OpenEra", "false"), one(sweep, "id.Era() >= below", "false")),
+		script("sweep-alone", "TestOneHoldersSweepFreesEveryMember", left,
+			one(release, "range g.Members() {", "range []config.ServerID{r.Self} {")),
+		script("sweep-only-once", "TestTheSweepFindsAFileWhoseReleaseWasLost", left, one(sweep, "for budget > 0 &&", "for false &&")),
+
+		script("release-unconfirmed", "TestALoneRecordReleasesNoBlob", lost, one(verdict, "votes >= config.Quorum &&", "votes >= 0 &&")),
+		script("release-by-version", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ",
+			one(verdict, "confirmed.Origin.Above(", "confirmed.Version.Above(")),
+		script("release-sent-once", "TestAReleaseIsRepeatedUntilEveryMemberHasAnswered", left, one(release, "case len(kept) == 0:", "case true:")),
+		script("every-owner-releases", "TestOneOwnerReleasesEachBlobInBatches", "overwrites cost", one(release, "	r.tellOwners(cfg, gone)\n", "")),
+		script("pull-skips-the-replaced", "TestAFileThatIsReplacedDuringAPullIsReleased", left,
+			one("server/handover/collect.go", "case p.mayHaveMissed(", "case false && p.mayHaveMissed(")),
+		script("deleted-bucket-leaves-no-notes", "TestTheUnfinishedUploadsOfADeletedBucketGo", left,
+			one("server/owner/floor.go", "BucketDeleted: r == nil", "BucketDeleted: false")),
+		script("holds-ignored", "TestAMovingDownloadOutlastsItsFile", cut, one(verdict, "return a.Held", "return false")),
+	}
+}

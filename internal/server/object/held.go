@@ -1,0 +1,41 @@
+package object
+
+import (
+	"io"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
+)
+
+// openHeld is open for a download, which cannot turn to a newer file once it has begun. So it holds the file's blobs
+// against being released. A file of one blob needs no hold: all of it is in hand before anything is sent.
+func (s *Service) openHeld(k record.Key, r *record.Record, offset, length int64, oneBlob bool) (io.WriterTo, error) {
+	held := heldBody{holds: s.holds}
+	switch {
+	case r.Manifest != nil:
+		held.file.Key = record.Key{Bucket: k.Bucket, Name: record.Upload{File: k.Name, ID: r.Manifest.Upload}.Name()}
+	case len(r.Blobs) > 1:
+		held.file = wire.FileHold{Key: k, First: r.Blobs[0].ID}
+	default:
+		return s.open(k, r, offset, length, oneBlob)
+	}
+	release := s.holds.Hold(held.file)
+	defer release()
+	var err error
+	held.body, err = s.open(k, r, offset, length, oneBlob)
+	return held, err
+}
+
+// heldBody holds its file while it is being written. The front end bounds that time, by cutting off a client that has stalled.
+type heldBody struct {
+	holds *blob.Holds
+	file  wire.FileHold
+	body  io.WriterTo
+}
+
+func (b heldBody) WriteTo(w io.Writer) (int64, error) {
+	release := b.holds.Hold(b.file)
+	defer release()
+	return b.body.WriteTo(w)
+}

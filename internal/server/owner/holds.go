@@ -1,0 +1,90 @@
+package owner
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// maxHolds bounds the files that downloads hold on one server. Past it, the server says that it cannot tell which are held.
+const maxHolds = 1 << 16
+
+// holds are the files that downloads are reading, each with the time at which its hold lapses.
+type holds struct {
+	mu            sync.Mutex
+	files         map[record.Key]map[record.BlobID]time.Duration
+	count         int
+	nextPurge     time.Duration
+	overflowUntil time.Duration
+}
+
+// RenewHolds keeps some files from being released for a little longer.
+func (o *Owner) RenewHolds(req *wire.Downloads) *wire.Reply {
+	o.holds.renew(req.Holds, o.Runtime.Elapsed())
+	return &wire.Reply{}
+}
+
+func (h *holds) renew(files []wire.FileHold, now time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now >= h.nextPurge {
+		h.purge(now)
+	}
+	for _, f := range files {
+		ofKey := h.files[f.Key]
+		if _, known := ofKey[f.First]; !known {
+			if h.count == maxHolds {
+				h.overflowUntil = now + wire.HoldLasts
+				continue
+			}
+			h.count++
+		}
+		if ofKey == nil {
+			ofKey = map[record.BlobID]time.Duration{}
+			h.files[f.Key] = ofKey
+		}
+		ofKey[f.First] = now + wire.HoldLasts
+	}
+}
+
+func (h *holds) purge(now time.Duration) {
+	if h.files == nil {
+		h.files = map[record.Key]map[record.BlobID]time.Duration{}
+	}
+	h.count, h.nextPurge = 0, now+wire.HoldHeard
+	for k, ofKey := range h.files {
+		maps.DeleteFunc(ofKey, func(_ record.BlobID, until time.Duration) bool { return until <= now })
+		h.count += len(ofKey)
+		if len(ofKey) == 0 {
+			delete(h.files, k)
+		}
+	}
+}
+
+// covers reports whether a download may be reading the blobs of a question. present is the key's record.
+func (h *holds) covers(q *wire.Question, present *record.Record, now time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if record.IsPart(q.Key.Name) {
+		upload, _ := record.ParseInternal(q.Key.Name)
+		return h.files[record.Key{Bucket: q.Key.Bucket, Name: upload.Name()}][record.BlobID{}] > now
+	}
+	if q.Whole {
+		return h.files[q.Key][q.Blobs[0]] > now
+	}
+	for first, until := range h.files[q.Key] {
+		if until > now && (len(present.Blobs) == 0 || present.Blobs[0].ID != first) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *holds) overflowed(now time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return now < h.overflowUntil
+}

@@ -1,0 +1,111 @@
+package reclaim
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// This file has every decision that a blob is dead. It sends nothing and reads no clock.
+
+// verdict is what is known of some blobs. Anything but dead means keep.
+type verdict uint8
+
+const (
+	undecided verdict = iota
+	live
+	dead
+)
+
+// answer is what one owner has shown of a key. Owners that refused or failed have no answer.
+type answer struct {
+	config.Voter
+	wire.Finding
+	knowsHolds bool
+}
+
+// bucketDeleted reports whether a config shows that a bucket is gone for good. One that it has yet to hear of is not.
+func bucketDeleted(c *config.Config, b record.BucketID) bool {
+	return b <= c.LastBucket && c.Bucket(b) == nil
+}
+
+// counted returns the answers of the servers that count for any of the windows (rule 8).
+func counted(windows []config.Window, answers []answer) []answer {
+	return slices.DeleteFunc(slices.Clone(answers), func(a answer) bool {
+		return !slices.ContainsFunc(windows, func(w config.Window) bool { return w.Counts(a.Server, a.Since) })
+	})
+}
+
+// votersOf returns who gave the answers that pass a test.
+func votersOf(answers []answer, shows func(answer) bool) (voters []config.Voter) {
+	for _, a := range answers {
+		if shows(a) {
+			voters = append(voters, a.Voter)
+		}
+	}
+	return voters
+}
+
+// heardEnough reports whether the answers make a query: they include two owners of each window (rule 2).
+func heardEnough(windows []config.Window, answers []answer) bool {
+	return config.Covered(windows, votersOf(answers, func(answer) bool { return true }))
+}
+
+// promisedAbove reports whether a round may be about to commit something above a version.
+func promisedAbove(v record.Version, answers []answer) bool {
+	return slices.ContainsFunc(answers, func(a answer) bool { return a.Promise.Above(v) })
+}
+
+// confirmedRecord returns the highest record that a query under the last of the windows found, if that is confirmed (rule 4).
+func confirmedRecord(windows []config.Window, answers []answer) (wire.Finding, bool) {
+	answers = counted(windows, answers)
+	if len(answers) == 0 || !heardEnough(windows, answers) {
+		return wire.Finding{}, false
+	}
+	winner := slices.MaxFunc(answers, func(a, b answer) int { return a.Version.Compare(b.Version) })
+	votes := windows[len(windows)-1].Votes(votersOf(answers, func(a answer) bool { return a.Version == winner.Version }))
+	return winner.Finding, votes >= config.Quorum && !promisedAbove(winner.Version, answers)
+}
+
+// releaseVerdict is rule B4(b), for blobs that a record of some origin named. A round commits an old value under a high
+// version, so only the confirmed record's origin shows that it came later.
+func releaseVerdict(namedBy record.Version, confirmed wire.Finding) verdict {
+	switch {
+	case confirmed.Names:
+		return live
+	case confirmed.Origin.Above(namedBy):
+		return dead
+	}
+	return undecided
+}
+
+// sweepable reports whether the blobs' eras were closed before the floor was fixed. No writer can then name them for
+// the first time under that floor or a later window (rule B2).
+func sweepable(floor *config.Window, blobs []record.BlobID) bool {
+	return !slices.ContainsFunc(blobs, func(id record.BlobID) bool { return id.Era() >= floor.OpenEra })
+}
+
+// sweepVerdict is rule B5, for sweepable blobs. The answers are to a query under the floor, from owners that have made it their mark.
+func sweepVerdict(floor *config.Window, answers []answer) verdict {
+	answers = counted([]config.Window{*floor}, answers)
+	if len(answers) < len(floor.Owners) {
+		return undecided
+	}
+	shown := answers[0]
+	differs := slices.ContainsFunc(answers, func(a answer) bool { return a.Version != shown.Version })
+	switch {
+	case differs, promisedAbove(shown.Version, answers):
+		return undecided
+	case shown.Names:
+		return live
+	}
+	return dead
+}
+
+// unread reports whether no download is reading the blobs: no owner has a hold on them, and one would have heard of it.
+func unread(answers []answer) bool {
+	held := slices.ContainsFunc(answers, func(a answer) bool { return a.Held })
+	return !held && slices.ContainsFunc(answers, func(a answer) bool { return a.knowsHolds })
+}
