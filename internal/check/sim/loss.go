@@ -53,6 +53,10 @@ func (s *sim) hasLost(n *node) bool {
 			return true
 		}
 	}
+	return s.lacksRecords(n)
+}
+
+func (s *sim) lacksRecords(n *node) bool {
 	for r := range s.config.Routes() {
 		if slices.ContainsFunc(r.Windows, func(w config.Window) bool { return n.lacks(&w) }) {
 			return true
@@ -61,8 +65,12 @@ func (s *sim) hasLost(n *node) bool {
 	return false
 }
 
-// degraded returns a server that has such a loss, or nil.
+// degraded returns a server that has such a loss, or nil. One that has lost records comes before one that a group has
+// only given up: taking the latter out would leave their routes with two faults.
 func (s *sim) degraded() *node {
+	if i := slices.IndexFunc(s.nodes, s.lacksRecords); i >= 0 {
+		return s.nodes[i]
+	}
 	if i := slices.IndexFunc(s.nodes, s.hasLost); i >= 0 {
 		return s.nodes[i]
 	}
