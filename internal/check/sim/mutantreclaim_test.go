@@ -23,6 +23,7 @@ func reclaimMutants() []scriptedMutant {
 		script("sweep-two-owners", "TestTheSweepHearsAllThreeOwners", lost, one(verdict, "len(answers) < len(floor.Owners)", "len(answers) < config.Quorum")),
 		script("sweep-unequal", "TestTheSweepNeedsTheOwnersToAgree", lost,
 			one(verdict, "return a.Version != shown.Version", "return a.Names != shown.Names")),
+		script("sweep-trusts-one-owner", "TestTheSweepTakesNoBlobForALoneRecord", lost, one(verdict, "case differs, ", "case differs && false, ")),
 		script("sweep-closed-late", "TestTheSweepGoesByTheErasThatItsFloorKnew", lost,
 			one(inspect, "!sweepable(floor, ", "!sweepable(&config.Window{OpenEra: r.Feed.Current().OpenEra}, "),
 			one(sweep, "route.Windows[0].OpenEra", "max(route.Windows[0].OpenEra, cfg.OpenEra)")),

@@ -144,23 +144,6 @@ func TestALoneRecordReleasesNoBlob(t *testing.T) {
 	s.mustRead(file)
 }
 
-// The floor has passed the blob's tag, so all three owners have it, and one that drops it loses nothing yet.
-// But the file would have two copies, and nothing would tell repair.
-func TestTheSweepTakesNoBlobForALoneRecord(t *testing.T) {
-	s := newScript(t)
-	file := s.put()
-	s.plan(admin.Move{})
-	s.awaitComplete()
-	a, _, _ := s.owners()
-	live := s.shows(a)
-	s.strandLoneRecord(a)
-
-	s.mustRead(file)
-	if !intact(a.store, s.storedKey(), live, file.content) {
-		t.Errorf("%v: %s has dropped its copy of the file that reads return", Bytes, a.name)
-	}
-}
-
 // A round commits the old value above a lone record, whose writer then proposes the same blob again.
 func TestAnOldValueUnderAHighVersionReleasesNoBlob(t *testing.T) {
 	s := newScript(t)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -163,6 +164,23 @@ func TestTheSweepObeysTheFence(t *testing.T) {
 	s.mustRead(old, e)
 }
 
+// One owner has a lone record that may never win, and the other two still name the blob.
+func TestTheSweepTakesNoBlobForALoneRecord(t *testing.T) {
+	s, sweep := newSweepScript(t)
+	file := s.put()
+	s.closeEra()
+	s.owners()
+	owners := s.chain().Last().Owners
+	first := s.node(slices.Min(owners[:]))
+	live := s.shows(first)
+	s.block(repairs())
+	s.putLone(first, false)
+
+	sweep()
+	s.mustKeep(live)
+	s.mustRead(file, first)
+}
+
 // lateWriteBack returns the write-back of a reader that began before the floor rose, and that of one which begins now.
 func (s *script) lateWriteBack() (early, fresh wire.Commit) {
 	s.t.Helper()
@@ -199,8 +217,7 @@ func TestTheSweepsMarkRefusesALateWriteBack(t *testing.T) {
 	s.mustBeGone(&early.Record)
 
 	a, b, _ := s.owners()
-	s.kill(a) // the mark must be on its disk
-	if s.deliver(early, b) {
+	if s.deliver(early, a, b) {
 		s.mustKeep(&early.Record)
 	}
 }

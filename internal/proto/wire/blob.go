@@ -25,7 +25,7 @@ type GetCopy struct {
 }
 
 // Drop tells a member that blobs are dead (rule B4). OK says that it has durably none of them.
-// The answer has its Room, so a writer can send an empty Drop to learn that.
+// The answer has its Room, so a writer can send an empty Drop to learn that. NoRoom says that one of its disks is full.
 type Drop struct{ Blobs []record.BlobID }
 
 // GroupProgress is what a member reports of a group.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/sys/env"
@@ -33,7 +32,7 @@ func (p *pressure) diskFull(r *Reclaimer, oldest owner.NoteID) bool {
 		p.nextAsk = now + askRoomEvery
 		for _, id := range inOrder(p.sample(r, oldest)) {
 			r.calls.send(id, wire.Request{Drop: &wire.Drop{}}, func(reply *wire.Reply) {
-				if reply != nil && reply.Room < record.MaxBlobSize {
+				if reply != nil && reply.NoRoom {
 					p.fullUntil.Store(int64(now + hurryFor))
 				}
 			})

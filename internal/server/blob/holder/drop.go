@@ -24,6 +24,7 @@ func (h *Holder) drop(d *wire.Drop) *wire.Reply {
 	reply := replyTo(h.Pieces.Drop(d.Blobs...).Wait())
 	for _, disk := range h.Pieces.Disks() {
 		reply.Room = max(reply.Room, disk.Room)
+		reply.NoRoom = reply.NoRoom || disk.Err == nil && disk.Room < record.MaxBlobSize
 	}
 	return reply
 }
