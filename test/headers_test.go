@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -77,11 +76,9 @@ func TestWhichHeadersHideAStatement(t *testing.T) {
 }
 
 func TestNoHeaderHidesAStatement(t *testing.T) {
-	notYet := []string{"control", "control/place", "server/coord", "server/object", "store/pieces", "store/records"}
 	files := token.NewFileSet()
 	must(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
-		folder := strings.TrimPrefix(filepath.Dir(path), "../internal/")
-		if err != nil || filepath.Ext(path) != ".go" || slices.Contains(notYet, folder) {
+		if err != nil || filepath.Ext(path) != ".go" {
 			return err
 		}
 		file, err := parser.ParseFile(files, path, nil, parser.ParseComments)

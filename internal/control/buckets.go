@@ -28,7 +28,8 @@ func (d *draft) changeBucket(req *wire.BucketChange) *wire.Reply {
 	if !d.timed || slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.claimed[r.ID]; return claimed }) {
 		return nil
 	}
-	switch at := d.config.ClosedAt(b); req.Action {
+	at := d.config.ClosedAt(b)
+	switch req.Action {
 	case wire.CloseBucket:
 		if at != 0 {
 			return &wire.Reply{Version: at}

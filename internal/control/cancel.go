@@ -35,7 +35,8 @@ func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
 		outcome.Unplanned = plan.Splits
 	}
 	undone := outcome.Unplanned + outcome.HandedBack + outcome.SlotsUnplanned + outcome.SlotsHandedBack
-	switch id := plan.ID; {
+	id := plan.ID
+	switch {
 	case later != 0 && undone == 0:
 		return nil, fmt.Errorf("plan %v drains %s too: cancel that first", later, d.config.Server(plan.Server).Name)
 	case plan.Server != 0:

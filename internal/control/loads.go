@@ -51,7 +51,8 @@ func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.Ro
 			slices.DeleteFunc(l.readings[r.ID], func(old reading) bool { return old.server == server || !slices.Contains(owners, old.server) }),
 			reading{server, place.Load{Bytes: float64(news.Bytes + news.Files*recordBytes), Ops: news.Ops}})
 
-		if _, listed := l.outgrown[r.ID]; !hasOutgrown(c, r, l.combine(r)) {
+		_, listed := l.outgrown[r.ID]
+		if !hasOutgrown(c, r, l.combine(r)) {
 			delete(l.outgrown, r.ID)
 		} else if !listed {
 			l.outgrown[r.ID] = now + outgrownFor

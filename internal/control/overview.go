@@ -83,7 +83,8 @@ func boundaries(c *config.Config, now config.Time) []admin.Boundary {
 func (t *timeline) addRoute(r *config.Route, now config.Time) {
 	before := r.Windows[0].Owners
 	count := func(w config.Window, state admin.State) {
-		switch b := t.row(t.causeOf(&w, before), w.Start); {
+		b := t.row(t.causeOf(&w, before), w.Start)
+		switch {
 		case state == admin.Settled:
 			b.Settled++
 			if r.Last().Loan {

@@ -109,7 +109,8 @@ func (d *draft) advance(r *config.Route, windows []windowProgress) record.Window
 	if last.Loan || slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool { return !last.Counts(id, d.config.Since(r, id)) }) {
 		return settled
 	}
-	switch reached := (config.Progress{Route: r.ID, Window: last.Num}); {
+	reached := config.Progress{Route: r.ID, Window: last.Num}
+	switch {
 	case r.AllPulled < last.Num && count(final.pulled) == len(last.Owners):
 		d.delta.AllPulled = append(d.delta.AllPulled, reached)
 	case r.AllPulled == last.Num && count(final.finished) == len(last.Owners):

@@ -201,7 +201,8 @@ func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
 		// The owners pull at once, and would need two minutes to finish.
 		for range 2 * maxChain {
 			_, err := c.admin.Move(admin.Move{Bucket: "b0"})
-			if r := c.route(); err == nil {
+			r := c.route()
+			if err == nil {
 				for _, id := range r.Last().Owners {
 					c.report(id, wire.RouteProgress{Route: r.ID, Pulled: r.Last().Num})
 				}

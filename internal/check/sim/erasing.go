@@ -33,7 +33,8 @@ func RunErasing(seed uint64, trace io.Writer) Result {
 		return p
 	}
 	return run(seed, trace, draw, func(s *sim) []func() {
-		if r := (&redeployer{sim: s}); redeploy {
+		r := &redeployer{sim: s}
+		if redeploy {
 			return []func(){s.begin, r.storm, r.finish, s.recover}
 		}
 		return []func(){s.begin, s.lendForLong, s.storm, s.outlastOneFault, s.recover}

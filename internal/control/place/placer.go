@@ -123,7 +123,8 @@ func (p *Placer) fill(owners, avoid config.Owners, tolerated int, c Need) config
 		s := search{Placer: p, Need: c, tolerated: tolerated}
 		try := func(candidates []config.ServerID) {
 			for _, id := range candidates {
-				if with := owners; !owners.Has(id) && !avoid.Has(id) {
+				with := owners
+				if !owners.Has(id) && !avoid.Has(id) {
 					with[slot] = id
 					s.offer(with)
 				}

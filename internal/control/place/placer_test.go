@@ -61,7 +61,8 @@ func TestPlacementIsEvenAndSpansZones(t *testing.T) {
 		}
 		for _, n := range []int{3, 1, 2} {
 			for i, old := range routes {
-				if routes[i] = p.ForMove(old, n, 0, 0, Need{}); Newcomers(routes[i], old) != n || Newcomers(old, routes[i]) != n {
+				routes[i] = p.ForMove(old, n, 0, 0, Need{})
+				if Newcomers(routes[i], old) != n || Newcomers(old, routes[i]) != n {
 					t.Fatalf("%+v: replacing %d of %v gave %v", size, n, old, routes[i])
 				}
 			}

@@ -184,7 +184,8 @@ func (l *locator) findBlobs(parts []record.Entry) {
 	for page := range slices.Chunk(ids, blobsPerQuestion) {
 		l.ask(wire.Request{HasPieces: &wire.HasPieces{Blobs: page}}, func(server string, reply *wire.Reply) {
 			for i, has := range reply.Has {
-				if b := &l.Blobs[places[page[i]]]; has {
+				b := &l.Blobs[places[page[i]]]
+				if has {
 					b.Copies = append(b.Copies, server)
 				}
 			}

@@ -144,12 +144,13 @@ func (o *op) findChain() (err error) {
 	} else if err := o.guard(o.config, o.config.Bucket(o.key.Bucket)); err != nil {
 		return err
 	}
+	o.chain = o.config.RouteOf(o.key)
+	missing := ErrNoSuchBucket
 	if o.only != 0 {
-		if o.chain = o.config.Route(o.only); o.chain == nil {
-			return errRouteGone
-		}
-	} else if o.chain = o.config.RouteOf(o.key); o.chain == nil {
-		return ErrNoSuchBucket
+		o.chain, missing = o.config.Route(o.only), errRouteGone
+	}
+	if o.chain == nil {
+		return missing
 	}
 	return nil
 }

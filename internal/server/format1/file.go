@@ -108,7 +108,8 @@ type oldBody struct {
 
 func (b *oldBody) Read(into []byte) (int, error) {
 	if len(b.inHand) == 0 {
-		if b.inHand, b.err = b.next(); b.err != nil {
+		b.inHand, b.err = b.next()
+		if b.err != nil {
 			return 0, b.err
 		}
 	}

@@ -36,7 +36,8 @@ func (s *Service) Tally(t *wire.Tally) *wire.Reply {
 	var buckets []*config.Bucket
 	reply := &wire.Reply{}
 	for b := range cfg.BucketsFrom(t.From) {
-		if reply.More = len(buckets) >= min(t.Limit, maxTally); reply.More {
+		reply.More = len(buckets) >= min(t.Limit, maxTally)
+		if reply.More {
 			break
 		}
 		buckets = append(buckets, b)
@@ -96,7 +97,8 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 		if a.Problem() != nil {
 			continue
 		}
-		if unheard -= credit(cfg, readings, a); unheard == 0 {
+		unheard -= credit(cfg, readings, a)
+		if unheard == 0 {
 			deadline = min(deadline, s.Runtime.Elapsed()+grace)
 		}
 		if len(readings) == 1 && usageOf(cfg, buckets[0], readings).Certainty == wire.Counted {
@@ -121,7 +123,8 @@ func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer pe
 			}
 			share := cfg.Route(reach.Route).Span.Share() / held.Share
 			a := amount{float64(held.Files) * share, float64(held.Bytes) * share, float64(held.Parts) * share}
-			if readings[reach.Route] = append(others, reading{a, answer.From, reach.Window, mixed}); len(others) == 1 {
+			readings[reach.Route] = append(others, reading{a, answer.From, reach.Window, mixed})
+			if len(others) == 1 {
 				second++
 			}
 		}

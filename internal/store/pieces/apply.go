@@ -258,7 +258,8 @@ func (t *txn) release(extents []extent) {
 }
 
 func (t *txn) storeFree(e extent, present bool) {
-	if key := freeTable.number(uint64(e.Start)); present {
+	key := freeTable.number(uint64(e.Start))
+	if present {
 		t.rows.Set(key, encode(&e))
 	} else {
 		t.rows.Delete(key)

@@ -121,7 +121,8 @@ func (w *workload) run(d time.Duration) (failure error) {
 	for g := range record.GroupID(len(w.groups)) {
 		w.process.Go(func() {
 			for failure == nil {
-				if err := w.step(g); failure == nil {
+				err := w.step(g)
+				if failure == nil {
 					failure = err
 				}
 			}

@@ -42,7 +42,8 @@ func (v *volume) writePiece(c *change) error {
 	h := header{ID: p.ID, Key: p.Key, Size: len(p.Data), Sums: p.Sums}
 	pages := pagesFor(headerRoom(h) + len(p.Data))
 	var err error
-	if h.Extents, err = v.allocate(pages); h.Extents == nil {
+	h.Extents, err = v.allocate(pages)
+	if h.Extents == nil {
 		c.settled, c.err = true, ErrFull
 		return err
 	}

@@ -35,7 +35,8 @@ func audit(s *Store) (err error) {
 	wanted, tombstoneRows := map[record.Key]bool{}, map[record.Key]tombstoneRow{}
 	sized := map[record.BucketID]sizeRow{}
 	for k, r := range readTable[entryRow](s, entries, keyOf, &err) {
-		if was := sized[k.Bucket]; r.Record.Live {
+		was := sized[k.Bucket]
+		if r.Record.Live {
 			sized[k.Bucket] = sizeRow{Files: was.Files + 1, Bytes: was.Bytes + r.Record.Size}
 		}
 		count(k, r.Body)

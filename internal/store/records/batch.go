@@ -79,7 +79,8 @@ func (w *write) addEntry(e record.Entry) error {
 		return fmt.Errorf("the record of %q is malformed: size %d, %d inline bytes, %d blobs, and a longest list of %d",
 			e.Key.Name, r.Size, len(r.Inline), len(r.Blobs), longest)
 	}
-	if f := &w.frame; len(r.Inline) > 0 {
+	f := &w.frame
+	if len(r.Inline) > 0 {
 		body = place{journalLane, seglog.Pos(f.DataLen), uint32(len(r.Inline)), seglog.Sum(0, r.Inline)}
 		if f.DataLen == 0 {
 			f.DataSum = body.Sum

@@ -219,7 +219,8 @@ func (c *crashRun) randomBatch() (b Batch) {
 		}
 		b.Merge = append(b.Merge, e)
 	}
-	if e := c.randomEntry(); w.Chance(0.7) {
+	e := c.randomEntry()
+	if w.Chance(0.7) {
 		b.Commit = &e
 	}
 	return b

@@ -156,7 +156,8 @@ func (p *erasePass) sweepAll(ids []segmentID) (first error) {
 		if !p.goOn() {
 			return disk.ErrInterrupted
 		}
-		if err := p.s.sweepOrCompact(id, r); first == nil {
+		err := p.s.sweepOrCompact(id, r)
+		if first == nil {
 			first = err
 		}
 	}

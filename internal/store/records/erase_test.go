@@ -122,7 +122,8 @@ func (r *eraseRig) expectErased() {
 			r.t.Fatalf("%s has lost its body: %v", label, err)
 		}
 	}
-	if r.must(audit(r.Store)); r.EraseIsLate() {
+	r.must(audit(r.Store))
+	if r.EraseIsLate() {
 		r.t.Error("erasing is said to be late")
 	}
 }
@@ -242,7 +243,8 @@ func TestWhatIsDroppedAroundAPassIsErasedByTheNext(t *testing.T) {
 	// Each sweep ends with a sync, and at each sync one more file is deleted.
 	next := 2
 	r.mem.OnSync(func() {
-		if label := fmt.Sprint("name ", next); next < 100 {
+		label := fmt.Sprint("name ", next)
+		if next < 100 {
 			r.counter++
 			e := tombstone(r.live[label].Key, version(r.counter))
 			r.Submit(Batch{Commit: &e})

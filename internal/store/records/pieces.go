@@ -105,7 +105,8 @@ func (s *Store) piecePage(from []byte) (page []piece, next []byte, err error) {
 		from = entries.start()
 	}
 	next, err = scanPage(s.index, from, entries.end(), func(key []byte, r *entryRow) {
-		if k, _ := parseKey(key); r.Body.Len > 0 {
+		k, _ := parseKey(key)
+		if r.Body.Len > 0 {
 			page = append(page, piece{key: k, place: r.Body})
 		}
 	})
