@@ -115,8 +115,8 @@ func (c *cluster) loseForGood(name string) {
 		c.t.Errorf("%s is gone, and no route is said to be short of a copy", name)
 	}
 	c.eventually(func() error {
-		if short := c.status().Routes.Short; short > 0 {
-			return fmt.Errorf("%d routes are short of a copy", short)
+		if s := c.status(); s.Routes.Short+s.Groups.Short > 0 {
+			return fmt.Errorf("%d routes and %d groups are short of a copy", s.Routes.Short, s.Groups.Short)
 		}
 		return nil
 	})

@@ -23,7 +23,7 @@ type fleet struct {
 	operator *admin.Client
 
 	lock     sync.Mutex
-	lacking  config.ServerID // it lacks some blob of every route
+	lacking  config.ServerID // it lacks some inline body of every route
 	restarts map[config.ServerID]int
 	stopped  map[config.ServerID]bool
 	atOnce   int
@@ -50,7 +50,11 @@ func (f *fleet) Send(address string, req *wire.Request, timeout time.Duration, d
 	reply := &wire.CoverReply{}
 	for _, u := range req.Cover.Routes {
 		coverage, r := wire.Fenced, f.config().Route(u.Route)
-		if r != nil && req.To != f.lacking && keeps(r, u.Window, req.To) {
+		switch {
+		case r == nil || !keeps(r, u.Window, req.To):
+		case req.To == f.lacking:
+			coverage = wire.HasRecords
+		default:
 			coverage = wire.HasBytes
 		}
 		reply.Routes = append(reply.Routes, coverage)
@@ -164,7 +168,7 @@ func TestARedeployRestartsEachServerOnceAndReturnsEveryRoute(t *testing.T) {
 	}
 }
 
-func TestNoServerStopsUntilTwoOthersHoldItsBlobs(t *testing.T) {
+func TestNoServerStopsUntilTwoOthersHoldItsInlineBodies(t *testing.T) {
 	withFleet(t, 4, 40, func(f *fleet) {
 		f.lacking = 2
 		f.fails(f.restart, "waiting for two other servers to hold all that s1 has")

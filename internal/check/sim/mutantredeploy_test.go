@@ -5,9 +5,6 @@ package sim_test
 // redeployMutants break the proof that a server may be stopped, or the redeploy around it.
 func redeployMutants() []mutant {
 	return []mutant{
-		{"redeploy-stops-unproven", safety, 3000, one("control/lend.go", "case !r.stillProves(route, proven[route.ID], batch):", "case false:")},
-		{"redeploy-proof-without-bytes", safety, 3000, one("ops/admin/prove.go", "logs, wire.HasBytes)", "logs, wire.HasRecords)")},
-		{"redeploy-proof-by-one-owner", safety, 3000, one("ops/admin/prove.go", "holders[i] >= config.Quorum", "holders[i] >= 1")},
 		{"redeploy-excuse-begins-no-epoch", safety, 3000, one("proto/config/redeploy.go", "each(groups, e.renewGroup)", "each(groups[:0], e.renewGroup)")},
 		{"redeploy-excused-server-acknowledges", safety, 3000, []edit{
 			{"server/blob/holder/answer.go", "return errExcused", "_ = errExcused"},

@@ -58,6 +58,11 @@ func scriptedMutants() []scriptedMutant {
 
 		{"proof-outlives-a-boot", "check/sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/lend.go", " || bootedSince(r.config, id, w)", "")},
 		{"proof-ignores-the-logs", "check/sim", "TestAProofCoversALoneRecord", "stopped: ", one("server/handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
+		{"stops-unproven", "check/sim", "TestAProofCoversALoneRecord", "stopped: ",
+			one("control/lend.go", "case !r.stillProves(route, proven[route.ID], batch):", "case false:")},
+		{"proof-by-one-owner", "check/sim", "TestAProofCoversALoneRecord", "stopped: ", one("ops/admin/prove.go", "holders[i] >= config.Quorum", "holders[i] >= 1")},
+		{"proof-without-bodies", "control", "TestNoServerStopsUntilTwoOthersHoldItsInlineBodies", "want an error",
+			one("ops/admin/prove.go", "logs, wire.HasBytes)", "logs, wire.HasRecords)")},
 		{"stops-before-third-copies", "check/sim", "TestARedeployWaitsForABlobsThirdCopy", "bytes: ", one("control/excuse.go", "return left == 0", "return true")},
 		{"no-stand-in-group", "control", "TestTheStandInGroupOutlastsOneMoreFault", "every open group has one of",
 			one("control/excuse.go", "if !r.hasStandInGroup(groups, batch) {", "if false {")},
