@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -20,6 +21,7 @@ type heartbeat struct {
 	usage     wire.Usage
 	disks     []wire.DiskState
 	oldestEra record.Era
+	hasNotes  bool
 	old       *wire.OldBytes
 	traffic   *wire.Traffic
 	offset    time.Duration // of its wall clock from the cluster's time
@@ -54,7 +56,9 @@ func (r *heartbeats) hear(from wire.Sender, report *wire.Report) {
 	if report.Term == 0 {
 		at = r.latest[from.Server].at
 	}
-	r.latest[from.Server] = heartbeat{from, at, report.Usage, report.Disks, report.OldestEra, report.Old, report.Traffic, time.Duration(report.Clock - report.Time.Now)}
+	r.latest[from.Server] = heartbeat{
+		from, at, report.Usage, report.Disks, report.OldestEra, report.HasNotes, report.Old, report.Traffic, time.Duration(report.Clock - report.Time.Now),
+	}
 }
 
 // last returns the heartbeat of the server's present boot.
@@ -76,4 +80,11 @@ func (r *heartbeats) witness(s *config.Server) *wire.Sender {
 		return &b.furthest
 	}
 	return nil
+}
+
+// hasNotes reports whether a server that is being drained has yet to give away its notes on replaced blobs.
+// One that is down is not waited for: the sweep finds those blobs.
+func (t *term) hasNotes(s *config.Server) bool {
+	b, _ := t.member.heartbeats.last(s)
+	return b.hasNotes && describeHealth(*t.health.Load(), s.ID) == admin.Up
 }

@@ -147,6 +147,7 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 		progress.RoutesLeft, progress.BytesLeft = max(plan.Routes, 1), plan.Bytes
 	case plan.Server != 0:
 		progress.Cancelled = progress.Cancelled || c.Server(plan.Server).Leaves == 0
+		progress.NotesLeft = t.hasNotes(c.Server(plan.Server))
 		for r := range c.Routes() {
 			if r.Names(plan.Server) || slices.Contains(c.OldHolders(r), plan.Server) {
 				left(r)

@@ -37,6 +37,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
 	for server := range c.Servers() {
+		needed[server.ID] = t.hasNotes(server)
 		sound[server.ID] = server.Boot
 		if shown := &s.Servers[server.ID-1]; shown.Health == admin.Down || shown.MissesFiles() {
 			sound[server.ID] = c.Version

@@ -29,6 +29,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			continue
 		}
 		report := &wire.Report{Term: term, Progress: progress, Groups: r.holder.Progress(all), Disks: r.holder.Disks()}
+		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.OldestEra = r.blobs.OldestEra()
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {

@@ -38,6 +38,7 @@ func reclaimMutants() []scriptedMutant {
 			one(verdict, "confirmed.Origin.Above(", "confirmed.Version.Above(")),
 		script("release-sent-once", "TestAReleaseIsRepeatedUntilEveryMemberHasAnswered", left, one(release, "case len(kept) == 0:", "case true:")),
 		script("every-owner-releases", "TestOneOwnerReleasesEachBlobInBatches", "overwrites cost", one(release, "	r.tellOwners(cfg, gone)\n", "")),
+		script("drain-leaves-notes", "TestNotesOutliveADrainOfEveryOwner", left, one("ops/admin/reshape.go", " && !p.NotesLeft", "")),
 		script("pull-skips-the-replaced", "TestAFileThatIsReplacedDuringAPullIsReleased", left,
 			one("server/handover/collect.go", "case p.mayHaveMissed(", "case false && p.mayHaveMissed(")),
 		script("deleted-bucket-leaves-no-notes", "TestTheUnfinishedUploadsOfADeletedBucketGo", left,

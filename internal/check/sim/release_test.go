@@ -129,6 +129,8 @@ func TestNotesOutliveADrainOfEveryOwner(t *testing.T) {
 	s.put()
 	a, b, c := s.owners()
 	for _, n := range []*node{a, b, c} {
+		// Its routes and slots have left long before anybody takes its notes.
+		s.After(2*releaseTime, s.block(func(p *world.Packet) bool { return p.Request.Notes != nil }))
 		s.outside.Do(time.Hour, func() {
 			moved, err := s.operator().Drain(admin.Drain{Server: n.name})
 			if err == nil {

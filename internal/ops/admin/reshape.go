@@ -72,6 +72,7 @@ type Progress struct {
 	Moved
 	RoutesLeft int      `json:"routes_left"`
 	GroupsLeft int      `json:"groups_left"`
+	NotesLeft  bool     `json:"notes_left,omitempty"` // a drained server has yet to give away its notes on replaced blobs
 	BytesLeft  int64    `json:"bytes_left"`
 	Cancelled  bool     `json:"cancelled"`
 	Down       []string `json:"down,omitempty"` // servers that may be holding it up
@@ -125,10 +126,13 @@ func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration,
 			if show != nil {
 				show(p)
 			}
-			if p.RoutesLeft+p.GroupsLeft == 0 {
+			if p.RoutesLeft+p.GroupsLeft == 0 && !p.NotesLeft {
 				return p, nil
 			}
 			causes := append([]string{fmt.Sprint("servers down: ", p.Down), fmt.Sprint("disks full: ", p.Full)}, p.Reasons()...)
+			if p.NotesLeft {
+				causes = append(causes, "no other server has taken its notes on replaced files yet")
+			}
 			err = fmt.Errorf("plan %s goes on, with %d routes and %d groups left (%s)", plan, p.RoutesLeft, p.GroupsLeft, strings.Join(causes, "; "))
 		}
 		if c.rt.Elapsed()-began >= timeout {

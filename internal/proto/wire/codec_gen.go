@@ -5513,8 +5513,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -5524,9 +5524,13 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Old == nil {
+	if z.HasNotes == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Old == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5643,6 +5647,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "HasNotes"
+			o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x4e, 0x6f, 0x74, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.HasNotes)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Old"
 			o = append(o, 0xa3, 0x4f, 0x6c, 0x64)
 			if z.Old == nil {
@@ -5958,6 +5967,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OldestEra")
 				return
 			}
+		case "HasNotes":
+			z.HasNotes, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasNotes")
+				return
+			}
 		case "Old":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -6050,7 +6065,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0005 := range z.Disks {
 		s += z.Disks[za0005].Msgsize()
 	}
-	s += 10 + z.OldestEra.Msgsize() + 4
+	s += 10 + z.OldestEra.Msgsize() + 9 + msgp.BoolSize + 4
 	if z.Old == nil {
 		s += msgp.NilSize
 	} else {

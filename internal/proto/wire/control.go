@@ -48,6 +48,8 @@ type Report struct {
 	Disks  []DiskState     `msg:",omitempty"`
 	// OldestEra is that of the oldest blob which the server has yet to send a record for, or zero.
 	OldestEra record.Era `msg:",omitempty"`
+	// HasNotes says that the server is being drained, and has yet to give away its notes on replaced blobs.
+	HasNotes bool `msg:",omitempty"`
 	// Old is nil if the server holds no bytes in format 1.
 	Old *OldBytes `msg:",omitempty"`
 }

@@ -100,8 +100,11 @@ func (r *Reclaimer) offer(cfg *config.Config, notes []record.Note) bool {
 	return err == nil
 }
 
-// HasNotes reports whether any note is left, or that cannot be told. A server that is being drained is needed until none is.
-func (r *Reclaimer) HasNotes() (has bool) {
+// HoldsUpDrain reports whether this server is being drained and still has notes, or cannot tell.
+func (r *Reclaimer) HoldsUpDrain() (has bool) {
+	if r.Feed.Current().Server(r.Self).Leaves == 0 {
+		return false
+	}
 	err := r.Owner.Notes(owner.NoteID{}, env.Forever, func(owner.Note) bool {
 		has = true
 		return false
