@@ -14,6 +14,8 @@ const (
 	// maxListed bounds the entries in one answer, and maxRead the rows that are read for it.
 	maxListed = 2000
 	maxRead   = 8192
+	// An answer ends once its parts name maxListedBlobs, since each part may name thousands.
+	maxListedBlobs = 1 << 15
 	// Stepping over this many entries costs about as much as seeking past them.
 	maxSteps = 6
 )
@@ -69,6 +71,7 @@ type listing struct {
 	spans       []record.Span // in order
 	reply       *wire.Reply
 	live, files int // in the reply
+	blobs       int // likewise
 
 	from  string // entries below it are in a folder that has shown a live one
 	steps int    // over such entries
@@ -118,12 +121,16 @@ func (l *listing) take(e *record.Entry) bool {
 		return !l.seek
 	case !l.covers(e.Key):
 		return true
-	case l.live >= max(l.Limit, 1), l.files >= max(l.Files, 1), len(l.reply.Entries) == maxListed:
+	case l.live >= max(l.Limit, 1), l.files >= max(l.Files, 1), len(l.reply.Entries) == maxListed, l.blobs >= maxListedBlobs:
 		return false
 	}
 	if m := e.Record.Manifest; m != nil {
 		e.Record.Manifest = &record.Manifest{Upload: m.Upload}
 	}
+	if !record.IsPart(e.Key.Name) {
+		e.Record.Blobs = nil // only parts are read from a listing
+	}
+	l.blobs += len(e.Record.Blobs)
 	if len(l.reply.Entries) == 64 {
 		l.reply.Entries = slices.Grow(l.reply.Entries, max(min(l.Files, maxListed)-64, 0)) // it is probably a full page
 	}

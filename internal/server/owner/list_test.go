@@ -48,3 +48,25 @@ func TestAListSeeksPastALargeFolder(t *testing.T) {
 		t.Fatalf("read %d entries, and then seeks (%v) to %q", read, run.seek, run.from)
 	}
 }
+
+// A record of 5 GiB names 5,120 blobs. A page of such records would be more than a message can carry.
+func TestAListOfTheLargestFilesOrPartsIsSmall(t *testing.T) {
+	const page, small = 1000, 4 << 20
+	largest := record.Record{Live: true, Size: 5 << 30, Blobs: make([]record.Blob, 5<<30/record.MaxBlobSize)}
+	list := func(name func(i int) string) *wire.Reply {
+		run := listing{List: &wire.List{Limit: page, Files: page}, spans: []record.Span{{Bucket: 1, To: 1<<64 - 1}}, reply: &wire.Reply{}}
+		for i := 0; run.take(&record.Entry{Key: key(name(i)), Record: largest}); i++ {
+		}
+		if size := run.reply.Msgsize(); size > small {
+			t.Errorf("the answer that begins with %q takes %d bytes", name(0), size)
+		}
+		return run.reply
+	}
+	if files := list(func(i int) string { return fmt.Sprintf("%04d", i) }); len(files.Entries) != page {
+		t.Errorf("the answer has %d files of %d", len(files.Entries), page)
+	}
+	parts := list(func(i int) string { return record.Upload{File: "k"}.PartName(record.Part{Number: uint16(i + 1)}) })
+	if len(parts.Entries) == 0 || len(parts.Entries[0].Record.Blobs) != len(largest.Blobs) {
+		t.Error("a file of parts cannot be read from the answer")
+	}
+}
