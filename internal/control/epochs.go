@@ -20,9 +20,10 @@ func (d *draft) reviewGroups() {
 		if _, claimed := d.claimedGroups[id]; claimed {
 			continue
 		}
-		switch g := t.holdings.of(d.config.Group(id)); {
-		case slices.ContainsFunc(g.Members(), g.hasLostDisk):
-			d.delta.RenewGroups = append(d.delta.RenewGroups, id)
+		g := t.holdings.of(d.config.Group(id))
+		switch lost := slices.IndexFunc(g.Members(), g.hasUnrecordedLoss); {
+		case lost >= 0:
+			d.delta.LostDisks = append(d.delta.LostDisks, config.GroupMember{Group: id, Server: g.Members()[lost]})
 		case len(g.Former) > 0 && countFunc(g.Holders, d.resting) > 1:
 			// Both may be stopped, so the former holders must keep their pieces for now.
 		case !g.IsComplete() && g.countFinished() == len(g.Holders):
@@ -35,6 +36,11 @@ func (d *draft) reviewGroups() {
 
 // hasLostDisk reports whether a member answers nothing for the group until it has a new epoch.
 func (g group) hasLostDisk(id config.ServerID) bool { return g.on(id).Lost >= g.Epoch }
+
+// hasUnrecordedLoss reports whether the config has yet to show a member's lost disk. Only the config outlasts this controller.
+func (g group) hasUnrecordedLoss(id config.ServerID) bool {
+	return g.hasLostDisk(id) || g.on(id).Lost >= g.Complete && !slices.Contains(g.Wiped, id)
+}
 
 // countFinished counts the holders that have finished the latest epoch.
 func (g group) countFinished() (n int) {

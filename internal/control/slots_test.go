@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // withGroups runs a test on a cluster with a gibibyte in each group, whose dead servers are replaced after a minute.
@@ -139,6 +140,23 @@ func TestAGroupThatHasLostADiskGivesUpOnNobodyUnasked(t *testing.T) {
 		must(c.admin.Salvage(order))(c)
 		quiesce()
 		equal(c, "incomplete groups", c.incomplete(), 0)
+	})
+}
+
+// The server reports the failure of a disk for pieces only until the group has a new epoch.
+func TestANewControllerKnowsThatAGroupHasLostADisk(t *testing.T) {
+	withGroups(t, 9, func(c *cluster) {
+		g := c.withBoth(1, 2)[0]
+		report := func(lost config.Epoch) {
+			c.editHolder(2, func(h *holder) { h.groups[g.ID] = wire.GroupProgress{Lost: lost} })
+			quiesce()
+		}
+		c.kill(1)
+		report(g.Epoch)
+		report(0)
+		c.failOver()
+		c.watch(3*time.Minute, nil)
+		equal(c, "groups that still wait for s1", c.memberships(1), 1)
 	})
 }
 

@@ -30,7 +30,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		e.raiseFormat(d.Format), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.Migrated, e.migrated),
 		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.MoveSlots, e.moveSlot),
-		each(d.GiveUpMembers, e.giveUpMember), each(d.RenewGroups, e.renewGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
+		each(d.GiveUpMembers, e.giveUpMember), each(d.LostDisks, e.loseDisk), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),

@@ -966,7 +966,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.RenewGroups == nil {
+	if z.LostDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
@@ -1182,15 +1182,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
-			// string "RenewGroups"
-			o = append(o, 0xab, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RenewGroups)))
-			for za0010 := range z.RenewGroups {
-				o, err = z.RenewGroups[za0010].MarshalMsg(o)
+			// string "LostDisks"
+			o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LostDisks)))
+			for za0010 := range z.LostDisks {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.LostDisks[za0010].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RenewGroups", za0010)
+					err = msgp.WrapError(err, "LostDisks", za0010, "Group")
 					return
 				}
+				// string "Server"
+				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+				o = msgp.AppendUint32(o, uint32(z.LostDisks[za0010].Server))
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
@@ -1844,58 +1850,95 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "RenewGroups":
+		case "LostDisks":
 			var zb0019 uint32
 			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RenewGroups")
+				err = msgp.WrapError(err, "LostDisks")
 				return
 			}
 			if zb0019 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RenewGroups) >= int(zb0019) {
-				z.RenewGroups = (z.RenewGroups)[:zb0019]
+			if cap(z.LostDisks) >= int(zb0019) {
+				z.LostDisks = (z.LostDisks)[:zb0019]
 			} else {
-				z.RenewGroups = make([]record.GroupID, zb0019)
+				z.LostDisks = make([]GroupMember, zb0019)
 			}
-			for za0010 := range z.RenewGroups {
-				bts, err = z.RenewGroups[za0010].UnmarshalMsg(bts)
+			for za0010 := range z.LostDisks {
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RenewGroups", za0010)
+					err = msgp.WrapError(err, "LostDisks", za0010)
 					return
+				}
+				if zb0020 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0020 > 0 {
+					zb0020--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LostDisks", za0010)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.LostDisks[za0010].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "LostDisks", za0010, "Group")
+							return
+						}
+					case "Server":
+						{
+							var zb0021 uint32
+							zb0021, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "LostDisks", za0010, "Server")
+								return
+							}
+							z.LostDisks[za0010].Server = ServerID(zb0021)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "LostDisks", za0010)
+							return
+						}
+					}
 				}
 			}
 		case "CloseGroups":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CloseGroups")
 				return
 			}
-			if zb0020 > zf88ce922limitArrays {
+			if zb0022 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CloseGroups) >= int(zb0020) {
-				z.CloseGroups = (z.CloseGroups)[:zb0020]
+			if cap(z.CloseGroups) >= int(zb0022) {
+				z.CloseGroups = (z.CloseGroups)[:zb0022]
 			} else {
-				z.CloseGroups = make([]GroupClosing, zb0020)
+				z.CloseGroups = make([]GroupClosing, zb0022)
 			}
 			for za0011 := range z.CloseGroups {
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CloseGroups", za0011)
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CloseGroups", za0011)
@@ -1930,34 +1973,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WriteOff":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
-			if zb0022 > zf88ce922limitArrays {
+			if zb0024 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteOff) >= int(zb0022) {
-				z.WriteOff = (z.WriteOff)[:zb0022]
+			if cap(z.WriteOff) >= int(zb0024) {
+				z.WriteOff = (z.WriteOff)[:zb0024]
 			} else {
-				z.WriteOff = make([]WriteOff, zb0022)
+				z.WriteOff = make([]WriteOff, zb0024)
 			}
 			for za0012 := range z.WriteOff {
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "WriteOff", za0012)
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "WriteOff", za0012)
@@ -1966,13 +2009,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "Route":
 						{
-							var zb0024 uint64
-							zb0024, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0026 uint64
+							zb0026, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "WriteOff", za0012, "Route")
 								return
 							}
-							z.WriteOff[za0012].Route = RouteID(zb0024)
+							z.WriteOff[za0012].Route = RouteID(zb0026)
 						}
 					case "Window":
 						bts, err = z.WriteOff[za0012].Window.UnmarshalMsg(bts)
@@ -1990,47 +2033,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Split":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Split")
-				return
-			}
-			if zb0025 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Split) >= int(zb0025) {
-				z.Split = (z.Split)[:zb0025]
-			} else {
-				z.Split = make([]RouteID, zb0025)
-			}
-			for za0013 := range z.Split {
-				{
-					var zb0026 uint64
-					zb0026, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Split", za0013)
-						return
-					}
-					z.Split[za0013] = RouteID(zb0026)
-				}
-			}
-		case "CreateBuckets":
 			var zb0027 uint32
 			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
+				err = msgp.WrapError(err, "Split")
 				return
 			}
 			if zb0027 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateBuckets) >= int(zb0027) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0027]
+			if cap(z.Split) >= int(zb0027) {
+				z.Split = (z.Split)[:zb0027]
 			} else {
-				z.CreateBuckets = make([]NewBucket, zb0027)
+				z.Split = make([]RouteID, zb0027)
+			}
+			for za0013 := range z.Split {
+				{
+					var zb0028 uint64
+					zb0028, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Split", za0013)
+						return
+					}
+					z.Split[za0013] = RouteID(zb0028)
+				}
+			}
+		case "CreateBuckets":
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateBuckets")
+				return
+			}
+			if zb0029 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateBuckets) >= int(zb0029) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0029]
+			} else {
+				z.CreateBuckets = make([]NewBucket, zb0029)
 			}
 			for za0014 := range z.CreateBuckets {
 				bts, err = z.CreateBuckets[za0014].UnmarshalMsg(bts)
@@ -2040,20 +2083,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CreateKeys":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CreateKeys")
 				return
 			}
-			if zb0028 > zf88ce922limitArrays {
+			if zb0030 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateKeys) >= int(zb0028) {
-				z.CreateKeys = (z.CreateKeys)[:zb0028]
+			if cap(z.CreateKeys) >= int(zb0030) {
+				z.CreateKeys = (z.CreateKeys)[:zb0030]
 			} else {
-				z.CreateKeys = make([]Key, zb0028)
+				z.CreateKeys = make([]Key, zb0030)
 			}
 			for za0015 := range z.CreateKeys {
 				bts, err = z.CreateKeys[za0015].UnmarshalMsg(bts)
@@ -2063,39 +2106,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RevokeKeys":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokeKeys")
 				return
 			}
-			if zb0029 > zf88ce922limitArrays {
+			if zb0031 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0029) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0029]
+			if cap(z.RevokeKeys) >= int(zb0031) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0031]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0029)
+				z.RevokeKeys = make([]KeyID, zb0031)
 			}
 			for za0016 := range z.RevokeKeys {
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0032 uint32
+				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokeKeys", za0016)
 					return
 				}
-				for zb0030 > 0 {
+				for zb0032 > 0 {
 					{
-						var zb0031 uint64
-						zb0031, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0033 uint64
+						zb0033, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "RevokeKeys", za0016, "Born")
 							return
 						}
-						z.RevokeKeys[za0016].Born = Version(zb0031)
+						z.RevokeKeys[za0016].Born = Version(zb0033)
 					}
-					if zb0030--; zb0030 == 0 {
+					if zb0032--; zb0032 == 0 {
 						break
 					}
 					z.RevokeKeys[za0016].Token, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2103,10 +2146,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "RevokeKeys", za0016, "Token")
 						return
 					}
-					if zb0030--; zb0030 == 0 {
+					if zb0032--; zb0032 == 0 {
 						break
 					}
-					for ; zb0030 > 0; zb0030-- {
+					for ; zb0032 > 0; zb0032-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2116,20 +2159,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0032 > zf88ce922limitArrays {
+			if zb0034 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0032) {
-				z.Quotas = (z.Quotas)[:zb0032]
+			if cap(z.Quotas) >= int(zb0034) {
+				z.Quotas = (z.Quotas)[:zb0034]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0032)
+				z.Quotas = make([]QuotaChange, zb0034)
 			}
 			for za0017 := range z.Quotas {
 				bts, err = z.Quotas[za0017].UnmarshalMsg(bts)
@@ -2139,51 +2182,51 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0033 > zf88ce922limitArrays {
+			if zb0035 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0033) {
-				z.CORS = (z.CORS)[:zb0033]
+			if cap(z.CORS) >= int(zb0035) {
+				z.CORS = (z.CORS)[:zb0035]
 			} else {
-				z.CORS = make([]CORSChange, zb0033)
+				z.CORS = make([]CORSChange, zb0035)
 			}
 			for za0018 := range z.CORS {
-				var zb0034 uint32
-				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0036 uint32
+				zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS", za0018)
 					return
 				}
-				for zb0034 > 0 {
+				for zb0036 > 0 {
 					bts, err = z.CORS[za0018].Bucket.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0018, "Bucket")
 						return
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0036--; zb0036 == 0 {
 						break
 					}
-					var zb0035 uint32
-					zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0037 uint32
+					zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0018, "Rules")
 						return
 					}
-					if zb0035 > zf88ce922limitArrays {
+					if zb0037 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0018].Rules) >= int(zb0035) {
-						z.CORS[za0018].Rules = (z.CORS[za0018].Rules)[:zb0035]
+					if cap(z.CORS[za0018].Rules) >= int(zb0037) {
+						z.CORS[za0018].Rules = (z.CORS[za0018].Rules)[:zb0037]
 					} else {
-						z.CORS[za0018].Rules = make([]CORSRule, zb0035)
+						z.CORS[za0018].Rules = make([]CORSRule, zb0037)
 					}
 					for za0019 := range z.CORS[za0018].Rules {
 						bts, err = z.CORS[za0018].Rules[za0019].UnmarshalMsg(bts)
@@ -2192,10 +2235,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0036--; zb0036 == 0 {
 						break
 					}
-					for ; zb0034 > 0; zb0034-- {
+					for ; zb0036 > 0; zb0036-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2205,39 +2248,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Settle":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0038 uint32
+			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settle")
 				return
 			}
-			if zb0036 > zf88ce922limitArrays {
+			if zb0038 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0036) {
-				z.Settle = (z.Settle)[:zb0036]
+			if cap(z.Settle) >= int(zb0038) {
+				z.Settle = (z.Settle)[:zb0038]
 			} else {
-				z.Settle = make([]Progress, zb0036)
+				z.Settle = make([]Progress, zb0038)
 			}
 			for za0020 := range z.Settle {
-				var zb0037 uint32
-				zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0039 uint32
+				zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Settle", za0020)
 					return
 				}
-				for zb0037 > 0 {
+				for zb0039 > 0 {
 					{
-						var zb0038 uint64
-						zb0038, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0040 uint64
+						zb0040, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Settle", za0020, "Route")
 							return
 						}
-						z.Settle[za0020].Route = RouteID(zb0038)
+						z.Settle[za0020].Route = RouteID(zb0040)
 					}
-					if zb0037--; zb0037 == 0 {
+					if zb0039--; zb0039 == 0 {
 						break
 					}
 					bts, err = z.Settle[za0020].Window.UnmarshalMsg(bts)
@@ -2245,10 +2288,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Settle", za0020, "Window")
 						return
 					}
-					if zb0037--; zb0037 == 0 {
+					if zb0039--; zb0039 == 0 {
 						break
 					}
-					for ; zb0037 > 0; zb0037-- {
+					for ; zb0039 > 0; zb0039-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2258,39 +2301,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "AllPulled":
-			var zb0039 uint32
-			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0041 uint32
+			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0039 > zf88ce922limitArrays {
+			if zb0041 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0039) {
-				z.AllPulled = (z.AllPulled)[:zb0039]
+			if cap(z.AllPulled) >= int(zb0041) {
+				z.AllPulled = (z.AllPulled)[:zb0041]
 			} else {
-				z.AllPulled = make([]Progress, zb0039)
+				z.AllPulled = make([]Progress, zb0041)
 			}
 			for za0021 := range z.AllPulled {
-				var zb0040 uint32
-				zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0042 uint32
+				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AllPulled", za0021)
 					return
 				}
-				for zb0040 > 0 {
+				for zb0042 > 0 {
 					{
-						var zb0041 uint64
-						zb0041, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0043 uint64
+						zb0043, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "AllPulled", za0021, "Route")
 							return
 						}
-						z.AllPulled[za0021].Route = RouteID(zb0041)
+						z.AllPulled[za0021].Route = RouteID(zb0043)
 					}
-					if zb0040--; zb0040 == 0 {
+					if zb0042--; zb0042 == 0 {
 						break
 					}
 					bts, err = z.AllPulled[za0021].Window.UnmarshalMsg(bts)
@@ -2298,10 +2341,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AllPulled", za0021, "Window")
 						return
 					}
-					if zb0040--; zb0040 == 0 {
+					if zb0042--; zb0042 == 0 {
 						break
 					}
-					for ; zb0040 > 0; zb0040-- {
+					for ; zb0042 > 0; zb0042-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2311,39 +2354,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0042 uint32
-			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0042 > zf88ce922limitArrays {
+			if zb0044 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0042) {
-				z.Complete = (z.Complete)[:zb0042]
+			if cap(z.Complete) >= int(zb0044) {
+				z.Complete = (z.Complete)[:zb0044]
 			} else {
-				z.Complete = make([]Progress, zb0042)
+				z.Complete = make([]Progress, zb0044)
 			}
 			for za0022 := range z.Complete {
-				var zb0043 uint32
-				zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0045 uint32
+				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Complete", za0022)
 					return
 				}
-				for zb0043 > 0 {
+				for zb0045 > 0 {
 					{
-						var zb0044 uint64
-						zb0044, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0046 uint64
+						zb0046, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Complete", za0022, "Route")
 							return
 						}
-						z.Complete[za0022].Route = RouteID(zb0044)
+						z.Complete[za0022].Route = RouteID(zb0046)
 					}
-					if zb0043--; zb0043 == 0 {
+					if zb0045--; zb0045 == 0 {
 						break
 					}
 					bts, err = z.Complete[za0022].Window.UnmarshalMsg(bts)
@@ -2351,10 +2394,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Complete", za0022, "Window")
 						return
 					}
-					if zb0043--; zb0043 == 0 {
+					if zb0045--; zb0045 == 0 {
 						break
 					}
-					for ; zb0043 > 0; zb0043-- {
+					for ; zb0045 > 0; zb0045-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2364,47 +2407,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetPlans":
-			var zb0045 uint32
-			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
-				return
-			}
-			if zb0045 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.ForgetPlans) >= int(zb0045) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0045]
-			} else {
-				z.ForgetPlans = make([]PlanID, zb0045)
-			}
-			for za0023 := range z.ForgetPlans {
-				{
-					var zb0046 uint64
-					zb0046, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0023)
-						return
-					}
-					z.ForgetPlans[za0023] = PlanID(zb0046)
-				}
-			}
-		case "PutPlans":
 			var zb0047 uint32
 			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0047 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0047) {
-				z.PutPlans = (z.PutPlans)[:zb0047]
+			if cap(z.ForgetPlans) >= int(zb0047) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0047]
 			} else {
-				z.PutPlans = make([]Plan, zb0047)
+				z.ForgetPlans = make([]PlanID, zb0047)
+			}
+			for za0023 := range z.ForgetPlans {
+				{
+					var zb0048 uint64
+					zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0023)
+						return
+					}
+					z.ForgetPlans[za0023] = PlanID(zb0048)
+				}
+			}
+		case "PutPlans":
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0049 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0049) {
+				z.PutPlans = (z.PutPlans)[:zb0049]
+			} else {
+				z.PutPlans = make([]Plan, zb0049)
 			}
 			for za0024 := range z.PutPlans {
 				bts, err = z.PutPlans[za0024].UnmarshalMsg(bts)
@@ -2414,20 +2457,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Unplan":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unplan")
 				return
 			}
-			if zb0048 > zf88ce922limitArrays {
+			if zb0050 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0048) {
-				z.Unplan = (z.Unplan)[:zb0048]
+			if cap(z.Unplan) >= int(zb0050) {
+				z.Unplan = (z.Unplan)[:zb0050]
 			} else {
-				z.Unplan = make([]Unplanning, zb0048)
+				z.Unplan = make([]Unplanning, zb0050)
 			}
 			for za0025 := range z.Unplan {
 				bts, err = z.Unplan[za0025].UnmarshalMsg(bts)
@@ -2437,39 +2480,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Plan":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Plan")
 				return
 			}
-			if zb0049 > zf88ce922limitArrays {
+			if zb0051 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0049) {
-				z.Plan = (z.Plan)[:zb0049]
+			if cap(z.Plan) >= int(zb0051) {
+				z.Plan = (z.Plan)[:zb0051]
 			} else {
-				z.Plan = make([]Planning, zb0049)
+				z.Plan = make([]Planning, zb0051)
 			}
 			for za0026 := range z.Plan {
-				var zb0050 uint32
-				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0052 uint32
+				zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Plan", za0026)
 					return
 				}
-				for zb0050 > 0 {
+				for zb0052 > 0 {
 					{
-						var zb0051 uint64
-						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0053 uint64
+						zb0053, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Plan", za0026, "Route")
 							return
 						}
-						z.Plan[za0026].Route = RouteID(zb0051)
+						z.Plan[za0026].Route = RouteID(zb0053)
 					}
-					if zb0050--; zb0050 == 0 {
+					if zb0052--; zb0052 == 0 {
 						break
 					}
 					bts, err = z.Plan[za0026].Planned.UnmarshalMsg(bts)
@@ -2477,10 +2520,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Plan", za0026, "Planned")
 						return
 					}
-					if zb0050--; zb0050 == 0 {
+					if zb0052--; zb0052 == 0 {
 						break
 					}
-					for ; zb0050 > 0; zb0050-- {
+					for ; zb0052 > 0; zb0052-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2490,20 +2533,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0054 uint32
+			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0052 > zf88ce922limitArrays {
+			if zb0054 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0052) {
-				z.Fix = (z.Fix)[:zb0052]
+			if cap(z.Fix) >= int(zb0054) {
+				z.Fix = (z.Fix)[:zb0054]
 			} else {
-				z.Fix = make([]Fix, zb0052)
+				z.Fix = make([]Fix, zb0054)
 			}
 			for za0027 := range z.Fix {
 				bts, err = z.Fix[za0027].UnmarshalMsg(bts)
@@ -2513,39 +2556,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Open":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0053 > zf88ce922limitArrays {
+			if zb0055 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0053) {
-				z.Open = (z.Open)[:zb0053]
+			if cap(z.Open) >= int(zb0055) {
+				z.Open = (z.Open)[:zb0055]
 			} else {
-				z.Open = make([]Progress, zb0053)
+				z.Open = make([]Progress, zb0055)
 			}
 			for za0028 := range z.Open {
-				var zb0054 uint32
-				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0056 uint32
+				zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Open", za0028)
 					return
 				}
-				for zb0054 > 0 {
+				for zb0056 > 0 {
 					{
-						var zb0055 uint64
-						zb0055, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0057 uint64
+						zb0057, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Open", za0028, "Route")
 							return
 						}
-						z.Open[za0028].Route = RouteID(zb0055)
+						z.Open[za0028].Route = RouteID(zb0057)
 					}
-					if zb0054--; zb0054 == 0 {
+					if zb0056--; zb0056 == 0 {
 						break
 					}
 					bts, err = z.Open[za0028].Window.UnmarshalMsg(bts)
@@ -2553,10 +2596,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Open", za0028, "Window")
 						return
 					}
-					if zb0054--; zb0054 == 0 {
+					if zb0056--; zb0056 == 0 {
 						break
 					}
-					for ; zb0054 > 0; zb0054-- {
+					for ; zb0056 > 0; zb0056-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2566,20 +2609,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0056 > zf88ce922limitArrays {
+			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0056) {
-				z.Vouch = (z.Vouch)[:zb0056]
+			if cap(z.Vouch) >= int(zb0058) {
+				z.Vouch = (z.Vouch)[:zb0058]
 			} else {
-				z.Vouch = make([]Vouching, zb0056)
+				z.Vouch = make([]Vouching, zb0058)
 			}
 			for za0029 := range z.Vouch {
 				bts, err = z.Vouch[za0029].UnmarshalMsg(bts)
@@ -2589,20 +2632,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "DeleteBuckets":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0059 uint32
+			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0057 > zf88ce922limitArrays {
+			if zb0059 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0057) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0057]
+			if cap(z.DeleteBuckets) >= int(zb0059) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0059]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0057)
+				z.DeleteBuckets = make([]record.BucketID, zb0059)
 			}
 			for za0030 := range z.DeleteBuckets {
 				bts, err = z.DeleteBuckets[za0030].UnmarshalMsg(bts)
@@ -2629,20 +2672,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0060 uint32
+			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Audits")
 				return
 			}
-			if zb0058 > zf88ce922limitArrays {
+			if zb0060 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Audits) >= int(zb0058) {
-				z.Audits = (z.Audits)[:zb0058]
+			if cap(z.Audits) >= int(zb0060) {
+				z.Audits = (z.Audits)[:zb0060]
 			} else {
-				z.Audits = make([]Audit, zb0058)
+				z.Audits = make([]Audit, zb0060)
 			}
 			for za0031 := range z.Audits {
 				bts, err = z.Audits[za0031].UnmarshalMsg(bts)
@@ -2695,9 +2738,9 @@ func (z *Delta) Msgsize() (s int) {
 	for za0009 := range z.GiveUpMembers {
 		s += 1 + 6 + z.GiveUpMembers[za0009].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
-	s += 12 + msgp.ArrayHeaderSize
-	for za0010 := range z.RenewGroups {
-		s += z.RenewGroups[za0010].Msgsize()
+	s += 10 + msgp.ArrayHeaderSize
+	for za0010 := range z.LostDisks {
+		s += 1 + 6 + z.LostDisks[za0010].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 12 + msgp.ArrayHeaderSize
 	for za0011 := range z.CloseGroups {

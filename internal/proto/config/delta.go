@@ -19,7 +19,7 @@ type Delta struct {
 	CreateGroups   []NewGroup        `msg:",omitempty"`
 	MoveSlots      []SlotMove        `msg:",omitempty"`
 	GiveUpMembers  []GroupMember     `msg:",omitempty"`
-	RenewGroups    []record.GroupID  `msg:",omitempty"`
+	LostDisks      []GroupMember     `msg:",omitempty"`
 	CloseGroups    []GroupClosing    `msg:",omitempty"`
 	OpenEra        record.Era        `msg:",omitempty"`
 	WriteOff       []WriteOff        `msg:",omitempty"`

@@ -30,7 +30,8 @@ type Group struct {
 	Former []ServerID `msg:",omitempty"`
 	// GivenUp are the members that comparisons do without.
 	GivenUp []ServerID `msg:",omitempty"`
-	// Wiped are the members that have failed the disk check since the Complete epoch began. Each is a fault.
+	// Wiped are the members that have failed the disk check, or lost the group's disk, since the Complete epoch began.
+	// Each is a fault.
 	Wiped []ServerID `msg:",omitempty"`
 	// Closed says that writers should choose another group. No holder checks it.
 	Closed bool `msg:",omitempty"`
@@ -136,7 +137,15 @@ func (e *editor) moveSlot(m SlotMove) error {
 	})
 }
 
-// renewGroup begins an epoch with the same holders, since one of them may have lost pieces.
+// loseDisk begins an epoch, in which a member can start the group again on another disk.
+func (e *editor) loseDisk(m GroupMember) error {
+	return e.editGroup(m.Group, func(g *Group) error {
+		g.Epoch, g.Wiped = Epoch(e.Version), append(without(g.Wiped, m.Server), m.Server)
+		return nil
+	})
+}
+
+// renewGroup begins an epoch with the same holders.
 func (e *editor) renewGroup(id record.GroupID) error {
 	return e.editGroup(id, func(g *Group) error {
 		g.Epoch = Epoch(e.Version)
@@ -161,13 +170,10 @@ func (e *editor) renewGroupsOf(server ServerID, intact bool) error {
 		}
 	}
 	return each(affected, func(id record.GroupID) error {
-		return e.editGroup(id, func(g *Group) error {
-			g.Epoch = Epoch(e.Version)
-			if !intact {
-				g.Wiped = append(without(g.Wiped, server), server)
-			}
-			return nil
-		})
+		if intact {
+			return e.renewGroup(id)
+		}
+		return e.loseDisk(GroupMember{id, server})
 	})
 }
 

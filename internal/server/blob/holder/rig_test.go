@@ -212,7 +212,8 @@ func (r *rig) control() {
 		switch {
 		case !r.controlling:
 		case slices.ContainsFunc(g.Members(), lost):
-			r.change(config.Delta{RenewGroups: []record.GroupID{g.ID}})
+			loser := g.Members()[slices.IndexFunc(g.Members(), lost)]
+			r.change(config.Delta{LostDisks: []config.GroupMember{{Group: g.ID, Server: loser}}})
 		case !g.IsComplete() && !slices.ContainsFunc(g.Holders, unfinished):
 			r.change(config.Delta{CompleteGroups: []config.GroupEpoch{{Group: g.ID, Epoch: g.Epoch}}})
 		}
