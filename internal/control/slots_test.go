@@ -146,7 +146,7 @@ func TestAGroupThatHasLostADiskGivesUpOnNobodyUnasked(t *testing.T) {
 // The server reports the failure of a disk for pieces only until the group has a new epoch.
 func TestANewControllerKnowsThatAGroupHasLostADisk(t *testing.T) {
 	withGroups(t, 9, func(c *cluster) {
-		g := c.withBoth(1, 2)[0]
+		g := c.withBoth(2, 1)[0]
 		report := func(lost config.Epoch) {
 			c.editHolder(2, func(h *holder) { h.groups[g.ID] = wire.GroupProgress{Lost: lost} })
 			quiesce()

@@ -55,7 +55,8 @@ func TestAListOfTheLargestFilesOrPartsIsSmall(t *testing.T) {
 	largest := record.Record{Live: true, Size: 5 << 30, Blobs: make([]record.Blob, 5<<30/record.MaxBlobSize)}
 	list := func(name func(i int) string) *wire.Reply {
 		run := listing{List: &wire.List{Limit: page, Files: page}, spans: []record.Span{{Bucket: 1, To: 1<<64 - 1}}, reply: &wire.Reply{}}
-		for i := 0; run.take(&record.Entry{Key: key(name(i)), Record: largest}); i++ {
+		for more := true; more; {
+			more = run.take(&record.Entry{Key: key(name(len(run.reply.Entries))), Record: largest})
 		}
 		if size := run.reply.Msgsize(); size > small {
 			t.Errorf("the answer that begins with %q takes %d bytes", name(0), size)
