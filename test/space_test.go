@@ -13,10 +13,10 @@ import (
 	"baton.example/baton/internal/ops/admin"
 )
 
-// Deleted files, overwritten files and a former owner's copies all leave the disks, and so do the tombstones.
+// Deleted and overwritten files leave every disk, and so do the tombstones and a former owner's records.
 func TestForgettingFreesRecordsAndBytes(t *testing.T) {
 	share(t)
-	const bucket, files, size = "scratch", 150, 1 << 20
+	const bucket, files, size = "scratch", 450, 1 << 20
 	options := forgetful()
 	options.Servers = 6
 	c := startCluster(t, options)
@@ -26,18 +26,19 @@ func TestForgettingFreesRecordsAndBytes(t *testing.T) {
 	for i := range files {
 		must(t, u.put(bucket, key(i), content(i, size)))
 	}
-	old := c.owners(bucket)
 	c.move(admin.Move{Bucket: bucket, Replace: 3, In: time.Second})
 	c.awaitComplete()
-	heirs := c.owners(bucket)
-	for _, name := range heirs {
-		if used := c.diskUse(name); used < files*size {
-			t.Fatalf("%s owns %d bytes and uses %d", name, files*size, used)
-		}
+	var servers []string
+	var used int64
+	for i := range options.Servers {
+		servers = append(servers, fmt.Sprint("s", i+1))
+		used += c.diskUse(servers[i])
 	}
-	// What is left is the open segments, the index and the reserve for a full disk.
-	const overhead = 50 << 20
-	c.awaitDiskUse(old, overhead)
+	if used < 3*files*size {
+		t.Fatalf("the servers hold three copies of %d bytes and use %d", files*size, used)
+	}
+	// What is left is the record store's open segments, index and reserve, and the piece store's log and slack.
+	const overhead = (50 + 16 + 32) << 20
 
 	want := map[string][]byte{}
 	for i := range files {
@@ -52,7 +53,7 @@ func TestForgettingFreesRecordsAndBytes(t *testing.T) {
 			must(t, u.delete(bucket, key(i)))
 		}
 	}
-	c.awaitDiskUse(heirs, overhead+2*files/10*size)
+	c.awaitDiskUse(servers, overhead+files/10*size)
 	for name, body := range want {
 		c.eventually(func() error {
 			at, err := c.operator.Locate(bucket, name)

@@ -15,7 +15,7 @@ func reclaimMutants() []scriptedMutant {
 		script("sweep-ignores-promise", "TestTheSweepWaitsForARoundThatHasItsPromise", lost,
 			one(verdict, "case differs, promisedAbove(shown.Version, answers):", "case differs:")),
 		script("sweep-ignores-fence", "TestTheSweepObeysTheFence", lost,
-			one(inspect, " || route.Current(now, 0) != floor", ""),
+			one(inspect, "route.Current(now, 0) != floor", "now == 0"),
 			one("server/owner/admit.go", "case u.Window < v.fence():", "case u.Window < v.fence() && u.Config < v.config.Version:")),
 		script("sweep-counts-restarted", "TestTheSweepDoesNotCountARestartedOwner", lost,
 			one(verdict, "	answers = counted([]config.Window{*floor}, answers)\n", "")),
