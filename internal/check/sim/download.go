@@ -142,7 +142,7 @@ func (d *downloader) check(download *slowDownload, err error) {
 	d.reachIf(downloadOvertaken, download.resumed && d.isReplaced(&download.file))
 }
 
-// outlastHandover holds a download up until none of the servers that had the file has it any more. It must end whole.
+// outlastHandover holds a download up until the file's record has other owners, and its last blob other holders. It must end whole.
 func (d *downloader) outlastHandover() {
 	d.await("the storm's downloads", settleLimit, func() bool {
 		return !slices.ContainsFunc(d.nodes, func(n *node) bool { return d.active[n.process] != nil })
@@ -164,7 +164,13 @@ func (d *downloader) outlastHandover() {
 	})
 	d.await("fixing a move", settleLimit, func() bool { return !d.everyRoute(func(r *config.Route) bool { return r.Last().Owners == before }) })
 	d.recover()
+	if blobs := download.file.Blobs; len(blobs) > 0 { // or a write that the storm held up has replaced the long file
+		d.drainHolders(blobs[len(blobs)-1].ID)
+	}
 
+	if d.Chance(0.5) {
+		d.resetFetches(time.Second)
+	}
 	held = false
 	ended := d.RunUntil(refusalLimit, func() bool { return download.ended })
 	switch {
@@ -173,6 +179,29 @@ func (d *downloader) outlastHandover() {
 	case !d.isReplaced(&download.file): // which a write that the storm held up may yet have done
 		d.failf(Stuck, "a download did not follow its file within %v: error %v\n%s", refusalLimit, download.err, d.describeRoutes())
 	}
+}
+
+// resetFetches keeps every server from supplying a blob to a reader, for a while.
+func (d *downloader) resetFetches(lasting time.Duration) {
+	meddle := d.net.Meddle
+	d.net.Meddle = func(p *world.Packet) {
+		meddle(p)
+		p.Reset = p.Reset || p.Request.GetCopy != nil
+	}
+	d.After(lasting, func() { d.net.Meddle = meddle })
+}
+
+// drainHolders returns once a blob has left all the servers that hold it now.
+func (d *downloader) drainHolders(blob record.BlobID) {
+	holders := d.config.Group(blob.Group()).Holders
+	for _, id := range holders {
+		d.drain(d.node(id), 0)
+	}
+	d.await("draining a blob's holders", settleLimit, func() bool {
+		return !slices.ContainsFunc(holders, func(id config.ServerID) bool {
+			return d.config.Group(blob.Group()).HasMember(id) || d.hasPiece(d.node(id), blob)
+		})
+	})
 }
 
 // isReplaced reports whether some server has a later value of the key.

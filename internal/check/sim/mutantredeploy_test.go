@@ -18,6 +18,11 @@ func redeployMutants() []mutant {
 func downloadMutants() []mutant {
 	return []mutant{
 		{"download-skips-an-extent", safety, 200, one("server/blob/download.go", "d.asked[0] = d.fetch(d.left[0])", "d.asked[0] = d.fetch(d.left[len(d.left)-1])")},
-		{"download-keeps-its-holders", liveness, 200, one("server/blob/download.go", "err == nil || d.Runtime.Elapsed() >= giveUp", "giveUp > 0")},
+		{"download-gives-up-at-once", liveness, 200, one("server/blob/download.go", "err == nil || d.Runtime.Elapsed() >= giveUp", "giveUp > 0")},
+		{"download-keeps-its-holders", liveness, 200, []edit{
+			{"server/blob/fetch.go", "\tCache bool\n", "Cache bool\npinned *config.Config\n"},
+			{"server/blob/fetch.go", "\tg := cfg.Group(", "if e.pinned != nil { cfg = e.pinned }\ng := cfg.Group("},
+			{"server/blob/download.go", "\td := &download{", "for i := range extents { extents[i].pinned = c.Feed.Current() }\nd := &download{"},
+		}},
 	}
 }
