@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -78,12 +79,15 @@ func (c copies) survive(destroyed *node) bool {
 	})
 }
 
-// copiesOf takes a part whose record is gone for a blob that nobody has.
+// copiesOf counts a part's record like a blob, since nothing else names the part's bytes.
 func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
-	for part := range s.partsOf(k, file) {
+	for at, part := range s.partsOf(k, file) {
 		if part == nil {
 			c = append(c, nil)
 			continue
+		}
+		if at != k {
+			c = append(c, s.ownersWith(at, part))
 		}
 		for _, b := range part.Blobs {
 			var holders []*node
@@ -98,12 +102,23 @@ func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
 	return c
 }
 
-// partsOf yields the records that name a file's blobs: its own, or its parts'. It yields nil for a part that no owner has,
+// ownersWith returns the owners of a key, in any window, that have a record's value.
+func (s *sim) ownersWith(k record.Key, r *record.Record) (owners []*node) {
+	for _, id := range config.OwnersOf(s.config.RouteOf(k).Windows) {
+		n := s.node(id)
+		if st := s.reliable(n); st != nil && s.recordOf(st, k).Origin == r.Origin {
+			owners = append(owners, n)
+		}
+	}
+	return owners
+}
+
+// partsOf yields the keys and records that name a file's blobs: its own, or its parts'. It yields nil for a part that no owner has,
 // or that any owner has deleted.
-func (s *sim) partsOf(k record.Key, file *record.Record) func(func(*record.Record) bool) {
-	return func(yield func(*record.Record) bool) {
+func (s *sim) partsOf(k record.Key, file *record.Record) iter.Seq2[record.Key, *record.Record] {
+	return func(yield func(record.Key, *record.Record) bool) {
 		if file.Manifest == nil {
-			yield(file)
+			yield(k, file)
 			return
 		}
 		for _, p := range file.Manifest.Parts {
@@ -119,7 +134,7 @@ func (s *sim) partsOf(k record.Key, file *record.Record) func(func(*record.Recor
 			if !latest.Live {
 				latest = nil
 			}
-			if !yield(latest) {
+			if !yield(at, latest) {
 				return
 			}
 		}
@@ -159,9 +174,9 @@ func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 // threePieces returns nil if every holder can read each of a file's blobs. That is also how a store finds rot, if its scrubber has not yet.
 func (s *sim) threePieces(k record.Key, file *record.Record) error {
 	content, offset := s.contentOf(s.valueOf(file)), int64(0)
-	for part := range s.partsOf(k, file) {
-		if part == nil {
-			return errors.New("a part is missing")
+	for at, part := range s.partsOf(k, file) {
+		if part == nil || at != k && len(s.ownersWith(at, part)) < config.Copies {
+			return errors.New("an owner lacks a part")
 		}
 		for _, b := range part.Blobs {
 			for _, id := range s.config.Group(b.ID.Group()).Holders {
