@@ -9,11 +9,8 @@ import (
 
 // listAcrossSplit is told of a split before any server is. It lists the bucket through a server that hears of it late.
 func (s *sim) listAcrossSplit(r *config.Route) {
-	if !s.storming || r.Span.From != 0 { // once for a bucket, however many of its routes split
-		return
-	}
 	n, b := s.coordinator(nil), s.config.Bucket(r.Span.Bucket)
-	if n == nil || b == nil {
+	if n == nil || b == nil || !s.storming {
 		return
 	}
 	s.lag(n, 1)
