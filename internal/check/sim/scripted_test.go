@@ -142,13 +142,21 @@ func TestARottenBodyThatNobodyElseHasHoldsUpNoFloor(t *testing.T) {
 }
 
 func TestAFullServerThatRestartsGetsItsSpaceBack(t *testing.T) {
+	t.Run("pieces", func(t *testing.T) {
+		fillRestartAndDelete(t, 50<<10, func(n *node) bool { return n.store.Full() || n.pieces.Disks()[0].Room < 50<<10 })
+	})
+	t.Run("records", func(t *testing.T) {
+		fillRestartAndDelete(t, record.InlineLimit, func(n *node) bool { return n.store.Full() })
+	})
+}
+
+func fillRestartAndDelete(t *testing.T, size int, isFull func(*node) bool) {
 	s := scripted(t, 3, time.Hour, "a", "b")
 	full, c := s.nodes[2], s.nodes[0]
 	full.disk.SetCapacity(4 << 20)
 	files := 0
-	isFull := func() bool { return full.store.Full() || full.pieces.Disks()[0].Room < 50<<10 }
-	for ; !isFull(); files++ {
-		s.do(t, c, putOf("a", fmt.Sprint("big", files), 50<<10))
+	for ; !isFull(full); files++ {
+		s.do(t, c, putOf("a", fmt.Sprint("big", files), size))
 	}
 	for i := range 40 {
 		s.do(t, c, putOf("a", fmt.Sprint("small", i), 8<<10))
@@ -160,7 +168,7 @@ func TestAFullServerThatRestartsGetsItsSpaceBack(t *testing.T) {
 		s.do(t, c, putOf("a", fmt.Sprint("big", i), -1))
 	}
 	s.Run(3 * time.Minute)
-	if isFull() {
+	if isFull(full) {
 		t.Errorf("still full 3 minutes after all %d big files were deleted", files)
 	}
 	s.kill(s.nodes[1])

@@ -216,9 +216,11 @@ func TestTheSweepsMarkRefusesALateWriteBack(t *testing.T) {
 	sweep()
 	s.mustBeGone(&early.Record)
 
-	a, b, _ := s.owners()
-	if s.deliver(early, a, b) {
-		s.mustKeep(&early.Record)
+	a, b, c := s.owners()
+	for _, n := range []*node{a, b, c} {
+		if s.deliver(early, n) {
+			s.mustKeep(&early.Record)
+		}
 	}
 }
 

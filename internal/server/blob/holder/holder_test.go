@@ -194,6 +194,29 @@ func TestTheLeastRedundantGroupIsRepairedFirst(t *testing.T) {
 	r.finish()
 }
 
+func TestAMissedCopyDoesNotWaitForAnotherGroupsMove(t *testing.T) {
+	r, a, b, c := newRig(t, func(r *rig) { r.memory = 2 * record.MaxBlobSize })
+	d := r.servers[3]
+	other := r.createGroup(a, b, d)
+	r.fill(2000, a, b, c)
+	r.net.Meddle = func(p *world.Packet) {
+		r.meddle(p)
+		if fetches(p) && p.Reply != nil {
+			p.Delay += 200 * ms // stands in for bulk
+		}
+	}
+	r.change(config.Delta{MoveSlots: []config.SlotMove{{Group: 1, Slot: 2, To: d.id}}})
+	r.wait(5 * time.Second)
+	missed := r.putIn(other, a, b)
+	r.wait(5 * time.Second)
+	if !r.has(d, missed) {
+		t.Error("there is no third copy after 5 s of fake time")
+	}
+	if r.group().IsComplete() {
+		t.Error("the move ended too soon to be in the way")
+	}
+}
+
 func TestRepairGivesWayToRequests(t *testing.T) {
 	took := func(requests bool) time.Duration {
 		r, a, b, c := newRig(t)
