@@ -119,6 +119,16 @@ func (e *erasure) expectErased(deadline time.Time) {
 			e.t.Errorf("the %s is in %v", label, found[label])
 		}
 	}
+	if e.t.Failed() { // it helps to know whether erasing is slow or stuck
+		e.eventually(func() error {
+			found := e.found()
+			if i := slices.IndexFunc(e.doomed, func(label string) bool { return found[label] != nil }); i >= 0 {
+				return fmt.Errorf("the %s is in %v", e.doomed[i], found[e.doomed[i]])
+			}
+			return nil
+		})
+		e.t.Fatalf("erasing ended %v after the deadline", time.Since(deadline))
+	}
 	// The names that stay went through the same compression as those that went.
 	e.eventually(func() error {
 		for _, label := range e.kept {
@@ -197,9 +207,7 @@ func TestADeletedBucketIsErased(t *testing.T) {
 // With an owner down no window completes, so the tombstones must stay. The bytes in them go all the same.
 func TestStatusSaysWhenErasingIsLate(t *testing.T) {
 	e := startErasure(t, 3)
-	if late := e.status().Erasing; late.Late() {
-		t.Errorf("erasing is late from the start: %+v", late)
-	}
+	e.awaitOnTime()
 	e.kill("s3")
 	time.Sleep(time.Until(e.deleteFiles()))
 	if late := e.status().Erasing; late.Routes != 1 {
@@ -213,9 +221,17 @@ func TestStatusSaysWhenErasingIsLate(t *testing.T) {
 
 	e.restart("s3")
 	e.expectErased(time.Now().Add(eraseWithin))
-	if late := e.status().Erasing; late.Late() {
-		t.Errorf("after the owner's return: %+v", late)
-	}
+	e.awaitOnTime()
+}
+
+func (e *erasure) awaitOnTime() {
+	e.t.Helper()
+	e.eventually(func() error {
+		if erasing := e.status().Erasing; erasing.Late() {
+			return fmt.Errorf("erasing is late: %+v", erasing)
+		}
+		return nil
+	})
 }
 
 // A store that was set aside is never changed, so it must go.

@@ -58,7 +58,7 @@ func showStatus(w io.Writer, s *admin.Status) {
 		fmt.Fprintf(w, "Erasing is late:\t%s without a new floor, for which all three owners must be up and have room\n", routeCount(s.Erasing.Routes))
 	}
 	if len(s.Erasing.Servers) > 0 {
-		fmt.Fprintf(w, "Erasing is late:\ton %s; the log there says why\n", strings.Join(s.Erasing.Servers, ", "))
+		fmt.Fprintf(w, "Erasing is late:\ton %s; look for a server that is down or full, or a damaged store\n", strings.Join(s.Erasing.Servers, ", "))
 	}
 	if s.MassOutage {
 		fmt.Fprintln(w, "Mass outage:\ttoo many servers are down for any to be replaced; drain those that are gone for good")

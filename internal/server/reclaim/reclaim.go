@@ -24,7 +24,6 @@ import (
 
 const (
 	// tick is the least time between passes, and how soon a change to the grace period is noticed.
-	// An erase-within of seconds shortens it.
 	tick     = 500 * time.Millisecond
 	pageSize = 256
 )
@@ -46,9 +45,14 @@ type Options struct {
 	Log     *slog.Logger
 }
 
+// sleepTick waits for a tick, or less under a short erase-within. It reports whether the server is still running.
+func (o Options) sleepTick() bool {
+	return o.Tasks.Sleep(min(tick, o.Feed.Current().Settings.LongestGrace()/4))
+}
+
 // sleepGrace waits for the grace period, or for least if that is longer. It reports whether the server is still running.
 func (o Options) sleepGrace(least time.Duration) bool {
-	for began := o.Runtime.Elapsed(); o.Tasks.Sleep(min(tick, o.Feed.Current().Settings.LongestGrace()/4)); {
+	for began := o.Runtime.Elapsed(); o.sleepTick(); {
 		if o.Runtime.Elapsed()-began >= max(least, o.Feed.Current().Settings.GracePeriod()) {
 			return true
 		}

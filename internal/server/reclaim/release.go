@@ -35,7 +35,7 @@ type releaser struct {
 }
 
 func (r *releaser) run() {
-	for r.Tasks.Sleep(tick) {
+	for r.sleepTick() {
 		if err := r.step(); err != nil {
 			r.Log.Error("reclaiming space failed", "error", err)
 		}
