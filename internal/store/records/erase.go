@@ -21,10 +21,20 @@ func (s *Store) SetEraseDeadline(d time.Duration) {
 	}
 }
 
-// EraseIsLate reports whether the files may hold something that was dropped longer ago than the deadline.
+// EraseIsLate reports whether the files may hold something that was dropped longer ago than the deadline,
+// or a note that is as old. That keeps a name here, and blobs on their holders.
 func (s *Store) EraseIsLate() bool {
 	first, deadline := s.firstDrop(), time.Duration(s.eraseDeadline.Load())
-	return first != 0 && deadline != 0 && s.clock() > first+deadline
+	if deadline == 0 {
+		return false
+	}
+	due := s.clock() - deadline
+	late := first != 0 && first < due
+	err := s.Notes(NoteID{}, due, func(Note) bool {
+		late = true
+		return false
+	})
+	return late || err != nil
 }
 
 func (s *Store) firstDrop() time.Duration {

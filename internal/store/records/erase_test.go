@@ -297,6 +297,18 @@ func TestAFullDiskErasesWhatItCanAndSaysThatItIsLate(t *testing.T) {
 	r.expectErased()
 }
 
+func TestANoteThatStaysMakesErasingLate(t *testing.T) {
+	r := startErasing(t, 1)
+	note := Note{NoteID{Written: r.Clock()}, record.Note{Key: record.Key{Bucket: 1, Name: r.search.Name("noted")}}}
+	r.must(r.UpdateNotes(nil, []Note{note}))
+	r.idle(2 * testDeadline)
+	if !r.EraseIsLate() || r.found()["noted"] == "" {
+		t.Errorf("late is %v, and the files hold %v", r.EraseIsLate(), r.found())
+	}
+	r.must(r.UpdateNotes([]NoteID{note.ID}, nil))
+	r.expectErased()
+}
+
 // The eraser changes segments in place, which must never cost an acknowledged write.
 func TestCrashAtEverySyncWhileErasing(t *testing.T) {
 	eachSeed(t, 12, func(t *testing.T, seed uint64) {
