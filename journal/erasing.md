@@ -53,7 +53,7 @@ With an owner down nothing safe can be done. The tombstones stay, and `status` s
 
 A note on a replaced blob has its file's name too. If the tombstone is forgotten first, only the sweep's test can settle the note, and that needs a floor that is still the open window.
 With `erase-within=16s` a window lasts 2 s. On a machine with a load average over 400, the redeploy test then found large files' names in the index past the deadline, in five runs of five, while all bytes had gone.
-Starved sweeps are the likely cause, from reading the code. `status` counts a server with an old note as late.
+It passed in the next four, as the load fell. Starved sweeps are the likely cause, from reading the code. `status` counts a server with an old note as late.
 
 ## Which setting gives way
 Refusing a `grace` longer than its share would make `--set erase-within=10s` fail with every default, and a warning would leave the promise broken. Safety depends on neither `grace` nor `renew-every`, so both are capped.
