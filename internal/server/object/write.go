@@ -82,6 +82,7 @@ func (s *Service) commit(ref coord.Ref, c *content, req *Write) (record.Version,
 	if c.upload != nil {
 		w.Bytes = c.upload
 	}
+	c.named = true // until the outcome says otherwise, so that a panic releases nothing
 	written, err := s.put(ref, w)
 	c.named = written.Sent
 	if err != nil {
