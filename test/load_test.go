@@ -31,6 +31,7 @@ type load struct {
 const (
 	loadBuckets = 12
 	tricklers   = 3
+	swappers    = 3
 	trickleFor  = 3 * time.Second
 )
 
@@ -44,7 +45,7 @@ func (c *cluster) startLoad() *load {
 
 func (c *cluster) startWorkload(w bench.Workload) *load {
 	c.t.Helper()
-	w.Tricklers, w.TrickleFor, w.Swappers = tricklers, trickleFor, 3
+	w.Tricklers, w.TrickleFor, w.Swappers = tricklers, trickleFor, swappers
 	grace, err := time.ParseDuration(c.status().Settings["grace"])
 	must(c.t, err)
 	target := storm.Target(c.Running, bench.Both)
@@ -82,14 +83,25 @@ func (l *load) verify(maxRefusal time.Duration) *bench.Result {
 // reservation has expired too. Rule 7 allows that, and the history holds it as a write of unknown outcome.
 const expiredInDoubt = "trickled: baton: the write may or may not have taken effect: the last attempt got 410 Gone"
 
-// verifyUnharmed is verify after a single fault, when no call may fail either. There are two exceptions.
-// A few of the writes on keys with conditional writes may end as indeterminate, with or without a fault. And if grace is
-// so short that reservations expire during an upload, a storage server's fault may catch one upload of each trickler.
+const (
+	// conflict is a conditional write that lost a race and had no effect. An SDK would send it again, but the load does not.
+	conflict = "swap: HTTP 409 ConditionalRequestConflict"
+	// stall is how long a conditional write must hang before it can lose track of its outcome.
+	stall = 250 * time.Millisecond
+)
+
+// verifyUnharmed is verify after a single fault, when no call may fail either, but for the limits in docs/guarantees.md.
+// A conditional write may fail if it stalls, or if its server fails under it, which catches one of each swapper at most.
+// And if grace is so short that reservations expire during an upload, a server's fault may catch one upload of each trickler.
 func (l *load) verifyUnharmed() {
 	l.c.t.Helper()
 	result := l.verify(singleFaultLimit)
-	swaps := result.ByKind["swap"]
-	allowed := min(swaps.Failed, swaps.Count/20)
+	swaps, excused := result.ByKind["swap"], result.Failures[conflict]+result.SwapsFailedAfter(stall)
+	if l.serverFails {
+		excused += swappers
+	}
+	allowed := min(swaps.Failed, excused, swaps.Count/20)
+	l.c.t.Logf("of %d conditional writes, %d stalled and failed; failed calls %v", swaps.Count, result.SwapsFailedAfter(stall), result.Failures)
 	if l.serverFails && l.grace/2 < trickleFor {
 		allowed += min(result.Failures[expiredInDoubt], tricklers)
 	}

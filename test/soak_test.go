@@ -62,6 +62,7 @@ func TestSoak(t *testing.T) {
 
 	stopMoving()
 	c.awaitComplete()
+	l.serverFails = true
 	l.verifyUnharmed()
 	c.expectThreeCopies(l.bench.Buckets())
 	if i := slices.IndexFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == added && s.Routes > 0 }); i < 0 {

@@ -268,7 +268,7 @@ func (w *worker) swap() {
 		case err != nil:
 			w.record(classGet, due, err)
 		case w.rng.IntN(10) == 0:
-			w.record(classSwap, due, w.delete(id))
+			w.record(classDelete, due, w.delete(id))
 		default:
 			w.record(classSwap, due, w.put(id, putOptions{replace: &found}))
 		}

@@ -19,7 +19,7 @@ const (
 	classHead
 	classList
 	classTrickled // its wait runs from when its last byte was due
-	classSwap     // a GET, then a write that races with conditional writes
+	classSwap     // a GET, then a conditional write that races with others
 	classShed     // any call of an overload that got SlowDown
 	classes
 )
@@ -138,6 +138,11 @@ func (r *Result) Err() error {
 		return fmt.Errorf("%d calls failed: %v", r.Failed, r.Failures)
 	}
 	return nil
+}
+
+// SwapsFailedAfter counts the conditional writes that failed, and took at least so long to do so.
+func (r *Result) SwapsFailedAfter(wait time.Duration) int {
+	return summarize(r.samples, func(s *sample) bool { return s.class == classSwap && s.wait >= wait }).Failed
 }
 
 // Between sums up the GETs and PUTs that were due in a span of time.
