@@ -50,10 +50,12 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy
 			s.askTime(r.peers.Self, unanswered, func() {})
 			unanswered++
+			r.blobs.HearUnfit(nil)
 			progressed.Wait(reportEvery - reportGap)
 			continue
 		}
 		s.clock.Hear(reply.Time, asked)
+		r.blobs.HearUnfit(reply.Report.Unfit)
 		all, term = reply.Report.Term != term, reply.Report.Term
 		if !all {
 			progressed.Wait(reportEvery - reportGap)
