@@ -54,6 +54,8 @@ func (f fitness) clearlyBetter(other fitness) bool {
 	switch {
 	case f.unfit != other.unfit:
 		return f.unfit < other.unfit
+	case f.absent != other.absent:
+		return f.absent < other.absent
 	case slower(f.wait, other.wait):
 		return false
 	case slower(other.wait, f.wait):

@@ -100,6 +100,9 @@ func (h *holders) answered(id config.ServerID, began, now time.Duration, reply *
 
 // fitness is how good a group is for a new blob. Its worst holder decides.
 type fitness struct {
+	// absent are the unfit holders that are excused, or that the controller has named. The others may merely be busy.
+	absent int
+
 	unfit int // holders
 	wait  time.Duration
 	room  int64 // zero if no holder has said
@@ -112,6 +115,7 @@ func (h *holders) judge(g *config.Group, excused []config.ServerID, now time.Dur
 	for _, id := range g.Holders[:config.Copies] {
 		if slices.Contains(excused, id) || slices.Contains(h.unfit, id) {
 			f.unfit++
+			f.absent++
 			continue
 		}
 		s := h.of(id)
