@@ -207,7 +207,7 @@ func TestADeletedBucketIsErased(t *testing.T) {
 // With an owner down no window completes, so the tombstones must stay. The bytes in them go all the same.
 func TestStatusSaysWhenErasingIsLate(t *testing.T) {
 	e := startErasure(t, 3)
-	e.awaitOnTime()
+	e.expectOnTime()
 	e.kill("s3")
 	time.Sleep(time.Until(e.deleteFiles()))
 	if late := e.status().Erasing; late.Routes != 1 {
@@ -221,17 +221,14 @@ func TestStatusSaysWhenErasingIsLate(t *testing.T) {
 
 	e.restart("s3")
 	e.expectErased(time.Now().Add(eraseWithin))
-	e.awaitOnTime()
+	e.expectOnTime()
 }
 
-func (e *erasure) awaitOnTime() {
+func (e *erasure) expectOnTime() {
 	e.t.Helper()
-	e.eventually(func() error {
-		if erasing := e.status().Erasing; erasing.Late() {
-			return fmt.Errorf("erasing is late: %+v", erasing)
-		}
-		return nil
-	})
+	if erasing := e.status().Erasing; erasing.Late() {
+		e.t.Errorf("erasing is late: %+v", erasing)
+	}
 }
 
 // A store that was set aside is never changed, so it must go.
