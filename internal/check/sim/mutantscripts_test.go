@@ -52,6 +52,8 @@ func scriptedMutants() []scriptedMutant {
 		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
 		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/object/claims.go", "s.tellKeepers(claim)", "")},
 
+		{"complete-without-bodies", "check/sim", "TestAMoveToTwoFullServersSettlesAndServes", "the floor rose although",
+			one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},
 		{"no-barrier", "check/sim", "TestNoOwnerFinishesBeforeAllHavePulled", "floor: ", one("server/handover/state.go", "r.AllPulled == open.Num && ", "")},
 		{"owner-merges-a-planned-owner", "check/sim", "TestAnOwnerTakesNothingFromAPlannedOwner", "has .*Live:true",
 			one("server/handover/assignment.go", "return a.first != pulling &&", "return false &&")},
