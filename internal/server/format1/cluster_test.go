@@ -3,6 +3,7 @@ package format1_test
 import (
 	"bytes"
 	"crypto/md5"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -107,9 +108,11 @@ func (c *cluster) log(name string) *slog.Logger {
 func keyOf(name string) record.Key { return record.Key{Bucket: 1, Name: name} }
 
 func content(seed uint64, size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data)
-	return data
+	data, r := make([]byte, 0, size+8), rand.NewPCG(seed, 0)
+	for len(data) < size {
+		data = binary.LittleEndian.AppendUint64(data, r.Uint64())
+	}
+	return data[:size]
 }
 
 func etag(data []byte) string { return fmt.Sprintf("%x", md5.Sum(data)) }
