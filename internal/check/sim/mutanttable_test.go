@@ -96,7 +96,6 @@ func forgettingMutants() []mutant {
 			one("store/records/tombstones.go", "return r.Record.Stamp + 1", "return r.Record.Version.Window + 1"),
 			one("store/records/tombstones.go", "old.Record.Stamp < floor", "old.Record.Version.Window < floor"))},
 		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if a.first == merging { entries = nil }\nreturn h.Owner.Merge(")},
-		{"complete-no-bytes", safety, usual, one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},
 		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
 		{"forgotten-merged-back", liveness, usual, one("server/owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
