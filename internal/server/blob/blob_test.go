@@ -233,6 +233,22 @@ func TestABadHolderCostsNoWaitAndSoonNoCopy(t *testing.T) {
 	}
 }
 
+// Holders that are silent for long look hung. If all are that slow, moving the blob would only start its wait afresh.
+func TestABlobStaysWithHoldersThatAreOnlySlow(t *testing.T) {
+	r := newRig(t, []config.ServerID{1, 2, 3}, []config.ServerID{4, 5, 6})
+	puts := 0
+	for _, h := range r.servers {
+		h.delay = copyTimeout * 9 / 10
+	}
+	r.mustStore(content(100))
+	for _, h := range r.servers {
+		puts += h.puts
+	}
+	if puts != config.Copies {
+		t.Errorf("%d copies were sent", puts)
+	}
+}
+
 func TestAWriteIsRefusedAsFullOnlyIfNoGroupHasRoom(t *testing.T) {
 	r := newRig(t, []config.ServerID{1, 2, 3}, []config.ServerID{4, 5, 6})
 	r.servers[1].refusal, r.servers[2].refusal = wire.Full, wire.Full

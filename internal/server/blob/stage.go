@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -122,7 +123,7 @@ func (s *staging) await() error {
 	s.send()
 	for s.group == nil || !s.collect() {
 		if s.Runtime.Elapsed()-began >= patience {
-			return errors.Join(ErrUnavailable, s.problem)
+			return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(s.problem, wire.ErrTimeout))
 		}
 		if err := s.reconsider(); err != nil {
 			return err
@@ -183,10 +184,10 @@ func (s *staging) reconsider() error {
 	}
 	present, rested := cfg.Group(s.group.ID), s.Runtime.Elapsed() >= s.restUntil
 	switch {
+	case s.count(underWay)+s.count(acknowledged) == config.Copies:
 	case !rested && s.rounds > hastyMoves:
 	case fit.unfit < s.judge(present).unfit:
 		s.restart(cfg, best)
-	case s.count(underWay)+s.count(acknowledged) == config.Copies:
 	case present.Epoch != s.group.Epoch:
 		s.enter(present)
 	case s.count(refusedAsFull) >= config.Quorum:

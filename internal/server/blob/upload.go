@@ -1,7 +1,7 @@
 package blob
 
 import (
-	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"slices"
@@ -165,7 +165,7 @@ func (u *Upload) storeAgain(i int) error {
 	old := u.durable[i]
 	data, err := u.fetch(Extent{Blob: old, To: old.Size})()
 	if err != nil {
-		return errors.Join(ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	again := u.stage(data)
 	err = again.await()
