@@ -36,6 +36,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			report.Loads = r.owner.Loads(now-measured, allLoads)
 			measured, allLoads = now, false
 		}
+		s.Store.Measure() // or a report could call a disk full for pieces, and still offer its room to routes
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
 		report.Usage.Reserved, report.Usage.Behind = report.Usage.Free-s.Store.Room(), r.handover.Behind()
 		report.Old = r.old.Status()

@@ -42,6 +42,9 @@ func (s *Store) Usage() (used, free int64) {
 	return s.space.logBytes.Load() + s.index.Size(), s.space.free.Load()
 }
 
+// Measure asks the device how much is free, which the store otherwise does only now and then.
+func (s *Store) Measure() { s.space.measure() }
+
 // Full reports whether the disk has reached its reserve, so that no new file should begin. Submit takes inline bodies for a little
 // longer, so that writes in flight and merges still fit.
 func (s *Store) Full() bool { return s.Room() <= 0 }
