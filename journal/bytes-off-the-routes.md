@@ -61,3 +61,7 @@ Profiles of CPU and of allocations showed no single new cost.
 - A reader that renewed an upload wrapped each part's body, and so hid the interface by which a slow client gives its memory back. Optional interfaces are lost silently.
 - Listings carried every blob's id, so about 520 files of 5 GiB made a page too large to send. A reading of the code found it, and no test had.
 - The simulator's check of the bytes, once rewritten, accepted a part whose record had one copy, and its download test no longer moved any bytes. A second reading of every changed test found both.
+- A writer moved a blob away from holders that had not answered for a second. When every disk was that slow, the holders in use looked hung and all others fit, so the blob went from
+  group to group and never became durable. The independent check met it as a migration that stood still on an overloaded machine. A blob now stays with holders that are only slow.
+- Pause tests on real processes broke their cap on failed conditional writes while compilers shared the disk: a PUT's median wait was over 300 ms. The same 18 cases passed on the idle machine.
+  The busy disk is the likely cause, but `7d35a80` was not run beside the same load.
