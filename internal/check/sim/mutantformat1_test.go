@@ -11,7 +11,7 @@ func format1Mutants() []scriptedMutant {
 		{"migrate-any-winner", dir, "TestMigratingNeverUndoesAWrite", "k has",
 			one("server/coord/migrate.go", " && winner.Origin == origin && len(winner.OldBlobs) > 0", "")},
 		{"chunks-dropped-unconfirmed", dir, "TestAMigratorThatDiesInMidCommitLosesNothing", "no server supplied",
-			one("server/format1/file.go", "return err == nil && len(winner.OldBlobs) == 0, err", "return len(winner.Blobs) > 0, err")},
+			one("server/format1/file.go", "return err == nil && len(winner.OldBlobs) == 0, err", "return len(winner.OldBlobs) == 0, err")},
 		{"etag-unchecked", dir, "TestACopyThatFailsItsETagGivesWayToAnother", "bytes with MD5",
 			one("server/format1/file.go", "checkable := err == nil && len(want) == md5.Size", "checkable := err != nil")},
 		{"old-download-holds-nothing", dir, "TestAMovingDownloadOutlastsTheDeletionOfItsOldFile", "no server supplied",

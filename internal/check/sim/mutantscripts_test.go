@@ -43,7 +43,7 @@ func scriptedMutants() []scriptedMutant {
 		{"read-unchecked", "server/blob", "TestAReadTakesOnlyBytesWithTheWritersChecksum", "read 100000 bytes",
 			one("server/blob/fetch.go", "blocks.Check(e.Blob.ID); err != nil", "error(nil); err != nil")},
 		{"closed-era-kept", "server/blob", "TestBlobsThatASweepMayTakeAreStoredAgain", "a blob of era",
-			one("server/blob/upload.go", " || b.ID.Era() < open", "")},
+			one("server/blob/upload.go", "b.ID.Era() < open", "b.ID.Era() < 0")},
 
 		{"list-trusts-a-silent-quorum", "check/sim", "TestAListingTrustsNoTombstoneThatOneOwnerHides", "history: ",
 			one("server/coord/survey.go", "return r.hid() && !r.heardAll()", "return false")},
