@@ -93,7 +93,8 @@ func (tr trial) run(t *testing.T) {
 	old := c.owners(l.hot)
 	order := admin.Move{Routes: loadBuckets, Replace: 3, In: 5 * time.Second}
 	if tr.role == holder {
-		order.Routes, order.Bucket = 0, l.hot
+		// The victim can be chosen only once the heirs are known, and the other routes must then be ordered for the same instant.
+		order.Routes, order.Bucket, order.In = 0, l.hot, 20*time.Second
 	}
 	plan := c.move(order)
 	heirs := c.owners(l.hot)
@@ -102,6 +103,10 @@ func (tr trial) run(t *testing.T) {
 	if tr.role == holder {
 		victim = c.busiestHolder(l.hot, others)
 		c.moveRoutesWithout(victim, l.bench.Buckets()[1:], plan.Start)
+		// A window's owners are fixed 3 s ahead. Later than that, the victim may keep a route, and the fault may miss its moment.
+		if left := time.Until(plan.Start); left < 3*time.Second {
+			t.Fatalf("the moves were ordered only %v before their boundary", left)
+		}
 	}
 	verifyUploads := c.keepUploading(l.hot, c.serversBut(victim))
 	var backup string
