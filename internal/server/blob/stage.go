@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -149,10 +150,7 @@ func (s *staging) collect() bool {
 }
 
 func (s *staging) take(a peers.Answer) {
-	slot := 0
-	for s.group.Holders[slot] != a.From {
-		slot++
-	}
+	slot := slices.Index(s.group.Holders[:], a.From)
 	problem := a.Problem()
 	if problem == nil {
 		s.copies[slot] = acknowledged
