@@ -146,7 +146,7 @@ func order[Args, Result any](t *term, from *wire.Admin, payload []byte, run func
 		before := d.delta.Msgsize()
 		value, err := run(d, &args)
 		if d.delta.Msgsize() != before {
-			audit(d, from, &args)
+			noteChange(d, from, &args)
 		}
 		if errors.Is(err, errUnmeasured) {
 			return nil

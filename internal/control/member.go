@@ -152,7 +152,7 @@ func (m *Member) write(delta []byte) error {
 		return fmt.Errorf("appending: %w", err)
 	}
 	m.publish(next, delta, changed)
-	m.logAudits(next)
+	m.logChanges(next)
 	return nil
 }
 
@@ -203,7 +203,7 @@ func (m *Member) adoptConfig() error {
 	}
 	stored := m.Config().Settings
 	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)); wanted != stored {
-		delta.Settings, delta.Audits = &wanted, auditSettings(config.TimeOf(m.rt.Now()), stored, wanted)
+		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
 	}
 	if delta.Format == 0 && delta.Settings == nil {
 		return nil

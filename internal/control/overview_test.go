@@ -87,6 +87,6 @@ func TestOnlyOrdersThatChangeTheConfigAreRecorded(t *testing.T) {
 		equal(c, "the record", strings.Join(got, "; "), "ana@desk: move --bucket b0 --replace 2 --in 1h0m0s: p1; bo@desk: cancel p1: p1")
 		restored, err := config.Decode(c.config().Encode())
 		equal(c, "the error", err, nil)
-		equal(c, "the version in a snapshot", restored.Audits[1].Version, c.config().Version)
+		equal(c, "the version in a snapshot", restored.Changes[1].Version, c.config().Version)
 	})
 }

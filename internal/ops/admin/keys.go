@@ -46,8 +46,8 @@ func (k *CreateKey) Check() error {
 	return nil
 }
 
-// Audit implements Audited.
-func (k *CreateKey) Audit() (string, bool) {
+// Arguments implements Logged.
+func (k *CreateKey) Arguments() (string, bool) {
 	return k.Name + flagText("admin", k.Admin) + flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")), true
 }
 
@@ -80,8 +80,8 @@ type RevokeKey struct {
 	Key config.KeyID `json:"key"`
 }
 
-// Audit implements Audited.
-func (r RevokeKey) Audit() (string, bool) { return r.Key.String(), true }
+// Arguments implements Logged.
+func (r RevokeKey) Arguments() (string, bool) { return r.Key.String(), true }
 
 // Revoked is the outcome of a revocation.
 type Revoked struct {

@@ -19,8 +19,8 @@ type SetQuota struct {
 	Files  *int64 `json:"files,omitempty"`
 }
 
-// Audit implements Audited.
-func (s SetQuota) Audit() (string, bool) {
+// Arguments implements Logged.
+func (s SetQuota) Arguments() (string, bool) {
 	text := func(name string, limit *int64) string {
 		switch {
 		case limit == nil:

@@ -23,7 +23,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		Format: c.Format, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		LastGroup: c.LastGroup, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
-		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Audits: c.Audits,
+		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
@@ -36,7 +36,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
-		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Audits, e.audit))
+		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Changes, e.noteChange))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}

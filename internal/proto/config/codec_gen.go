@@ -14,110 +14,6 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Audit) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Version"
-	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	// string "Time"
-	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, int64(z.Time))
-	// string "By"
-	o = append(o, 0xa2, 0x42, 0x79)
-	o = msgp.AppendString(o, z.By)
-	// string "Order"
-	o = append(o, 0xa5, 0x4f, 0x72, 0x64, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Order)
-	// string "Plan"
-	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Plan))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Audit) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Version":
-			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Version")
-					return
-				}
-				z.Version = Version(zb0002)
-			}
-		case "Time":
-			{
-				var zb0003 int64
-				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Time")
-					return
-				}
-				z.Time = Time(zb0003)
-			}
-		case "By":
-			z.By, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "By")
-				return
-			}
-		case "Order":
-			z.Order, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Order")
-				return
-			}
-		case "Plan":
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan")
-					return
-				}
-				z.Plan = PlanID(zb0004)
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Audit) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Int64Size + 3 + msgp.StringPrefixSize + len(z.By) + 6 + msgp.StringPrefixSize + len(z.Order) + 5 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -924,6 +820,110 @@ func (z *Cancellation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Version"
+	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, int64(z.Time))
+	// string "By"
+	o = append(o, 0xa2, 0x42, 0x79)
+	o = msgp.AppendString(o, z.By)
+	// string "Order"
+	o = append(o, 0xa5, 0x4f, 0x72, 0x64, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Order)
+	// string "Plan"
+	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Plan))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Version")
+					return
+				}
+				z.Version = Version(zb0002)
+			}
+		case "Time":
+			{
+				var zb0003 int64
+				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Time")
+					return
+				}
+				z.Time = Time(zb0003)
+			}
+		case "By":
+			z.By, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		case "Order":
+			z.Order, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+		case "Plan":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan")
+					return
+				}
+				z.Plan = PlanID(zb0004)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Change) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Int64Size + 3 + msgp.StringPrefixSize + len(z.By) + 6 + msgp.StringPrefixSize + len(z.Order) + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1050,7 +1050,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Audits == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
@@ -1478,11 +1478,11 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
-			for za0031 := range z.Audits {
-				o, err = z.Audits[za0031].MarshalMsg(o)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+			for za0031 := range z.Changes {
+				o, err = z.Changes[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0031)
+					err = msgp.WrapError(err, "Changes", za0031)
 					return
 				}
 			}
@@ -2675,22 +2675,22 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0060 uint32
 			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Audits")
+				err = msgp.WrapError(err, "Changes")
 				return
 			}
 			if zb0060 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Audits) >= int(zb0060) {
-				z.Audits = (z.Audits)[:zb0060]
+			if cap(z.Changes) >= int(zb0060) {
+				z.Changes = (z.Changes)[:zb0060]
 			} else {
-				z.Audits = make([]Audit, zb0060)
+				z.Changes = make([]Change, zb0060)
 			}
-			for za0031 := range z.Audits {
-				bts, err = z.Audits[za0031].UnmarshalMsg(bts)
+			for za0031 := range z.Changes {
+				bts, err = z.Changes[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0031)
+					err = msgp.WrapError(err, "Changes", za0031)
 					return
 				}
 			}
@@ -2816,8 +2816,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0031 := range z.Audits {
-		s += z.Audits[za0031].Msgsize()
+	for za0031 := range z.Changes {
+		s += z.Changes[za0031].Msgsize()
 	}
 	return
 }
@@ -6154,11 +6154,11 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Audits"
 	o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Audits)))
-	for za0006 := range z.Audits {
-		o, err = z.Audits[za0006].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0006 := range z.Changes {
+		o, err = z.Changes[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Audits", za0006)
+			err = msgp.WrapError(err, "Changes", za0006)
 			return
 		}
 	}
@@ -6447,22 +6447,22 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Audits")
+				err = msgp.WrapError(err, "Changes")
 				return
 			}
 			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Audits) >= int(zb0009) {
-				z.Audits = (z.Audits)[:zb0009]
+			if cap(z.Changes) >= int(zb0009) {
+				z.Changes = (z.Changes)[:zb0009]
 			} else {
-				z.Audits = make([]Audit, zb0009)
+				z.Changes = make([]Change, zb0009)
 			}
-			for za0006 := range z.Audits {
-				bts, err = z.Audits[za0006].UnmarshalMsg(bts)
+			for za0006 := range z.Changes {
+				bts, err = z.Changes[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Audits", za0006)
+					err = msgp.WrapError(err, "Changes", za0006)
 					return
 				}
 			}
@@ -6628,8 +6628,8 @@ func (z *Snapshot) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0006 := range z.Audits {
-		s += z.Audits[za0006].Msgsize()
+	for za0006 := range z.Changes {
+		s += z.Changes[za0006].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
 	for za0007 := range z.Keys {

@@ -88,7 +88,7 @@ type Config struct {
 	// Format is the level at which every process writes. It never falls. It is zero until a controller has set it.
 	Format   format.Level
 	Redeploy *Redeploy // nil before the first
-	Audits   []Audit   // oldest first
+	Changes  []Change  // oldest first
 	// Every plan, bucket, route and group id up to these has been given out.
 	LastPlan   PlanID
 	LastBucket record.BucketID

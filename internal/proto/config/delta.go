@@ -41,7 +41,7 @@ type Delta struct {
 	Vouch          []Vouching        `msg:",omitempty"`
 	DeleteBuckets  []record.BucketID `msg:",omitempty"`
 	Redeploy       *Redeploy         `msg:",omitempty"`
-	Audits         []Audit           `msg:",omitempty"`
+	Changes        []Change          `msg:"Audits,omitempty"` // stored under its first name
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

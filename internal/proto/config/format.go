@@ -38,7 +38,7 @@ type Snapshot struct {
 	Routes     []*Route
 	Plans      []*Plan
 	Redeploy   *Redeploy
-	Audits     []Audit
+	Changes    []Change `msg:"Audits"`
 	Keys       []*Key
 	Earlier    []uint64 // short hashes, ending with that of the version before this one
 	Format     format.Level
@@ -106,7 +106,7 @@ func (c *Config) Encode() []byte {
 	return encode(&Snapshot{
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
-		c.Audits, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
+		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
 	})
 }
 
@@ -124,7 +124,7 @@ func Decode(b []byte) (*Config, error) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
 	c := &Config{
-		Version: s.Version, Hash: s.Hash, Format: s.Format, Settings: s.Settings, Redeploy: s.Redeploy, Audits: s.Audits,
+		Version: s.Version, Hash: s.Hash, Format: s.Format, Settings: s.Settings, Redeploy: s.Redeploy, Changes: s.Changes,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan, LastGroup: s.LastGroup, OpenEra: s.OpenEra,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {

@@ -25,11 +25,11 @@ type Change struct {
 	Plan    string         `json:"plan,omitempty"`
 }
 
-// Audited is the arguments of a command that say what the record of changes is to show. Of any other command it
+// Logged is the arguments of a command that say what the record of changes is to show. Of any other command it
 // shows only the name, so that no secret can reach it.
-type Audited interface {
-	// Audit returns the arguments as they would be typed, or false to stay out of the record.
-	Audit() (string, bool)
+type Logged interface {
+	// Arguments returns the arguments as they would be typed, or false to stay out of the record.
+	Arguments() (string, bool)
 }
 
 // As returns a client whose orders are recorded under a name. Whoever holds the cluster's secret can give any name.
@@ -56,42 +56,42 @@ func flagText[T comparable](name string, value T) string {
 	return fmt.Sprintf(" --%s %v", name, value)
 }
 
-// Audit implements Audited.
-func (o Order) Audit() (string, bool) {
+// Arguments implements Logged.
+func (o Order) Arguments() (string, bool) {
 	if !o.At.IsZero() {
 		return "--at " + o.At.Format(time.RFC3339), true
 	}
 	return "--in " + o.In.String(), true
 }
 
-func (o Order) auditAfter(arguments string) (string, bool) {
-	start, _ := o.Audit()
+func (o Order) withStart(arguments string) (string, bool) {
+	start, _ := o.Arguments()
 	return strings.TrimSpace(arguments + " " + start), true
 }
 
-// Audit implements Audited.
-func (m *Move) Audit() (string, bool) {
-	return m.Order().auditAfter(flagText("routes", m.Routes) + flagText("bucket", m.Bucket) + flagText("from", m.From) +
+// Arguments implements Logged.
+func (m *Move) Arguments() (string, bool) {
+	return m.Order().withStart(flagText("routes", m.Routes) + flagText("bucket", m.Bucket) + flagText("from", m.From) +
 		flagText("to", m.To) + flagText("replace", m.Replace) + flagText("for", m.For))
 }
 
-// Audit implements Audited.
-func (s Split) Audit() (string, bool) { return s.auditAfter(s.Bucket) }
+// Arguments implements Logged.
+func (s Split) Arguments() (string, bool) { return s.withStart(s.Bucket) }
 
-// Audit implements Audited.
-func (d Drain) Audit() (string, bool) { return d.auditAfter(d.Server) }
+// Arguments implements Logged.
+func (d Drain) Arguments() (string, bool) { return d.withStart(d.Server) }
 
-// Audit implements Audited.
-func (u Undrain) Audit() (string, bool) { return u.Server, true }
+// Arguments implements Logged.
+func (u Undrain) Arguments() (string, bool) { return u.Server, true }
 
-// Audit implements Audited.
-func (c Cancel) Audit() (string, bool) { return c.Plan, true }
+// Arguments implements Logged.
+func (c Cancel) Arguments() (string, bool) { return c.Plan, true }
 
-// Audit implements Audited.
-func (s Salvage) Audit() (string, bool) { return strings.Join(s.Servers, " "), true }
+// Arguments implements Logged.
+func (s Salvage) Arguments() (string, bool) { return strings.Join(s.Servers, " "), true }
 
-// Audit implements Audited. It leaves out the steps that only advance a redeploy, which would otherwise fill the record.
-func (s RedeployStep) Audit() (string, bool) {
+// Arguments implements Logged. It leaves out the steps that only advance a redeploy, which would otherwise fill the record.
+func (s RedeployStep) Arguments() (string, bool) {
 	if s.Action == StepAbort {
 		return "--abort", true
 	}
