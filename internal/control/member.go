@@ -195,8 +195,10 @@ func (m *Member) lead() error {
 // adoptConfig writes what a new controller finds missing: its settings, and a format level.
 func (m *Member) adoptConfig() error {
 	var delta config.Delta
-	if level := m.Config().Format; level == 0 {
-		// The config is new, or format 1 wrote it. No process of format 1 can connect to this one, so none is waited for.
+	if level := m.Config().Format; m.Config().Version == 0 {
+		delta.Format = format.Newest
+	} else if level == 0 {
+		// Format 1 wrote the config. No process of format 1 can connect to this one, so none is waited for.
 		delta.Format = format.Oldest
 	} else if err := format.Check("the cluster", level); err != nil {
 		return err
