@@ -927,8 +927,8 @@ func (z *Change) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(33)
-	var zb0001Mask uint64 /* 33 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.Settings == nil {
 		zb0001Len--
@@ -970,89 +970,101 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.CloseGroups == nil {
+	if z.HealMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.WriteOff == nil {
+	if z.RecallMembers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.SalvageGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Split == nil {
+	if z.CloseGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CreateBuckets == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8000
-	}
-	if z.CreateKeys == nil {
+	if z.WriteOff == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.RevokeKeys == nil {
+	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Quotas == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CORS == nil {
+	if z.CreateKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Settle == nil {
+	if z.RevokeKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.AllPulled == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Complete == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.ForgetPlans == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.PutPlans == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Unplan == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Plan == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Fix == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Open == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Vouch == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Redeploy == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Changes == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
+	}
+	if z.DeleteBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
+	}
+	if z.Redeploy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
+	}
+	if z.Changes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1200,21 +1212,69 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
-			// string "CloseGroups"
-			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
-			for za0011 := range z.CloseGroups {
+			// string "HealMembers"
+			o = append(o, 0xab, 0x48, 0x65, 0x61, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.HealMembers)))
+			for za0011 := range z.HealMembers {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.CloseGroups[za0011].Group.MarshalMsg(o)
+				o, err = z.HealMembers[za0011].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0011, "Group")
+					err = msgp.WrapError(err, "HealMembers", za0011, "Group")
+					return
+				}
+				// string "Server"
+				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+				o = msgp.AppendUint32(o, uint32(z.HealMembers[za0011].Server))
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "RecallMembers"
+			o = append(o, 0xad, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecallMembers)))
+			for za0012 := range z.RecallMembers {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.RecallMembers[za0012].Group.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RecallMembers", za0012, "Group")
+					return
+				}
+				// string "Server"
+				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+				o = msgp.AppendUint32(o, uint32(z.RecallMembers[za0012].Server))
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "SalvageGroups"
+			o = append(o, 0xad, 0x53, 0x61, 0x6c, 0x76, 0x61, 0x67, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SalvageGroups)))
+			for za0013 := range z.SalvageGroups {
+				o, err = z.SalvageGroups[za0013].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SalvageGroups", za0013)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "CloseGroups"
+			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
+			for za0014 := range z.CloseGroups {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.CloseGroups[za0014].Group.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CloseGroups", za0014, "Group")
 					return
 				}
 				// string "Closed"
 				o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
-				o = msgp.AppendBool(o, z.CloseGroups[za0011].Closed)
+				o = msgp.AppendBool(o, z.CloseGroups[za0014].Closed)
 			}
 		}
 		// string "OpenEra"
@@ -1224,245 +1284,245 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OpenEra")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "WriteOff"
 			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
-			for za0012 := range z.WriteOff {
+			for za0015 := range z.WriteOff {
 				// map header, size 2
 				// string "Route"
 				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0012].Route))
+				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0015].Route))
 				// string "Window"
 				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
-				o, err = z.WriteOff[za0012].Window.MarshalMsg(o)
+				o, err = z.WriteOff[za0015].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0012, "Window")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "Split"
-			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
-			for za0013 := range z.Split {
-				o = msgp.AppendUint64(o, uint64(z.Split[za0013]))
-			}
-		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "CreateBuckets"
-			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
-			for za0014 := range z.CreateBuckets {
-				o, err = z.CreateBuckets[za0014].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0014)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
-			// string "CreateKeys"
-			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
-			for za0015 := range z.CreateKeys {
-				o, err = z.CreateKeys[za0015].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0015)
+					err = msgp.WrapError(err, "WriteOff", za0015, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
-			// string "RevokeKeys"
-			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
-			for za0016 := range z.RevokeKeys {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0016].Born))
-				o = msgp.AppendUint64(o, z.RevokeKeys[za0016].Token)
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
+			for za0016 := range z.Split {
+				o = msgp.AppendUint64(o, uint64(z.Split[za0016]))
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
-			// string "Quotas"
-			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0017 := range z.Quotas {
-				o, err = z.Quotas[za0017].MarshalMsg(o)
+			// string "CreateBuckets"
+			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
+			for za0017 := range z.CreateBuckets {
+				o, err = z.CreateBuckets[za0017].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0017)
+					err = msgp.WrapError(err, "CreateBuckets", za0017)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
-			// string "CORS"
-			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0018 := range z.CORS {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.CORS[za0018].Bucket.MarshalMsg(o)
+			// string "CreateKeys"
+			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
+			for za0018 := range z.CreateKeys {
+				o, err = z.CreateKeys[za0018].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0018, "Bucket")
+					err = msgp.WrapError(err, "CreateKeys", za0018)
 					return
-				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0018].Rules)))
-				for za0019 := range z.CORS[za0018].Rules {
-					o, err = z.CORS[za0018].Rules[za0019].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0018, "Rules", za0019)
-						return
-					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "Settle"
-			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0020 := range z.Settle {
+			// string "RevokeKeys"
+			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
+			for za0019 := range z.RevokeKeys {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0020].Route))
-				o, err = z.Settle[za0020].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0020, "Window")
-					return
-				}
+				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0019].Born))
+				o = msgp.AppendUint64(o, z.RevokeKeys[za0019].Token)
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0021 := range z.AllPulled {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0021].Route))
-				o, err = z.AllPulled[za0021].Window.MarshalMsg(o)
+			// string "Quotas"
+			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
+			for za0020 := range z.Quotas {
+				o, err = z.Quotas[za0020].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0021, "Window")
+					err = msgp.WrapError(err, "Quotas", za0020)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0022 := range z.Complete {
+			// string "CORS"
+			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
+			for za0021 := range z.CORS {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0022].Route))
-				o, err = z.Complete[za0022].Window.MarshalMsg(o)
+				o, err = z.CORS[za0021].Bucket.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0022, "Window")
+					err = msgp.WrapError(err, "CORS", za0021, "Bucket")
 					return
+				}
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0021].Rules)))
+				for za0022 := range z.CORS[za0021].Rules {
+					o, err = z.CORS[za0021].Rules[za0022].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
+						return
+					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0023 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0023]))
+			// string "Settle"
+			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
+			for za0023 := range z.Settle {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0023].Route))
+				o, err = z.Settle[za0023].Window.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0023, "Window")
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0024 := range z.PutPlans {
-				o, err = z.PutPlans[za0024].MarshalMsg(o)
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0024 := range z.AllPulled {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0024].Route))
+				o, err = z.AllPulled[za0024].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0024)
+					err = msgp.WrapError(err, "AllPulled", za0024, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0025 := range z.Unplan {
-				o, err = z.Unplan[za0025].MarshalMsg(o)
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0025 := range z.Complete {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0025].Route))
+				o, err = z.Complete[za0025].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0025)
+					err = msgp.WrapError(err, "Complete", za0025, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0026 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0026].Route))
-				o, err = z.Plan[za0026].Planned.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0026, "Planned")
-					return
-				}
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0026 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0026]))
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0027 := range z.Fix {
-				o, err = z.Fix[za0027].MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0027 := range z.PutPlans {
+				o, err = z.PutPlans[za0027].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0027)
+					err = msgp.WrapError(err, "PutPlans", za0027)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0028 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0028].Route))
-				o, err = z.Open[za0028].Window.MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0028 := range z.Unplan {
+				o, err = z.Unplan[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0028, "Window")
+					err = msgp.WrapError(err, "Unplan", za0028)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0029 := range z.Vouch {
-				o, err = z.Vouch[za0029].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0029 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0029].Route))
+				o, err = z.Plan[za0029].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0029)
+					err = msgp.WrapError(err, "Plan", za0029, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0030 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0030].MarshalMsg(o)
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0030 := range z.Fix {
+				o, err = z.Fix[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0030)
+					err = msgp.WrapError(err, "Fix", za0030)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0031 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0031].Route))
+				o, err = z.Open[za0031].Window.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0031, "Window")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0032 := range z.Vouch {
+				o, err = z.Vouch[za0032].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0032)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0033 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0033].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0033)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1475,14 +1535,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-			for za0031 := range z.Changes {
-				o, err = z.Changes[za0031].MarshalMsg(o)
+			for za0034 := range z.Changes {
+				o, err = z.Changes[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0031)
+					err = msgp.WrapError(err, "Changes", za0034)
 					return
 				}
 			}
@@ -1910,27 +1970,27 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "CloseGroups":
+		case "HealMembers":
 			var zb0022 uint32
 			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CloseGroups")
+				err = msgp.WrapError(err, "HealMembers")
 				return
 			}
 			if zb0022 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CloseGroups) >= int(zb0022) {
-				z.CloseGroups = (z.CloseGroups)[:zb0022]
+			if cap(z.HealMembers) >= int(zb0022) {
+				z.HealMembers = (z.HealMembers)[:zb0022]
 			} else {
-				z.CloseGroups = make([]GroupClosing, zb0022)
+				z.HealMembers = make([]GroupMember, zb0022)
 			}
-			for za0011 := range z.CloseGroups {
+			for za0011 := range z.HealMembers {
 				var zb0023 uint32
 				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0011)
+					err = msgp.WrapError(err, "HealMembers", za0011)
 					return
 				}
 				if zb0023 > zf88ce922limitMaps {
@@ -1941,26 +2001,169 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CloseGroups", za0011)
+						err = msgp.WrapError(err, "HealMembers", za0011)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.CloseGroups[za0011].Group.UnmarshalMsg(bts)
+						bts, err = z.HealMembers[za0011].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0011, "Group")
+							err = msgp.WrapError(err, "HealMembers", za0011, "Group")
+							return
+						}
+					case "Server":
+						{
+							var zb0024 uint32
+							zb0024, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "HealMembers", za0011, "Server")
+								return
+							}
+							z.HealMembers[za0011].Server = ServerID(zb0024)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "HealMembers", za0011)
+							return
+						}
+					}
+				}
+			}
+		case "RecallMembers":
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecallMembers")
+				return
+			}
+			if zb0025 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RecallMembers) >= int(zb0025) {
+				z.RecallMembers = (z.RecallMembers)[:zb0025]
+			} else {
+				z.RecallMembers = make([]GroupMember, zb0025)
+			}
+			for za0012 := range z.RecallMembers {
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecallMembers", za0012)
+					return
+				}
+				if zb0026 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0026 > 0 {
+					zb0026--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RecallMembers", za0012)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.RecallMembers[za0012].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RecallMembers", za0012, "Group")
+							return
+						}
+					case "Server":
+						{
+							var zb0027 uint32
+							zb0027, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "RecallMembers", za0012, "Server")
+								return
+							}
+							z.RecallMembers[za0012].Server = ServerID(zb0027)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RecallMembers", za0012)
+							return
+						}
+					}
+				}
+			}
+		case "SalvageGroups":
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SalvageGroups")
+				return
+			}
+			if zb0028 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.SalvageGroups) >= int(zb0028) {
+				z.SalvageGroups = (z.SalvageGroups)[:zb0028]
+			} else {
+				z.SalvageGroups = make([]record.GroupID, zb0028)
+			}
+			for za0013 := range z.SalvageGroups {
+				bts, err = z.SalvageGroups[za0013].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SalvageGroups", za0013)
+					return
+				}
+			}
+		case "CloseGroups":
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CloseGroups")
+				return
+			}
+			if zb0029 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CloseGroups) >= int(zb0029) {
+				z.CloseGroups = (z.CloseGroups)[:zb0029]
+			} else {
+				z.CloseGroups = make([]GroupClosing, zb0029)
+			}
+			for za0014 := range z.CloseGroups {
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CloseGroups", za0014)
+					return
+				}
+				if zb0030 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0030 > 0 {
+					zb0030--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CloseGroups", za0014)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.CloseGroups[za0014].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CloseGroups", za0014, "Group")
 							return
 						}
 					case "Closed":
-						z.CloseGroups[za0011].Closed, bts, err = msgp.ReadBoolBytes(bts)
+						z.CloseGroups[za0014].Closed, bts, err = msgp.ReadBoolBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0011, "Closed")
+							err = msgp.WrapError(err, "CloseGroups", za0014, "Closed")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0011)
+							err = msgp.WrapError(err, "CloseGroups", za0014)
 							return
 						}
 					}
@@ -1973,301 +2176,159 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WriteOff":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WriteOff")
-				return
-			}
-			if zb0024 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.WriteOff) >= int(zb0024) {
-				z.WriteOff = (z.WriteOff)[:zb0024]
-			} else {
-				z.WriteOff = make([]WriteOff, zb0024)
-			}
-			for za0012 := range z.WriteOff {
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0012)
-					return
-				}
-				if zb0025 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0025 > 0 {
-					zb0025--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "WriteOff", za0012)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Route":
-						{
-							var zb0026 uint64
-							zb0026, bts, err = msgp.ReadUint64Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "WriteOff", za0012, "Route")
-								return
-							}
-							z.WriteOff[za0012].Route = RouteID(zb0026)
-						}
-					case "Window":
-						bts, err = z.WriteOff[za0012].Window.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0012, "Window")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0012)
-							return
-						}
-					}
-				}
-			}
-		case "Split":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Split")
-				return
-			}
-			if zb0027 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Split) >= int(zb0027) {
-				z.Split = (z.Split)[:zb0027]
-			} else {
-				z.Split = make([]RouteID, zb0027)
-			}
-			for za0013 := range z.Split {
-				{
-					var zb0028 uint64
-					zb0028, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Split", za0013)
-						return
-					}
-					z.Split[za0013] = RouteID(zb0028)
-				}
-			}
-		case "CreateBuckets":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
-				return
-			}
-			if zb0029 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateBuckets) >= int(zb0029) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0029]
-			} else {
-				z.CreateBuckets = make([]NewBucket, zb0029)
-			}
-			for za0014 := range z.CreateBuckets {
-				bts, err = z.CreateBuckets[za0014].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0014)
-					return
-				}
-			}
-		case "CreateKeys":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateKeys")
-				return
-			}
-			if zb0030 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateKeys) >= int(zb0030) {
-				z.CreateKeys = (z.CreateKeys)[:zb0030]
-			} else {
-				z.CreateKeys = make([]Key, zb0030)
-			}
-			for za0015 := range z.CreateKeys {
-				bts, err = z.CreateKeys[za0015].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0015)
-					return
-				}
-			}
-		case "RevokeKeys":
 			var zb0031 uint32
 			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokeKeys")
+				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
 			if zb0031 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0031) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0031]
+			if cap(z.WriteOff) >= int(zb0031) {
+				z.WriteOff = (z.WriteOff)[:zb0031]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0031)
+				z.WriteOff = make([]WriteOff, zb0031)
 			}
-			for za0016 := range z.RevokeKeys {
+			for za0015 := range z.WriteOff {
 				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				zb0032, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokeKeys", za0016)
+					err = msgp.WrapError(err, "WriteOff", za0015)
+					return
+				}
+				if zb0032 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0032 > 0 {
-					{
-						var zb0033 uint64
-						zb0033, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "RevokeKeys", za0016, "Born")
-							return
-						}
-						z.RevokeKeys[za0016].Born = Version(zb0033)
-					}
-					if zb0032--; zb0032 == 0 {
-						break
-					}
-					z.RevokeKeys[za0016].Token, bts, err = msgp.ReadUint64Bytes(bts)
+					zb0032--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RevokeKeys", za0016, "Token")
+						err = msgp.WrapError(err, "WriteOff", za0015)
 						return
 					}
-					if zb0032--; zb0032 == 0 {
-						break
-					}
-					for ; zb0032 > 0; zb0032-- {
+					switch msgp.UnsafeString(field) {
+					case "Route":
+						{
+							var zb0033 uint64
+							zb0033, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "WriteOff", za0015, "Route")
+								return
+							}
+							z.WriteOff[za0015].Route = RouteID(zb0033)
+						}
+					case "Window":
+						bts, err = z.WriteOff[za0015].Window.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WriteOff", za0015, "Window")
+							return
+						}
+					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err)
+							err = msgp.WrapError(err, "WriteOff", za0015)
 							return
 						}
 					}
 				}
 			}
-		case "Quotas":
+		case "Split":
 			var zb0034 uint32
 			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Quotas")
+				err = msgp.WrapError(err, "Split")
 				return
 			}
 			if zb0034 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0034) {
-				z.Quotas = (z.Quotas)[:zb0034]
+			if cap(z.Split) >= int(zb0034) {
+				z.Split = (z.Split)[:zb0034]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0034)
+				z.Split = make([]RouteID, zb0034)
 			}
-			for za0017 := range z.Quotas {
-				bts, err = z.Quotas[za0017].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0017)
-					return
+			for za0016 := range z.Split {
+				{
+					var zb0035 uint64
+					zb0035, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Split", za0016)
+						return
+					}
+					z.Split[za0016] = RouteID(zb0035)
 				}
 			}
-		case "CORS":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "CreateBuckets":
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CORS")
+				err = msgp.WrapError(err, "CreateBuckets")
 				return
 			}
-			if zb0035 > zf88ce922limitArrays {
+			if zb0036 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0035) {
-				z.CORS = (z.CORS)[:zb0035]
+			if cap(z.CreateBuckets) >= int(zb0036) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0036]
 			} else {
-				z.CORS = make([]CORSChange, zb0035)
+				z.CreateBuckets = make([]NewBucket, zb0036)
 			}
-			for za0018 := range z.CORS {
-				var zb0036 uint32
-				zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0017 := range z.CreateBuckets {
+				bts, err = z.CreateBuckets[za0017].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0018)
+					err = msgp.WrapError(err, "CreateBuckets", za0017)
 					return
 				}
-				for zb0036 > 0 {
-					bts, err = z.CORS[za0018].Bucket.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0018, "Bucket")
-						return
-					}
-					if zb0036--; zb0036 == 0 {
-						break
-					}
-					var zb0037 uint32
-					zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0018, "Rules")
-						return
-					}
-					if zb0037 > zf88ce922limitArrays {
-						err = msgp.ErrLimitExceeded
-						return
-					}
-					if cap(z.CORS[za0018].Rules) >= int(zb0037) {
-						z.CORS[za0018].Rules = (z.CORS[za0018].Rules)[:zb0037]
-					} else {
-						z.CORS[za0018].Rules = make([]CORSRule, zb0037)
-					}
-					for za0019 := range z.CORS[za0018].Rules {
-						bts, err = z.CORS[za0018].Rules[za0019].UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0018, "Rules", za0019)
-							return
-						}
-					}
-					if zb0036--; zb0036 == 0 {
-						break
-					}
-					for ; zb0036 > 0; zb0036-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
+			}
+		case "CreateKeys":
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateKeys")
+				return
+			}
+			if zb0037 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateKeys) >= int(zb0037) {
+				z.CreateKeys = (z.CreateKeys)[:zb0037]
+			} else {
+				z.CreateKeys = make([]Key, zb0037)
+			}
+			for za0018 := range z.CreateKeys {
+				bts, err = z.CreateKeys[za0018].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateKeys", za0018)
+					return
 				}
 			}
-		case "Settle":
+		case "RevokeKeys":
 			var zb0038 uint32
 			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settle")
+				err = msgp.WrapError(err, "RevokeKeys")
 				return
 			}
 			if zb0038 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0038) {
-				z.Settle = (z.Settle)[:zb0038]
+			if cap(z.RevokeKeys) >= int(zb0038) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0038]
 			} else {
-				z.Settle = make([]Progress, zb0038)
+				z.RevokeKeys = make([]KeyID, zb0038)
 			}
-			for za0020 := range z.Settle {
+			for za0019 := range z.RevokeKeys {
 				var zb0039 uint32
 				zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0020)
+					err = msgp.WrapError(err, "RevokeKeys", za0019)
 					return
 				}
 				for zb0039 > 0 {
@@ -2275,17 +2336,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0040 uint64
 						zb0040, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0020, "Route")
+							err = msgp.WrapError(err, "RevokeKeys", za0019, "Born")
 							return
 						}
-						z.Settle[za0020].Route = RouteID(zb0040)
+						z.RevokeKeys[za0019].Born = Version(zb0040)
 					}
 					if zb0039--; zb0039 == 0 {
 						break
 					}
-					bts, err = z.Settle[za0020].Window.UnmarshalMsg(bts)
+					z.RevokeKeys[za0019].Token, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0020, "Window")
+						err = msgp.WrapError(err, "RevokeKeys", za0019, "Token")
 						return
 					}
 					if zb0039--; zb0039 == 0 {
@@ -2300,51 +2361,193 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "AllPulled":
+		case "Quotas":
 			var zb0041 uint32
 			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AllPulled")
+				err = msgp.WrapError(err, "Quotas")
 				return
 			}
 			if zb0041 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0041) {
-				z.AllPulled = (z.AllPulled)[:zb0041]
+			if cap(z.Quotas) >= int(zb0041) {
+				z.Quotas = (z.Quotas)[:zb0041]
 			} else {
-				z.AllPulled = make([]Progress, zb0041)
+				z.Quotas = make([]QuotaChange, zb0041)
 			}
-			for za0021 := range z.AllPulled {
-				var zb0042 uint32
-				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0020 := range z.Quotas {
+				bts, err = z.Quotas[za0020].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0021)
+					err = msgp.WrapError(err, "Quotas", za0020)
 					return
 				}
-				for zb0042 > 0 {
-					{
-						var zb0043 uint64
-						zb0043, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0021, "Route")
-							return
-						}
-						z.AllPulled[za0021].Route = RouteID(zb0043)
-					}
-					if zb0042--; zb0042 == 0 {
-						break
-					}
-					bts, err = z.AllPulled[za0021].Window.UnmarshalMsg(bts)
+			}
+		case "CORS":
+			var zb0042 uint32
+			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0042 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0042) {
+				z.CORS = (z.CORS)[:zb0042]
+			} else {
+				z.CORS = make([]CORSChange, zb0042)
+			}
+			for za0021 := range z.CORS {
+				var zb0043 uint32
+				zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0021)
+					return
+				}
+				for zb0043 > 0 {
+					bts, err = z.CORS[za0021].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0021, "Window")
+						err = msgp.WrapError(err, "CORS", za0021, "Bucket")
 						return
 					}
-					if zb0042--; zb0042 == 0 {
+					if zb0043--; zb0043 == 0 {
 						break
 					}
-					for ; zb0042 > 0; zb0042-- {
+					var zb0044 uint32
+					zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0021, "Rules")
+						return
+					}
+					if zb0044 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.CORS[za0021].Rules) >= int(zb0044) {
+						z.CORS[za0021].Rules = (z.CORS[za0021].Rules)[:zb0044]
+					} else {
+						z.CORS[za0021].Rules = make([]CORSRule, zb0044)
+					}
+					for za0022 := range z.CORS[za0021].Rules {
+						bts, err = z.CORS[za0021].Rules[za0022].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
+							return
+						}
+					}
+					if zb0043--; zb0043 == 0 {
+						break
+					}
+					for ; zb0043 > 0; zb0043-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Settle":
+			var zb0045 uint32
+			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settle")
+				return
+			}
+			if zb0045 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settle) >= int(zb0045) {
+				z.Settle = (z.Settle)[:zb0045]
+			} else {
+				z.Settle = make([]Progress, zb0045)
+			}
+			for za0023 := range z.Settle {
+				var zb0046 uint32
+				zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0023)
+					return
+				}
+				for zb0046 > 0 {
+					{
+						var zb0047 uint64
+						zb0047, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settle", za0023, "Route")
+							return
+						}
+						z.Settle[za0023].Route = RouteID(zb0047)
+					}
+					if zb0046--; zb0046 == 0 {
+						break
+					}
+					bts, err = z.Settle[za0023].Window.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settle", za0023, "Window")
+						return
+					}
+					if zb0046--; zb0046 == 0 {
+						break
+					}
+					for ; zb0046 > 0; zb0046-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "AllPulled":
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllPulled")
+				return
+			}
+			if zb0048 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.AllPulled) >= int(zb0048) {
+				z.AllPulled = (z.AllPulled)[:zb0048]
+			} else {
+				z.AllPulled = make([]Progress, zb0048)
+			}
+			for za0024 := range z.AllPulled {
+				var zb0049 uint32
+				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AllPulled", za0024)
+					return
+				}
+				for zb0049 > 0 {
+					{
+						var zb0050 uint64
+						zb0050, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AllPulled", za0024, "Route")
+							return
+						}
+						z.AllPulled[za0024].Route = RouteID(zb0050)
+					}
+					if zb0049--; zb0049 == 0 {
+						break
+					}
+					bts, err = z.AllPulled[za0024].Window.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AllPulled", za0024, "Window")
+						return
+					}
+					if zb0049--; zb0049 == 0 {
+						break
+					}
+					for ; zb0049 > 0; zb0049-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2354,152 +2557,26 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0044 uint32
-			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Complete")
-				return
-			}
-			if zb0044 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Complete) >= int(zb0044) {
-				z.Complete = (z.Complete)[:zb0044]
-			} else {
-				z.Complete = make([]Progress, zb0044)
-			}
-			for za0022 := range z.Complete {
-				var zb0045 uint32
-				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0022)
-					return
-				}
-				for zb0045 > 0 {
-					{
-						var zb0046 uint64
-						zb0046, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0022, "Route")
-							return
-						}
-						z.Complete[za0022].Route = RouteID(zb0046)
-					}
-					if zb0045--; zb0045 == 0 {
-						break
-					}
-					bts, err = z.Complete[za0022].Window.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0022, "Window")
-						return
-					}
-					if zb0045--; zb0045 == 0 {
-						break
-					}
-					for ; zb0045 > 0; zb0045-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "ForgetPlans":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
-				return
-			}
-			if zb0047 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.ForgetPlans) >= int(zb0047) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0047]
-			} else {
-				z.ForgetPlans = make([]PlanID, zb0047)
-			}
-			for za0023 := range z.ForgetPlans {
-				{
-					var zb0048 uint64
-					zb0048, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0023)
-						return
-					}
-					z.ForgetPlans[za0023] = PlanID(zb0048)
-				}
-			}
-		case "PutPlans":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
-				return
-			}
-			if zb0049 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.PutPlans) >= int(zb0049) {
-				z.PutPlans = (z.PutPlans)[:zb0049]
-			} else {
-				z.PutPlans = make([]Plan, zb0049)
-			}
-			for za0024 := range z.PutPlans {
-				bts, err = z.PutPlans[za0024].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0024)
-					return
-				}
-			}
-		case "Unplan":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
-				return
-			}
-			if zb0050 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Unplan) >= int(zb0050) {
-				z.Unplan = (z.Unplan)[:zb0050]
-			} else {
-				z.Unplan = make([]Unplanning, zb0050)
-			}
-			for za0025 := range z.Unplan {
-				bts, err = z.Unplan[za0025].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0025)
-					return
-				}
-			}
-		case "Plan":
 			var zb0051 uint32
 			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Plan")
+				err = msgp.WrapError(err, "Complete")
 				return
 			}
 			if zb0051 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0051) {
-				z.Plan = (z.Plan)[:zb0051]
+			if cap(z.Complete) >= int(zb0051) {
+				z.Complete = (z.Complete)[:zb0051]
 			} else {
-				z.Plan = make([]Planning, zb0051)
+				z.Complete = make([]Progress, zb0051)
 			}
-			for za0026 := range z.Plan {
+			for za0025 := range z.Complete {
 				var zb0052 uint32
 				zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0026)
+					err = msgp.WrapError(err, "Complete", za0025)
 					return
 				}
 				for zb0052 > 0 {
@@ -2507,17 +2584,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0053 uint64
 						zb0053, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0026, "Route")
+							err = msgp.WrapError(err, "Complete", za0025, "Route")
 							return
 						}
-						z.Plan[za0026].Route = RouteID(zb0053)
+						z.Complete[za0025].Route = RouteID(zb0053)
 					}
 					if zb0052--; zb0052 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0026].Planned.UnmarshalMsg(bts)
+					bts, err = z.Complete[za0025].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0026, "Planned")
+						err = msgp.WrapError(err, "Complete", za0025, "Window")
 						return
 					}
 					if zb0052--; zb0052 == 0 {
@@ -2532,74 +2609,200 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Fix":
+		case "ForgetPlans":
 			var zb0054 uint32
 			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fix")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0054 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0054) {
-				z.Fix = (z.Fix)[:zb0054]
+			if cap(z.ForgetPlans) >= int(zb0054) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0054]
 			} else {
-				z.Fix = make([]Fix, zb0054)
+				z.ForgetPlans = make([]PlanID, zb0054)
 			}
-			for za0027 := range z.Fix {
-				bts, err = z.Fix[za0027].UnmarshalMsg(bts)
+			for za0026 := range z.ForgetPlans {
+				{
+					var zb0055 uint64
+					zb0055, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0026)
+						return
+					}
+					z.ForgetPlans[za0026] = PlanID(zb0055)
+				}
+			}
+		case "PutPlans":
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0056 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0056) {
+				z.PutPlans = (z.PutPlans)[:zb0056]
+			} else {
+				z.PutPlans = make([]Plan, zb0056)
+			}
+			for za0027 := range z.PutPlans {
+				bts, err = z.PutPlans[za0027].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0027)
+					err = msgp.WrapError(err, "PutPlans", za0027)
+					return
+				}
+			}
+		case "Unplan":
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplan")
+				return
+			}
+			if zb0057 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unplan) >= int(zb0057) {
+				z.Unplan = (z.Unplan)[:zb0057]
+			} else {
+				z.Unplan = make([]Unplanning, zb0057)
+			}
+			for za0028 := range z.Unplan {
+				bts, err = z.Unplan[za0028].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0028)
+					return
+				}
+			}
+		case "Plan":
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			if zb0058 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Plan) >= int(zb0058) {
+				z.Plan = (z.Plan)[:zb0058]
+			} else {
+				z.Plan = make([]Planning, zb0058)
+			}
+			for za0029 := range z.Plan {
+				var zb0059 uint32
+				zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0029)
+					return
+				}
+				for zb0059 > 0 {
+					{
+						var zb0060 uint64
+						zb0060, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Plan", za0029, "Route")
+							return
+						}
+						z.Plan[za0029].Route = RouteID(zb0060)
+					}
+					if zb0059--; zb0059 == 0 {
+						break
+					}
+					bts, err = z.Plan[za0029].Planned.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Plan", za0029, "Planned")
+						return
+					}
+					if zb0059--; zb0059 == 0 {
+						break
+					}
+					for ; zb0059 > 0; zb0059-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Fix":
+			var zb0061 uint32
+			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fix")
+				return
+			}
+			if zb0061 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Fix) >= int(zb0061) {
+				z.Fix = (z.Fix)[:zb0061]
+			} else {
+				z.Fix = make([]Fix, zb0061)
+			}
+			for za0030 := range z.Fix {
+				bts, err = z.Fix[za0030].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fix", za0030)
 					return
 				}
 			}
 		case "Open":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0062 uint32
+			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0055 > zf88ce922limitArrays {
+			if zb0062 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0055) {
-				z.Open = (z.Open)[:zb0055]
+			if cap(z.Open) >= int(zb0062) {
+				z.Open = (z.Open)[:zb0062]
 			} else {
-				z.Open = make([]Progress, zb0055)
+				z.Open = make([]Progress, zb0062)
 			}
-			for za0028 := range z.Open {
-				var zb0056 uint32
-				zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0031 := range z.Open {
+				var zb0063 uint32
+				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0028)
+					err = msgp.WrapError(err, "Open", za0031)
 					return
 				}
-				for zb0056 > 0 {
+				for zb0063 > 0 {
 					{
-						var zb0057 uint64
-						zb0057, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0064 uint64
+						zb0064, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0028, "Route")
+							err = msgp.WrapError(err, "Open", za0031, "Route")
 							return
 						}
-						z.Open[za0028].Route = RouteID(zb0057)
+						z.Open[za0031].Route = RouteID(zb0064)
 					}
-					if zb0056--; zb0056 == 0 {
+					if zb0063--; zb0063 == 0 {
 						break
 					}
-					bts, err = z.Open[za0028].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0031].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0028, "Window")
+						err = msgp.WrapError(err, "Open", za0031, "Window")
 						return
 					}
-					if zb0056--; zb0056 == 0 {
+					if zb0063--; zb0063 == 0 {
 						break
 					}
-					for ; zb0056 > 0; zb0056-- {
+					for ; zb0063 > 0; zb0063-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2609,48 +2812,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0065 uint32
+			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0058 > zf88ce922limitArrays {
+			if zb0065 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0058) {
-				z.Vouch = (z.Vouch)[:zb0058]
+			if cap(z.Vouch) >= int(zb0065) {
+				z.Vouch = (z.Vouch)[:zb0065]
 			} else {
-				z.Vouch = make([]Vouching, zb0058)
+				z.Vouch = make([]Vouching, zb0065)
 			}
-			for za0029 := range z.Vouch {
-				bts, err = z.Vouch[za0029].UnmarshalMsg(bts)
+			for za0032 := range z.Vouch {
+				bts, err = z.Vouch[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0029)
+					err = msgp.WrapError(err, "Vouch", za0032)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0059 uint32
-			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0066 uint32
+			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0059 > zf88ce922limitArrays {
+			if zb0066 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0059) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0059]
+			if cap(z.DeleteBuckets) >= int(zb0066) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0066]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0059)
+				z.DeleteBuckets = make([]record.BucketID, zb0066)
 			}
-			for za0030 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0030].UnmarshalMsg(bts)
+			for za0033 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0030)
+					err = msgp.WrapError(err, "DeleteBuckets", za0033)
 					return
 				}
 			}
@@ -2672,25 +2875,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0060 uint32
-			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0067 uint32
+			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0060 > zf88ce922limitArrays {
+			if zb0067 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0060) {
-				z.Changes = (z.Changes)[:zb0060]
+			if cap(z.Changes) >= int(zb0067) {
+				z.Changes = (z.Changes)[:zb0067]
 			} else {
-				z.Changes = make([]Change, zb0060)
+				z.Changes = make([]Change, zb0067)
 			}
-			for za0031 := range z.Changes {
-				bts, err = z.Changes[za0031].UnmarshalMsg(bts)
+			for za0034 := range z.Changes {
+				bts, err = z.Changes[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0031)
+					err = msgp.WrapError(err, "Changes", za0034)
 					return
 				}
 			}
@@ -2743,71 +2946,83 @@ func (z *Delta) Msgsize() (s int) {
 		s += 1 + 6 + z.LostDisks[za0010].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0011 := range z.CloseGroups {
-		s += 1 + 6 + z.CloseGroups[za0011].Group.Msgsize() + 7 + msgp.BoolSize
+	for za0011 := range z.HealMembers {
+		s += 1 + 6 + z.HealMembers[za0011].Group.Msgsize() + 7 + msgp.Uint32Size
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0012 := range z.RecallMembers {
+		s += 1 + 6 + z.RecallMembers[za0012].Group.Msgsize() + 7 + msgp.Uint32Size
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0013 := range z.SalvageGroups {
+		s += z.SalvageGroups[za0013].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0014 := range z.CloseGroups {
+		s += 1 + 6 + z.CloseGroups[za0014].Group.Msgsize() + 7 + msgp.BoolSize
 	}
 	s += 8 + z.OpenEra.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0012 := range z.WriteOff {
-		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0012].Window.Msgsize()
+	for za0015 := range z.WriteOff {
+		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0015].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Split) * (msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
-	for za0014 := range z.CreateBuckets {
-		s += z.CreateBuckets[za0014].Msgsize()
+	for za0017 := range z.CreateBuckets {
+		s += z.CreateBuckets[za0017].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0015 := range z.CreateKeys {
-		s += z.CreateKeys[za0015].Msgsize()
+	for za0018 := range z.CreateKeys {
+		s += z.CreateKeys[za0018].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0017 := range z.Quotas {
-		s += z.Quotas[za0017].Msgsize()
+	for za0020 := range z.Quotas {
+		s += z.Quotas[za0020].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0018 := range z.CORS {
-		s += 1 + z.CORS[za0018].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0019 := range z.CORS[za0018].Rules {
-			s += z.CORS[za0018].Rules[za0019].Msgsize()
+	for za0021 := range z.CORS {
+		s += 1 + z.CORS[za0021].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0022 := range z.CORS[za0021].Rules {
+			s += z.CORS[za0021].Rules[za0022].Msgsize()
 		}
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0020 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0020].Window.Msgsize()
+	for za0023 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0023].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0021 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0021].Window.Msgsize()
+	for za0024 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0024].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0022 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0022].Window.Msgsize()
+	for za0025 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0025].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0024 := range z.PutPlans {
-		s += z.PutPlans[za0024].Msgsize()
+	for za0027 := range z.PutPlans {
+		s += z.PutPlans[za0027].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0025 := range z.Unplan {
-		s += z.Unplan[za0025].Msgsize()
+	for za0028 := range z.Unplan {
+		s += z.Unplan[za0028].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0026 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0026].Planned.Msgsize()
+	for za0029 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0029].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0027 := range z.Fix {
-		s += z.Fix[za0027].Msgsize()
+	for za0030 := range z.Fix {
+		s += z.Fix[za0030].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0028 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0028].Window.Msgsize()
+	for za0031 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0031].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0029 := range z.Vouch {
-		s += z.Vouch[za0029].Msgsize()
+	for za0032 := range z.Vouch {
+		s += z.Vouch[za0032].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0030 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0030].Msgsize()
+	for za0033 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0033].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -2816,8 +3031,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0031 := range z.Changes {
-		s += z.Changes[za0031].Msgsize()
+	for za0034 := range z.Changes {
+		s += z.Changes[za0034].Msgsize()
 	}
 	return
 }
@@ -3053,8 +3268,8 @@ func (z *Grant) Msgsize() (s int) {
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Former == nil {
 		zb0001Len--
@@ -3068,9 +3283,17 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Closed == false {
+	if z.Waived == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Salvaged == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.Closed == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3121,6 +3344,16 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Waived"
+			o = append(o, 0xa6, 0x57, 0x61, 0x69, 0x76, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Waived)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Salvaged"
+			o = append(o, 0xa8, 0x53, 0x61, 0x6c, 0x76, 0x61, 0x67, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Salvaged)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Closed"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Closed)
@@ -3285,6 +3518,18 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Wiped[za0004] = ServerID(zb0011)
 				}
 			}
+		case "Waived":
+			z.Waived, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waived")
+				return
+			}
+		case "Salvaged":
+			z.Salvaged, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Salvaged")
+				return
+			}
 		case "Closed":
 			z.Closed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3305,7 +3550,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 

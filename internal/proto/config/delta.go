@@ -20,6 +20,9 @@ type Delta struct {
 	MoveSlots      []SlotMove        `msg:",omitempty"`
 	GiveUpMembers  []GroupMember     `msg:",omitempty"`
 	LostDisks      []GroupMember     `msg:",omitempty"`
+	HealMembers    []GroupMember     `msg:",omitempty"`
+	RecallMembers  []GroupMember     `msg:",omitempty"`
+	SalvageGroups  []record.GroupID  `msg:",omitempty"`
 	CloseGroups    []GroupClosing    `msg:",omitempty"`
 	OpenEra        record.Era        `msg:",omitempty"`
 	WriteOff       []WriteOff        `msg:",omitempty"`

@@ -18,7 +18,7 @@ type Epoch Version
 // Group is a list of slots, each given to a different server, in which blobs live. It has nothing to do with routes.
 //
 //	Complete <= Epoch
-//	GivenUp is part of Former, and they and Wiped are empty if Complete == Epoch
+//	GivenUp is part of Former, and they, Wiped and Waived are zero if Complete == Epoch
 type Group struct {
 	ID record.GroupID
 	// Epoch is the latest, and Holders has the server of each slot in it.
@@ -30,9 +30,13 @@ type Group struct {
 	Former []ServerID `msg:",omitempty"`
 	// GivenUp are the members that comparisons do without.
 	GivenUp []ServerID `msg:",omitempty"`
-	// Wiped are the members that have failed the disk check, or lost the group's disk, since the Complete epoch began.
-	// Each is a fault.
+	// Wiped are the members that have failed the disk check, or lost the group's disk, since the Complete epoch began,
+	// and have not made that good.
 	Wiped []ServerID `msg:",omitempty"`
+	// Waived says that an operator lets the group complete on the faults that it has. Any further fault clears it.
+	Waived bool `msg:",omitempty"`
+	// Salvaged is set for good with Waived. A disk that comes back may then have the only piece of a blob (rule D4).
+	Salvaged bool `msg:",omitempty"`
 	// Closed says that writers should choose another group. No holder checks it.
 	Closed bool `msg:",omitempty"`
 }
@@ -48,6 +52,14 @@ func (g *Group) HasMember(id ServerID) bool { return g.HasHolder(id) || slices.C
 
 // IsComplete reports whether the latest epoch is.
 func (g *Group) IsComplete() bool { return g.Complete == g.Epoch }
+
+// Faults returns the members that are given up or wiped (rule D3). Each blob was acknowledged by two holders,
+// so with two faults no other member need have it.
+func (g *Group) Faults() []ServerID {
+	return slices.DeleteFunc(g.Members(), func(id ServerID) bool {
+		return !slices.Contains(g.GivenUp, id) && !slices.Contains(g.Wiped, id)
+	})
+}
 
 // Group returns nil for an unknown id.
 func (c *Config) Group(id record.GroupID) *Group { g, _ := c.groups.Get(id); return g }
@@ -140,8 +152,32 @@ func (e *editor) moveSlot(m SlotMove) error {
 // loseDisk begins an epoch, in which a member can start the group again on another disk.
 func (e *editor) loseDisk(m GroupMember) error {
 	return e.editGroup(m.Group, func(g *Group) error {
-		g.Epoch, g.Wiped = Epoch(e.Version), append(without(g.Wiped, m.Server), m.Server)
+		g.Epoch, g.Wiped, g.Waived = Epoch(e.Version), append(without(g.Wiped, m.Server), m.Server), false
 		return nil
+	})
+}
+
+// healMember stops counting a member's lost disk. It begins an epoch, in which the holders compare with what has come back.
+func (e *editor) healMember(m GroupMember) error {
+	return e.editGroup(m.Group, func(g *Group) error {
+		g.Epoch, g.Wiped = Epoch(e.Version), without(g.Wiped, m.Server)
+		return nil
+	})
+}
+
+// recallMember undoes giveUpMember. It begins an epoch, in which the holders compare with that member again.
+func (e *editor) recallMember(m GroupMember) error {
+	return e.editGroup(m.Group, func(g *Group) error {
+		g.Epoch, g.GivenUp = Epoch(e.Version), without(g.GivenUp, m.Server)
+		return nil
+	})
+}
+
+// salvageGroup lets a group complete on the faults that it has now.
+func (e *editor) salvageGroup(id record.GroupID) error {
+	return e.editGroup(id, func(g *Group) error {
+		g.Waived, g.Salvaged = true, true
+		return require(!g.IsComplete(), "a complete group has no faults")
 	})
 }
 
@@ -156,7 +192,7 @@ func (e *editor) renewGroup(id record.GroupID) error {
 // giveUpMember lets comparisons do without a former holder, which begins an epoch.
 func (e *editor) giveUpMember(m GroupMember) error {
 	return e.editGroup(m.Group, func(g *Group) error {
-		g.Epoch, g.GivenUp = Epoch(e.Version), append(without(g.GivenUp, m.Server), m.Server)
+		g.Epoch, g.GivenUp, g.Waived = Epoch(e.Version), append(without(g.GivenUp, m.Server), m.Server), false
 		return nil
 	})
 }
@@ -179,7 +215,7 @@ func (e *editor) renewGroupsOf(server ServerID, intact bool) error {
 
 func (e *editor) completeGroup(c GroupEpoch) error {
 	return e.editGroup(c.Group, func(g *Group) error {
-		g.Complete, g.Former, g.GivenUp, g.Wiped = c.Epoch, nil, nil, nil
+		g.Complete, g.Former, g.GivenUp, g.Wiped, g.Waived = c.Epoch, nil, nil, nil, false
 		return require(c.Epoch == g.Epoch, "only the latest epoch can complete")
 	})
 }

@@ -33,12 +33,17 @@ type GroupProgress struct {
 	Group record.GroupID
 	// Finished is the last epoch that it has finished since it booted (rule B7).
 	Finished config.Epoch
-	// Lost, if not zero, is an epoch under which it has lost the group's disk. It answers nothing until a later one begins.
+	// Lost, if not zero, is an epoch under which it has lost the group's disk. It answers nothing until the config
+	// shows that loss in a later epoch.
 	Lost config.Epoch
 	// Pieces and Bytes are what its disk holds. Missing counts the pieces that it knows of and lacks.
 	Pieces, Bytes, Missing int64
 	// Serial orders the reports of one boot.
 	Serial uint64
+	// Healed says that it has made good every loss: its disks are back, or it has finished an epoch with no other fault (rule D3).
+	Healed bool
+	// Unmended counts the pieces that are damaged here, and of which no member has a sound copy. Missing includes them.
+	Unmended int64
 }
 
 // DiskState is one of a server's disks for pieces.

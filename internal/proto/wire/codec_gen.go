@@ -2372,8 +2372,8 @@ func (z *GroupLag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -2393,6 +2393,8 @@ func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendInt64(o, z.Missing)
 	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendBool(o, z.Healed)
+	o = msgp.AppendInt64(o, z.Unmended)
 	return
 }
 
@@ -2461,6 +2463,22 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Healed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Healed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unmended, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unmended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2475,7 +2493,7 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupProgress) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
