@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 // holder is a server's part in the groups. The cluster's mutex guards it.
 type holder struct {
 	capacity int64
+	shares   []int64        // of its capacity, for each disk; nil if it has one disk for pieces and another for records
 	stalled  bool           // it finishes no epoch
 	idleAt   config.Version // a config under which it has nothing to do, which keeps long tests quick
 	groups   map[record.GroupID]wire.GroupProgress
@@ -53,13 +55,35 @@ func (h *holder) used() (bytes int64) {
 	return bytes
 }
 
+// disks are all equally full.
+func (h *holder) disks() (disks []wire.DiskState) {
+	used := h.used()
+	if h.shares == nil {
+		return []wire.DiskState{{Dir: "/data", Capacity: h.capacity, Used: used, Room: h.capacity - used}}
+	}
+	for i, percent := range h.shares {
+		size, taken := h.capacity*percent/100, used*percent/100
+		disks = append(disks, wire.DiskState{Dir: fmt.Sprint("/data", i), Capacity: size, Used: taken, Room: size - taken})
+	}
+	return disks
+}
+
+// recordsDisk has what the pieces leave of the first disk, and the small part that they may not use.
+func (h *holder) recordsDisk() wire.Usage {
+	if h.shares == nil {
+		return wire.Usage{Free: plenty}
+	}
+	first := h.disks()[0]
+	return wire.Usage{Free: first.Room + first.Capacity/20, Reserved: first.Capacity / 32}
+}
+
 // addGroups does a server's repair, as far as rule B7 and its disk let it, and adds the news to its report.
 func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire.Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.holder(id)
 	if h.idleAt == cfg.Version && len(c.stored) == 0 {
-		report.Disks = []wire.DiskState{{Dir: "/data", Capacity: h.capacity, Room: h.capacity}}
+		report.Disks = h.disks()
 		return
 	}
 	h.idleAt = cfg.Version
@@ -93,7 +117,7 @@ func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire
 			report.Groups = append(report.Groups, p)
 		}
 	}
-	report.Disks = []wire.DiskState{{Dir: "/data", Capacity: h.capacity, Used: h.used(), Room: h.capacity - h.used()}}
+	report.Disks = h.disks()
 }
 
 // hearTerm has a server report everything again to a new controller.

@@ -1,19 +1,17 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
 
 const (
-	// recordBytes is about what a file takes on disk besides its body.
-	recordBytes = 128
 	// measuredAfter is how old a term is when every server that is up has reported all its loads.
 	measuredAfter = 2500 * time.Millisecond
 	// outgrownFor is how long a route must stay too large or too hot. A burst is over before a split could help,
@@ -24,10 +22,19 @@ const (
 // errUnmeasured puts off an order that goes by the routes' sizes.
 var errUnmeasured = errors.New("the servers have not reported their loads yet")
 
+// routeLoad is a route's size and traffic.
+type routeLoad struct {
+	// Records is what an owner stores, and all that a handover copies. Placement goes by it.
+	Records float64
+	// Bytes is the size of the route's files. But for inline bodies, they are in groups, and stay there when the route moves.
+	Bytes float64
+	Ops   float64
+}
+
 // reading is the last load that one server reported for a route.
 type reading struct {
 	server config.ServerID
-	place.Load
+	routeLoad
 }
 
 // loads holds the routes' sizes and traffic, as reported in this term.
@@ -49,7 +56,7 @@ func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.Ro
 		owners := config.OwnersOf(r.Windows)
 		l.readings[r.ID] = append(
 			slices.DeleteFunc(l.readings[r.ID], func(old reading) bool { return old.server == server || !slices.Contains(owners, old.server) }),
-			reading{server, place.Load{Bytes: float64(news.Bytes + news.Files*recordBytes), Ops: news.Ops}})
+			reading{server, routeLoad{Records: float64(news.Records), Bytes: float64(news.Bytes), Ops: news.Ops}})
 
 		_, listed := l.outgrown[r.ID]
 		if !hasOutgrown(c, r, l.combine(r)) {
@@ -62,32 +69,35 @@ func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.Ro
 
 // hasOutgrown splits a hot route only down to one server's part of its bucket. Or else one hot key, which no split
 // can divide, would shred the bucket.
-func hasOutgrown(c *config.Config, r *config.Route, l place.Load) bool {
+func hasOutgrown(c *config.Config, r *config.Route, l routeLoad) bool {
 	s := c.Settings
-	return r.CanSplit() && (s.SplitBytes > 0 && l.Bytes > float64(s.SplitBytes) ||
+	return r.CanSplit() && (s.SplitBytes > 0 && max(l.Bytes, l.Records) > float64(s.SplitBytes) ||
 		s.SplitOps > 0 && l.Ops > float64(s.SplitOps) && r.Span.Share()*float64(c.ServerCount()) > 1)
 }
 
 // combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
 // copying. It takes the middle size: an owner's estimate is off while it gains or drops another route of the bucket.
-func (l *loads) combine(r *config.Route) (sum place.Load) {
-	sizes := make([]float64, 0, len(config.Owners{}))
+func (l *loads) combine(r *config.Route) (sum routeLoad) {
+	sizes := make([]routeLoad, 0, len(config.Owners{}))
 	for _, reading := range l.readings[r.ID] {
 		if r.Windows[0].Owners.Has(reading.server) {
-			sizes = append(sizes, reading.Bytes)
+			sizes = append(sizes, reading.routeLoad)
 		}
 		if r.Last().Owners.Has(reading.server) {
 			sum.Ops = max(sum.Ops, reading.Ops)
 		}
 	}
-	slices.Sort(sizes)
+	slices.SortFunc(sizes, func(a, b routeLoad) int {
+		return cmp.Or(cmp.Compare(a.Records, b.Records), cmp.Compare(a.Bytes, b.Bytes))
+	})
 	if len(sizes) > 0 {
-		sum.Bytes = sizes[len(sizes)/2]
+		middle := sizes[len(sizes)/2]
+		sum.Records, sum.Bytes = middle.Records, middle.Bytes
 	}
 	return sum
 }
 
-func (l *loads) of(r *config.Route) place.Load {
+func (l *loads) of(r *config.Route) routeLoad {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.combine(r)
@@ -112,7 +122,7 @@ func (l *loads) forget(id config.RouteID, halves []*config.Route) {
 	defer l.mu.Unlock()
 	for _, half := range halves {
 		for _, r := range l.readings[id] {
-			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, place.Load{Bytes: r.Bytes / 2, Ops: r.Ops / 2}})
+			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, routeLoad{Records: r.Records / 2, Bytes: r.Bytes / 2, Ops: r.Ops / 2}})
 		}
 	}
 	delete(l.readings, id)

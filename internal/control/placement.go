@@ -49,8 +49,9 @@ func (d *draft) routeLayout() *place.Layout {
 
 // routeItem gives even an empty route a size, so that empty routes are spread by their number.
 func (d *draft) routeItem(r *config.Route, at config.Time) *place.Item {
-	p := &place.Item{Route: r, Owners: ownersAt(r, at), Load: d.term.loads.of(r)}
-	p.Need = place.Need{Bytes: p.Bytes, Keepers: keepersOf(r)}
-	p.Bytes = max(p.Bytes, 1)
-	return p
+	load := d.term.loads.of(r)
+	return &place.Item{
+		Route: r, Owners: ownersAt(r, at), Load: place.Load{Bytes: max(load.Records, 1), Ops: load.Ops},
+		Need: place.Need{Bytes: load.Records, Keepers: keepersOf(r)},
+	}
 }

@@ -56,10 +56,10 @@ func (d *draft) makePlan(o admin.Order, fill func(*config.Plan) error) (*admin.M
 
 // handOver adds to a plan that r passes to the given owners at its start.
 func (d *draft) handOver(plan *config.Plan, r *config.Route, to config.Owners) {
-	note(plan, config.Handover{Span: r.Span, From: ownersAt(r, plan.Start), To: to}, d.term.loads.of(r).Bytes)
+	note(plan, config.Handover{Span: r.Span, From: ownersAt(r, plan.Start), To: to}, d.term.loads.of(r).Records)
 }
 
-// note adds the handover of a route of the given size to a plan. A loan copies no old bytes.
+// note adds the handover of a route whose records have the given size to a plan. A loan copies no old records.
 func note(plan *config.Plan, h config.Handover, bytes float64) {
 	plan.Handovers, plan.Routes = append(plan.Handovers, h), plan.Routes+1
 	if plan.End == 0 {

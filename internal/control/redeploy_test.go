@@ -29,10 +29,15 @@ type fleet struct {
 	atOnce   int
 }
 
+func newFleet(c *cluster) *fleet {
+	f := &fleet{cluster: c, restarts: map[config.ServerID]int{}, stopped: map[config.ServerID]bool{}}
+	f.operator = admin.NewClient(c.rt, f, []string{"0", "1"})
+	return f
+}
+
 func withFleet(t *testing.T, servers, buckets int, test func(*fleet)) {
 	withCluster(t, servers, Options{}, func(c *cluster) {
-		f := &fleet{cluster: c, restarts: map[config.ServerID]int{}, stopped: map[config.ServerID]bool{}}
-		f.operator = admin.NewClient(c.rt, f, []string{"0", "1"})
+		f := newFleet(c)
 		c.create(buckets)
 		c.work(true)
 		test(f)

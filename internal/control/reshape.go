@@ -140,7 +140,7 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 	progress := &admin.Progress{Moved: *describe(plan), Cancelled: plan.Cancelled != nil}
 	left := func(r *config.Route) {
 		progress.RoutesLeft++
-		progress.BytesLeft += int64(t.loads.of(r).Bytes)
+		progress.BytesLeft += int64(t.loads.of(r).Records)
 	}
 	switch {
 	case plan.Bucket != 0:

@@ -49,12 +49,16 @@ func (c *cluster) naming(id config.ServerID) (n int) {
 	return n
 }
 
-// measure has every owner report that a whole bucket has this load.
-func (c *cluster) measure(bytes int64, ops float64) {
+// measure has every owner report that a whole bucket has this load, all of it in inline bodies.
+func (c *cluster) measure(bytes int64, ops float64) { c.measureFiles(bytes, bytes, ops) }
+
+// measureFiles has every owner report that a whole bucket has files and records of these sizes, and this traffic.
+func (c *cluster) measureFiles(files, records int64, ops float64) {
 	cfg := c.config()
 	for r := range cfg.Routes() {
 		for _, id := range r.Last().Owners {
-			loads := []wire.RouteLoad{{Route: r.ID, Bytes: int64(float64(bytes) * r.Span.Share()), Ops: ops * r.Span.Share()}}
+			share := r.Span.Share()
+			loads := []wire.RouteLoad{{Route: r.ID, Bytes: int64(float64(files) * share), Records: int64(float64(records) * share), Ops: ops * share}}
 			c.call(&wire.Request{From: wire.Sender{Server: id, Boot: cfg.Server(id).Boot}, Report: &wire.Report{Loads: loads, Usage: c.diskOf(id)}})
 		}
 	}

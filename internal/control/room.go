@@ -9,10 +9,10 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-// headroom is the disk space that a route takes for each of its live bytes, once its garbage is compacted.
+// headroom is the disk space that a route takes for each byte of its live records, once its garbage is compacted.
 const headroom = 1.1
 
-// disks holds what each server last reported of its disk, by server id. One that has not reported is taken to have room.
+// disks holds what each server last reported of its first disk, which has the records, by server id. One that has not reported is taken to have room.
 type disks []wire.Usage
 
 // disks returns every server's last report, even from before a restart, which frees no space.
@@ -61,7 +61,7 @@ func (d *draft) writable(owners config.Owners) (n int) {
 	return n
 }
 
-// roomsNow goes by the free space alone, which is enough to place a route that has no bytes.
+// roomsNow goes by the free space alone, which is enough to place a route that has no records.
 func (d *draft) roomsNow() place.Rooms {
 	room := place.UnlimitedRooms(len(d.health))
 	for id, disk := range d.disks() {
@@ -81,7 +81,7 @@ func (d *draft) reserveIncoming(p *place.Placer) {
 	d.reservedIn = p
 	committed := make([]float64, len(p.Room))
 	for r := range d.config.Routes() {
-		bytes := d.term.loads.of(r).Bytes
+		bytes := d.term.loads.of(r).Records
 		for _, id := range keepersOf(r) {
 			committed[id] += bytes
 		}
@@ -93,7 +93,7 @@ func (d *draft) reserveIncoming(p *place.Placer) {
 	}
 }
 
-// keepersOf returns the servers that hold all of a route, or will. Borrowers copy no old bytes.
+// keepersOf returns the servers that hold all of a route, or will. Borrowers copy no old records.
 func keepersOf(r *config.Route) []config.ServerID {
 	keepers := slices.Clone(r.Windows[0].Owners[:])
 	add := func(owners config.Owners, loan bool) {
@@ -113,14 +113,15 @@ func keepersOf(r *config.Route) []config.ServerID {
 }
 
 func (d *draft) needOf(r *config.Route) place.Need {
-	return place.Need{Bytes: d.term.loads.of(r).Bytes, Keepers: keepersOf(r)}
+	return place.Need{Bytes: d.term.loads.of(r).Records, Keepers: keepersOf(r)}
 }
 
 // noRoom explains that a route cannot go to the server that would have been chosen, or that was named.
 func (d *draft) noRoom(r *config.Route, id config.ServerID, c place.Need) error {
 	const mib = 1 << 20
-	return fmt.Errorf("no room for a route of bucket %q: it needs %.1f MiB, and %s has %.1f MiB left after the routes that it is due to get; "+
-		"delete files or add servers", d.config.Bucket(r.Span.Bucket).Name, c.CostTo(id)/mib, d.config.Server(id).Name, max(d.placement().Room[id], 0)/mib)
+	return fmt.Errorf("no room for a route of bucket %q: its records need %.1f MiB, and the first disk of %s has %.1f MiB left "+
+		"after the routes that it is due to get; delete files or add servers",
+		d.config.Bucket(r.Span.Bucket).Name, c.CostTo(id)/mib, d.config.Server(id).Name, max(d.placement().Room[id], 0)/mib)
 }
 
 // heldForRoom keeps a planned window from taking a route that can store files to owners that have filled up since

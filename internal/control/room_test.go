@@ -21,7 +21,7 @@ func (c *cluster) diskOf(id config.ServerID) wire.Usage {
 	if usage, ok := c.disks[id]; ok {
 		return usage
 	}
-	return wire.Usage{Free: plenty}
+	return c.holder(id).recordsDisk()
 }
 
 // setDisks returns when the controller has heard.
@@ -88,7 +88,7 @@ func TestOrdersGoWhereThereIsRoomOrAreRefused(t *testing.T) {
 		others, owner := c.strangers(), name(c.route().Last().Owners[0])
 		c.leaveRoom(50*mib, others...)
 		_, err := c.admin.Move(admin.Move{Bucket: "b0", Replace: 1})
-		c.refused(err, `no room for a route of bucket "b0": it needs 100.0 MiB`)
+		c.refused(err, `no room for a route of bucket "b0": its records need 100.0 MiB`)
 		_, err = c.admin.Drain(admin.Drain{Server: owner})
 		c.refused(err, "no room")
 		c.cancel(c.move(admin.Move{Bucket: "b0", Replace: 1, In: time.Hour, For: time.Hour})) // a loan copies nothing

@@ -154,7 +154,9 @@ func countAwaited(s *admin.Status, c *config.Config, r *config.Route) {
 	if more || !last.Periodic && r.Settled < last.Num {
 		s.Awaited.Settled++
 	}
-	missed := slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool { return s.Servers[id-1].MissesFiles() })
+	missed := slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
+		return s.Servers[id-1].Health == admin.Down || s.Servers[id-1].MissesFiles()
+	})
 	if more || missed || len(c.OldHolders(r)) > 0 || !last.Periodic && r.Floor() < last.Num {
 		s.Awaited.Complete++
 	}

@@ -8451,8 +8451,8 @@ func (z *RouteFinding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RouteLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -8461,6 +8461,7 @@ func (z *RouteLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Files)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.Ops)
+	o = msgp.AppendInt64(o, z.Records)
 	return
 }
 
@@ -8505,6 +8506,14 @@ func (z *RouteLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Records, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8519,7 +8528,7 @@ func (z *RouteLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RouteLoad) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size
+	s = 1 + z.Route.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Int64Size
 	return
 }
 

@@ -61,6 +61,8 @@ type RouteLoad struct {
 	Files, Bytes int64
 	// Ops is the queries, listings and commits that it takes a second.
 	Ops float64
+	// Records is about what those records take on disk, with their inline bodies. It is all that a handover copies.
+	Records int64
 }
 
 // RouteProgress names the last window for which the server ended its pull, and the last one that it finished.

@@ -36,15 +36,16 @@ func (o *Owner) load(id config.RouteID, period time.Duration) (load wire.RouteLo
 	files, bytes := o.Store.Size(h.Span.Bucket)
 	load = wire.RouteLoad{
 		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share), Ops: float64(h.served) / period.Seconds(),
+		Records: int64(float64(o.Store.RecordBytes(h.Span.Bucket)) * share),
 	}
 	h.served = 0
 	if o.Store.Erasing(h.Span.Bucket) {
-		load.Files, load.Bytes = h.reported.Files, h.reported.Bytes
+		load.Files, load.Bytes, load.Records = h.reported.Files, h.reported.Bytes, h.reported.Records
 	}
 	const noticeableOps = 10
 	was := h.reported
 	news = was.Route == 0 || differ(float64(load.Files), float64(was.Files), 0.02) || differ(float64(load.Bytes), float64(was.Bytes), 0.02) ||
-		differ(load.Ops, was.Ops, 0.2) && math.Abs(load.Ops-was.Ops) > noticeableOps
+		differ(float64(load.Records), float64(was.Records), 0.02) || differ(load.Ops, was.Ops, 0.2) && math.Abs(load.Ops-was.Ops) > noticeableOps
 	if news {
 		h.reported = load
 	}

@@ -37,7 +37,7 @@ func audit(s *Store) (err error) {
 	for k, r := range readTable[entryRow](s, entries, keyOf, &err) {
 		was := sized[k.Bucket]
 		if r.Record.Live {
-			sized[k.Bucket] = sizeRow{Files: was.Files + 1, Bytes: was.Bytes + r.Record.Size}
+			sized[k.Bucket] = sizeRow{Files: was.Files + 1, Bytes: was.Bytes + r.Record.Size, Records: was.Records + onDisk(&r.Record)}
 		}
 		count(k, r.Body)
 		if r.lostBody() {

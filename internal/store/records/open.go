@@ -151,7 +151,7 @@ func (s *Store) load(names []string) error {
 		return true
 	})
 	sizesErr := scanRows(sizes.all(s.index), func(key []byte, r *sizeRow) bool {
-		s.sizes.add(record.BucketID(numberOf(key)), *r)
+		s.sizes.load(record.BucketID(numberOf(key)), *r)
 		return true
 	})
 	var missing error

@@ -125,7 +125,11 @@ type rangeDeleteRow struct {
 }
 
 // sizeRow sums a bucket's live records. Parts leaves out those that were stored before it existed.
-type sizeRow struct{ Files, Bytes, Parts int64 }
+type sizeRow struct {
+	Files, Bytes, Parts int64
+	// Records is about what they take on this disk. It is zero in a row that format 1 or 2 wrote.
+	Records int64
+}
 
 type segmentRow struct {
 	Size int64

@@ -7,6 +7,9 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
+// recordOverhead is about what a record takes on disk besides an inline body.
+const recordOverhead = 256
+
 // bucketSizes is a copy of the sizes table. It has a lock of its own, so that readers never wait for a transaction.
 type bucketSizes struct {
 	files int64 // in all buckets; under the apply lock
@@ -20,10 +23,23 @@ func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
 	defer b.mu.Unlock()
 	b.files += more.Files
 	r := b.rows[bucket]
-	b.rows[bucket] = sizeRow{r.Files + more.Files, r.Bytes + more.Bytes, max(r.Parts+more.Parts, 0)}
+	r = sizeRow{r.Files + more.Files, r.Bytes + more.Bytes, max(r.Parts+more.Parts, 0), r.Records + more.Records}
+	// These bounds bring a sum that began as an estimate back to zero with the last record.
+	overhead := (r.Files + r.Parts) * recordOverhead
+	r.Records = min(max(r.Records, overhead), overhead+r.Bytes)
+	b.rows[bucket] = r
 	if b.rows[bucket] == (sizeRow{}) {
 		delete(b.rows, bucket)
 	}
+}
+
+// load takes a stored row. Counting the bodies that an older format left uncounted would hold up the start,
+// so they are taken to be inline if the bucket's average file would be.
+func (b *bucketSizes) load(bucket record.BucketID, r sizeRow) {
+	if r.Records == 0 && r.Bytes <= r.Files*record.InlineLimit {
+		r.Records = (r.Files+r.Parts)*recordOverhead + r.Bytes
+	}
+	b.add(bucket, r)
 }
 
 func (b *bucketSizes) of(bucket record.BucketID) sizeRow {
@@ -38,6 +54,9 @@ func (s *Store) Size(b record.BucketID) (files, bytes int64) {
 	r := s.sizes.of(b)
 	return r.Files, r.Bytes
 }
+
+// RecordBytes returns about what a bucket's live records take on disk, with their inline bodies and without their blobs.
+func (s *Store) RecordBytes(b record.BucketID) int64 { return s.sizes.of(b).Records }
 
 // Parts returns how many parts of uploads and files the store has in a bucket.
 func (s *Store) Parts(b record.BucketID) int64 { return s.sizes.of(b).Parts }
@@ -54,16 +73,23 @@ func sizeOf(k record.Key, r *record.Record) sizeRow {
 	case !r.Live:
 		return sizeRow{}
 	case record.IsPart(k.Name):
-		return sizeRow{Bytes: r.Size, Parts: 1}
+		return sizeRow{Bytes: r.Size, Parts: 1, Records: onDisk(r)}
 	case r.Manifest != nil:
-		return sizeRow{Files: 1}
+		return sizeRow{Files: 1, Records: onDisk(r)}
 	}
-	return sizeRow{Files: 1, Bytes: r.Size}
+	return sizeRow{Files: 1, Bytes: r.Size, Records: onDisk(r)}
+}
+
+func onDisk(r *record.Record) int64 {
+	if r.IsInline() {
+		return recordOverhead + r.Size
+	}
+	return recordOverhead
 }
 
 func (t *txn) resize(bucket record.BucketID, old, next sizeRow) {
 	if old != next {
-		t.s.sizes.add(bucket, sizeRow{next.Files - old.Files, next.Bytes - old.Bytes, next.Parts - old.Parts})
+		t.s.sizes.add(bucket, sizeRow{next.Files - old.Files, next.Bytes - old.Bytes, next.Parts - old.Parts, next.Records - old.Records})
 		t.s.scratch.buckets = append(t.s.scratch.buckets, bucket)
 	}
 }
