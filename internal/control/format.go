@@ -3,6 +3,7 @@ package control
 import (
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // raiseFormat takes the cluster to the next level, once every process speaks that.
@@ -20,9 +21,17 @@ func (t *term) raiseFormat() {
 			return
 		}
 	}
-	if err := m.write((&config.Delta{Format: next}).Encode()); err != nil {
+	if err := m.write((&config.Delta{Format: next, Cluster: m.newClusterID(next)}).Encode()); err != nil {
 		m.note(err)
 		return
 	}
 	m.opts.Log.Info("every process speaks a newer format, so the cluster now uses it", "format", next)
+}
+
+// newClusterID returns the id that the cluster takes as it reaches a level, or zero if it takes none.
+func (m *Member) newClusterID(level format.Level) config.ClusterID {
+	if level < 3 || !m.Config().Cluster.IsZero() {
+		return config.ClusterID{}
+	}
+	return config.ClusterID{Random: m.rt.Uint64() | 1, Upgraded: m.Config().Version > 0}
 }

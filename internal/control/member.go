@@ -196,7 +196,7 @@ func (m *Member) lead() error {
 func (m *Member) adoptConfig() error {
 	var delta config.Delta
 	if level := m.Config().Format; m.Config().Version == 0 {
-		delta.Format = format.Newest
+		delta.Format, delta.Cluster = format.Newest, m.newClusterID(format.Newest)
 	} else if level == 0 {
 		// Format 1 wrote the config. No process of format 1 can connect to this one, so none is waited for.
 		delta.Format = format.Oldest

@@ -20,14 +20,14 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	}
 	e := editor{Config: &Config{
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
-		Format: c.Format, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
+		Format: c.Format, Cluster: c.Cluster, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		LastGroup: c.LastGroup, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
-		e.raiseFormat(d.Format), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
+		e.raiseFormat(d.Format), e.identify(d.Cluster), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.Migrated, e.migrated),
 		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.MoveSlots, e.moveSlot),
 		each(d.GiveUpMembers, e.giveUpMember), each(d.LostDisks, e.loseDisk), each(d.HealMembers, e.healMember),

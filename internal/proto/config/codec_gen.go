@@ -924,147 +924,204 @@ func (z *Change) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ClusterID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Random)
+	o = msgp.AppendBool(o, z.Upgraded)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClusterID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Random, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Random")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Upgraded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Upgraded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ClusterID) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
-	if z.Settings == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Boots == nil {
+	if z.Settings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Leave == nil {
+	if z.Boots == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.GiveUp == nil {
+	if z.Leave == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Migrated == nil {
+	if z.GiveUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.CompleteGroups == nil {
+	if z.Migrated == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.CreateGroups == nil {
+	if z.CompleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.MoveSlots == nil {
+	if z.CreateGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.GiveUpMembers == nil {
+	if z.MoveSlots == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.LostDisks == nil {
+	if z.GiveUpMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.HealMembers == nil {
+	if z.LostDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.RecallMembers == nil {
+	if z.HealMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.SalvageGroups == nil {
+	if z.RecallMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.CloseGroups == nil {
+	if z.SalvageGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.WriteOff == nil {
+	if z.CloseGroups == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x8000
 	}
-	if z.Split == nil {
+	if z.WriteOff == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CreateBuckets == nil {
+	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CreateKeys == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RevokeKeys == nil {
+	if z.CreateKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Quotas == nil {
+	if z.RevokeKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.CORS == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Settle == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.AllPulled == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Complete == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.ForgetPlans == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.PutPlans == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Unplan == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Plan == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Fix == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Open == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Vouch == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Redeploy == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Changes == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.Changes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1079,6 +1136,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Cluster"
+			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Cluster.Random)
+			o = msgp.AppendBool(o, z.Cluster.Upgraded)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "Settings"
 			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 			if z.Settings == nil {
@@ -1091,7 +1156,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "Boots"
 			o = append(o, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Boots)))
@@ -1103,7 +1168,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Leave"
 			o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x76, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Leave)))
@@ -1115,7 +1180,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "GiveUp"
 			o = append(o, 0xa6, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.GiveUp)))
@@ -1123,7 +1188,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.GiveUp[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Migrated"
 			o = append(o, 0xa8, 0x4d, 0x69, 0x67, 0x72, 0x61, 0x74, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Migrated)))
@@ -1131,7 +1196,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.Migrated[za0004]))
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "CompleteGroups"
 			o = append(o, 0xae, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CompleteGroups)))
@@ -1149,7 +1214,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.CompleteGroups[za0005].Epoch))
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "CreateGroups"
 			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups)))
@@ -1163,7 +1228,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "MoveSlots"
 			o = append(o, 0xa9, 0x4d, 0x6f, 0x76, 0x65, 0x53, 0x6c, 0x6f, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MoveSlots)))
@@ -1175,7 +1240,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "GiveUpMembers"
 			o = append(o, 0xad, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.GiveUpMembers)))
@@ -1193,7 +1258,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.GiveUpMembers[za0009].Server))
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "LostDisks"
 			o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LostDisks)))
@@ -1211,7 +1276,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.LostDisks[za0010].Server))
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "HealMembers"
 			o = append(o, 0xab, 0x48, 0x65, 0x61, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.HealMembers)))
@@ -1229,7 +1294,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.HealMembers[za0011].Server))
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "RecallMembers"
 			o = append(o, 0xad, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecallMembers)))
@@ -1247,7 +1312,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RecallMembers[za0012].Server))
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "SalvageGroups"
 			o = append(o, 0xad, 0x53, 0x61, 0x6c, 0x76, 0x61, 0x67, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SalvageGroups)))
@@ -1259,7 +1324,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "CloseGroups"
 			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
@@ -1284,7 +1349,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OpenEra")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "WriteOff"
 			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
@@ -1302,7 +1367,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Split"
 			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
@@ -1310,7 +1375,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.Split[za0016]))
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "CreateBuckets"
 			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
@@ -1322,7 +1387,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "CreateKeys"
 			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
@@ -1334,7 +1399,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "RevokeKeys"
 			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
@@ -1345,7 +1410,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.RevokeKeys[za0019].Token)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Quotas"
 			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
@@ -1357,7 +1422,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
@@ -1379,7 +1444,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Settle"
 			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
@@ -1394,7 +1459,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "AllPulled"
 			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
@@ -1409,7 +1474,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -1424,7 +1489,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ForgetPlans"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
@@ -1432,7 +1497,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0026]))
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "PutPlans"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
@@ -1444,7 +1509,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Unplan"
 			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
@@ -1456,7 +1521,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Plan"
 			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
@@ -1471,7 +1536,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Fix"
 			o = append(o, 0xa3, 0x46, 0x69, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
@@ -1483,7 +1548,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Open"
 			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
@@ -1498,7 +1563,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Vouch"
 			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
@@ -1510,7 +1575,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "DeleteBuckets"
 			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
@@ -1522,7 +1587,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1535,7 +1600,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
@@ -1579,6 +1644,38 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Format")
 				return
 			}
+		case "Cluster":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cluster")
+				return
+			}
+			for zb0002 > 0 {
+				z.Cluster.Random, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cluster", "Random")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Cluster.Upgraded, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cluster", "Upgraded")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		case "Settings":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1597,20 +1694,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Boots":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Boots")
 				return
 			}
-			if zb0002 > zf88ce922limitArrays {
+			if zb0003 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Boots) >= int(zb0002) {
-				z.Boots = (z.Boots)[:zb0002]
+			if cap(z.Boots) >= int(zb0003) {
+				z.Boots = (z.Boots)[:zb0003]
 			} else {
-				z.Boots = make([]Boot, zb0002)
+				z.Boots = make([]Boot, zb0003)
 			}
 			for za0001 := range z.Boots {
 				bts, err = z.Boots[za0001].UnmarshalMsg(bts)
@@ -1620,20 +1717,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Leave":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leave")
 				return
 			}
-			if zb0003 > zf88ce922limitArrays {
+			if zb0004 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Leave) >= int(zb0003) {
-				z.Leave = (z.Leave)[:zb0003]
+			if cap(z.Leave) >= int(zb0004) {
+				z.Leave = (z.Leave)[:zb0004]
 			} else {
-				z.Leave = make([]Leaving, zb0003)
+				z.Leave = make([]Leaving, zb0004)
 			}
 			for za0002 := range z.Leave {
 				bts, err = z.Leave[za0002].UnmarshalMsg(bts)
@@ -1643,88 +1740,88 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "GiveUp":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "GiveUp")
 				return
 			}
-			if zb0004 > zf88ce922limitArrays {
+			if zb0005 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.GiveUp) >= int(zb0004) {
-				z.GiveUp = (z.GiveUp)[:zb0004]
+			if cap(z.GiveUp) >= int(zb0005) {
+				z.GiveUp = (z.GiveUp)[:zb0005]
 			} else {
-				z.GiveUp = make([]ServerID, zb0004)
+				z.GiveUp = make([]ServerID, zb0005)
 			}
 			for za0003 := range z.GiveUp {
 				{
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "GiveUp", za0003)
 						return
 					}
-					z.GiveUp[za0003] = ServerID(zb0005)
+					z.GiveUp[za0003] = ServerID(zb0006)
 				}
 			}
 		case "Migrated":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Migrated")
 				return
 			}
-			if zb0006 > zf88ce922limitArrays {
+			if zb0007 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Migrated) >= int(zb0006) {
-				z.Migrated = (z.Migrated)[:zb0006]
+			if cap(z.Migrated) >= int(zb0007) {
+				z.Migrated = (z.Migrated)[:zb0007]
 			} else {
-				z.Migrated = make([]ServerID, zb0006)
+				z.Migrated = make([]ServerID, zb0007)
 			}
 			for za0004 := range z.Migrated {
 				{
-					var zb0007 uint32
-					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Migrated", za0004)
 						return
 					}
-					z.Migrated[za0004] = ServerID(zb0007)
+					z.Migrated[za0004] = ServerID(zb0008)
 				}
 			}
 		case "CompleteGroups":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CompleteGroups")
 				return
 			}
-			if zb0008 > zf88ce922limitArrays {
+			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CompleteGroups) >= int(zb0008) {
-				z.CompleteGroups = (z.CompleteGroups)[:zb0008]
+			if cap(z.CompleteGroups) >= int(zb0009) {
+				z.CompleteGroups = (z.CompleteGroups)[:zb0009]
 			} else {
-				z.CompleteGroups = make([]GroupEpoch, zb0008)
+				z.CompleteGroups = make([]GroupEpoch, zb0009)
 			}
 			for za0005 := range z.CompleteGroups {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CompleteGroups", za0005)
 					return
 				}
-				if zb0009 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CompleteGroups", za0005)
@@ -1739,13 +1836,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Epoch":
 						{
-							var zb0010 uint64
-							zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0011 uint64
+							zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "CompleteGroups", za0005, "Epoch")
 								return
 							}
-							z.CompleteGroups[za0005].Epoch = Epoch(zb0010)
+							z.CompleteGroups[za0005].Epoch = Epoch(zb0011)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1757,34 +1854,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CreateGroups":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CreateGroups")
 				return
 			}
-			if zb0011 > zf88ce922limitArrays {
+			if zb0012 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateGroups) >= int(zb0011) {
-				z.CreateGroups = (z.CreateGroups)[:zb0011]
+			if cap(z.CreateGroups) >= int(zb0012) {
+				z.CreateGroups = (z.CreateGroups)[:zb0012]
 			} else {
-				z.CreateGroups = make([]NewGroup, zb0011)
+				z.CreateGroups = make([]NewGroup, zb0012)
 			}
 			for za0006 := range z.CreateGroups {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreateGroups", za0006)
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CreateGroups", za0006)
@@ -1792,30 +1889,30 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Holders":
-						var zb0013 uint32
-						zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0014 uint32
+						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "CreateGroups", za0006, "Holders")
 							return
 						}
-						if zb0013 > zf88ce922limitArrays {
+						if zb0014 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.CreateGroups[za0006].Holders) >= int(zb0013) {
-							z.CreateGroups[za0006].Holders = (z.CreateGroups[za0006].Holders)[:zb0013]
+						if cap(z.CreateGroups[za0006].Holders) >= int(zb0014) {
+							z.CreateGroups[za0006].Holders = (z.CreateGroups[za0006].Holders)[:zb0014]
 						} else {
-							z.CreateGroups[za0006].Holders = make([]ServerID, zb0013)
+							z.CreateGroups[za0006].Holders = make([]ServerID, zb0014)
 						}
 						for za0007 := range z.CreateGroups[za0006].Holders {
 							{
-								var zb0014 uint32
-								zb0014, bts, err = msgp.ReadUint32Bytes(bts)
+								var zb0015 uint32
+								zb0015, bts, err = msgp.ReadUint32Bytes(bts)
 								if err != nil {
 									err = msgp.WrapError(err, "CreateGroups", za0006, "Holders", za0007)
 									return
 								}
-								z.CreateGroups[za0006].Holders[za0007] = ServerID(zb0014)
+								z.CreateGroups[za0006].Holders[za0007] = ServerID(zb0015)
 							}
 						}
 					default:
@@ -1828,20 +1925,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "MoveSlots":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MoveSlots")
 				return
 			}
-			if zb0015 > zf88ce922limitArrays {
+			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.MoveSlots) >= int(zb0015) {
-				z.MoveSlots = (z.MoveSlots)[:zb0015]
+			if cap(z.MoveSlots) >= int(zb0016) {
+				z.MoveSlots = (z.MoveSlots)[:zb0016]
 			} else {
-				z.MoveSlots = make([]SlotMove, zb0015)
+				z.MoveSlots = make([]SlotMove, zb0016)
 			}
 			for za0008 := range z.MoveSlots {
 				bts, err = z.MoveSlots[za0008].UnmarshalMsg(bts)
@@ -1851,34 +1948,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "GiveUpMembers":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "GiveUpMembers")
 				return
 			}
-			if zb0016 > zf88ce922limitArrays {
+			if zb0017 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.GiveUpMembers) >= int(zb0016) {
-				z.GiveUpMembers = (z.GiveUpMembers)[:zb0016]
+			if cap(z.GiveUpMembers) >= int(zb0017) {
+				z.GiveUpMembers = (z.GiveUpMembers)[:zb0017]
 			} else {
-				z.GiveUpMembers = make([]GroupMember, zb0016)
+				z.GiveUpMembers = make([]GroupMember, zb0017)
 			}
 			for za0009 := range z.GiveUpMembers {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "GiveUpMembers", za0009)
 					return
 				}
-				if zb0017 > zf88ce922limitMaps {
+				if zb0018 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "GiveUpMembers", za0009)
@@ -1893,13 +1990,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Server":
 						{
-							var zb0018 uint32
-							zb0018, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0019 uint32
+							zb0019, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "GiveUpMembers", za0009, "Server")
 								return
 							}
-							z.GiveUpMembers[za0009].Server = ServerID(zb0018)
+							z.GiveUpMembers[za0009].Server = ServerID(zb0019)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1911,34 +2008,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "LostDisks":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LostDisks")
 				return
 			}
-			if zb0019 > zf88ce922limitArrays {
+			if zb0020 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LostDisks) >= int(zb0019) {
-				z.LostDisks = (z.LostDisks)[:zb0019]
+			if cap(z.LostDisks) >= int(zb0020) {
+				z.LostDisks = (z.LostDisks)[:zb0020]
 			} else {
-				z.LostDisks = make([]GroupMember, zb0019)
+				z.LostDisks = make([]GroupMember, zb0020)
 			}
 			for za0010 := range z.LostDisks {
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LostDisks", za0010)
 					return
 				}
-				if zb0020 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "LostDisks", za0010)
@@ -1953,13 +2050,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Server":
 						{
-							var zb0021 uint32
-							zb0021, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0022 uint32
+							zb0022, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "LostDisks", za0010, "Server")
 								return
 							}
-							z.LostDisks[za0010].Server = ServerID(zb0021)
+							z.LostDisks[za0010].Server = ServerID(zb0022)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1971,34 +2068,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "HealMembers":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HealMembers")
 				return
 			}
-			if zb0022 > zf88ce922limitArrays {
+			if zb0023 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.HealMembers) >= int(zb0022) {
-				z.HealMembers = (z.HealMembers)[:zb0022]
+			if cap(z.HealMembers) >= int(zb0023) {
+				z.HealMembers = (z.HealMembers)[:zb0023]
 			} else {
-				z.HealMembers = make([]GroupMember, zb0022)
+				z.HealMembers = make([]GroupMember, zb0023)
 			}
 			for za0011 := range z.HealMembers {
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HealMembers", za0011)
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0024 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HealMembers", za0011)
@@ -2013,13 +2110,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Server":
 						{
-							var zb0024 uint32
-							zb0024, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0025 uint32
+							zb0025, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "HealMembers", za0011, "Server")
 								return
 							}
-							z.HealMembers[za0011].Server = ServerID(zb0024)
+							z.HealMembers[za0011].Server = ServerID(zb0025)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -2031,34 +2128,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RecallMembers":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecallMembers")
 				return
 			}
-			if zb0025 > zf88ce922limitArrays {
+			if zb0026 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RecallMembers) >= int(zb0025) {
-				z.RecallMembers = (z.RecallMembers)[:zb0025]
+			if cap(z.RecallMembers) >= int(zb0026) {
+				z.RecallMembers = (z.RecallMembers)[:zb0026]
 			} else {
-				z.RecallMembers = make([]GroupMember, zb0025)
+				z.RecallMembers = make([]GroupMember, zb0026)
 			}
 			for za0012 := range z.RecallMembers {
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RecallMembers", za0012)
 					return
 				}
-				if zb0026 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RecallMembers", za0012)
@@ -2073,13 +2170,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Server":
 						{
-							var zb0027 uint32
-							zb0027, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0028 uint32
+							zb0028, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "RecallMembers", za0012, "Server")
 								return
 							}
-							z.RecallMembers[za0012].Server = ServerID(zb0027)
+							z.RecallMembers[za0012].Server = ServerID(zb0028)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -2091,20 +2188,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SalvageGroups":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SalvageGroups")
 				return
 			}
-			if zb0028 > zf88ce922limitArrays {
+			if zb0029 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SalvageGroups) >= int(zb0028) {
-				z.SalvageGroups = (z.SalvageGroups)[:zb0028]
+			if cap(z.SalvageGroups) >= int(zb0029) {
+				z.SalvageGroups = (z.SalvageGroups)[:zb0029]
 			} else {
-				z.SalvageGroups = make([]record.GroupID, zb0028)
+				z.SalvageGroups = make([]record.GroupID, zb0029)
 			}
 			for za0013 := range z.SalvageGroups {
 				bts, err = z.SalvageGroups[za0013].UnmarshalMsg(bts)
@@ -2114,34 +2211,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CloseGroups":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CloseGroups")
 				return
 			}
-			if zb0029 > zf88ce922limitArrays {
+			if zb0030 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CloseGroups) >= int(zb0029) {
-				z.CloseGroups = (z.CloseGroups)[:zb0029]
+			if cap(z.CloseGroups) >= int(zb0030) {
+				z.CloseGroups = (z.CloseGroups)[:zb0030]
 			} else {
-				z.CloseGroups = make([]GroupClosing, zb0029)
+				z.CloseGroups = make([]GroupClosing, zb0030)
 			}
 			for za0014 := range z.CloseGroups {
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CloseGroups", za0014)
 					return
 				}
-				if zb0030 > zf88ce922limitMaps {
+				if zb0031 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0030 > 0 {
-					zb0030--
+				for zb0031 > 0 {
+					zb0031--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CloseGroups", za0014)
@@ -2176,34 +2273,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WriteOff":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
-			if zb0031 > zf88ce922limitArrays {
+			if zb0032 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteOff) >= int(zb0031) {
-				z.WriteOff = (z.WriteOff)[:zb0031]
+			if cap(z.WriteOff) >= int(zb0032) {
+				z.WriteOff = (z.WriteOff)[:zb0032]
 			} else {
-				z.WriteOff = make([]WriteOff, zb0031)
+				z.WriteOff = make([]WriteOff, zb0032)
 			}
 			for za0015 := range z.WriteOff {
-				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0033 uint32
+				zb0033, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "WriteOff", za0015)
 					return
 				}
-				if zb0032 > zf88ce922limitMaps {
+				if zb0033 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0032 > 0 {
-					zb0032--
+				for zb0033 > 0 {
+					zb0033--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "WriteOff", za0015)
@@ -2212,13 +2309,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "Route":
 						{
-							var zb0033 uint64
-							zb0033, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0034 uint64
+							zb0034, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "WriteOff", za0015, "Route")
 								return
 							}
-							z.WriteOff[za0015].Route = RouteID(zb0033)
+							z.WriteOff[za0015].Route = RouteID(zb0034)
 						}
 					case "Window":
 						bts, err = z.WriteOff[za0015].Window.UnmarshalMsg(bts)
@@ -2236,47 +2333,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Split":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Split")
 				return
 			}
-			if zb0034 > zf88ce922limitArrays {
+			if zb0035 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Split) >= int(zb0034) {
-				z.Split = (z.Split)[:zb0034]
+			if cap(z.Split) >= int(zb0035) {
+				z.Split = (z.Split)[:zb0035]
 			} else {
-				z.Split = make([]RouteID, zb0034)
+				z.Split = make([]RouteID, zb0035)
 			}
 			for za0016 := range z.Split {
 				{
-					var zb0035 uint64
-					zb0035, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0036 uint64
+					zb0036, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Split", za0016)
 						return
 					}
-					z.Split[za0016] = RouteID(zb0035)
+					z.Split[za0016] = RouteID(zb0036)
 				}
 			}
 		case "CreateBuckets":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CreateBuckets")
 				return
 			}
-			if zb0036 > zf88ce922limitArrays {
+			if zb0037 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateBuckets) >= int(zb0036) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0036]
+			if cap(z.CreateBuckets) >= int(zb0037) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0037]
 			} else {
-				z.CreateBuckets = make([]NewBucket, zb0036)
+				z.CreateBuckets = make([]NewBucket, zb0037)
 			}
 			for za0017 := range z.CreateBuckets {
 				bts, err = z.CreateBuckets[za0017].UnmarshalMsg(bts)
@@ -2286,20 +2383,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CreateKeys":
-			var zb0037 uint32
-			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0038 uint32
+			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CreateKeys")
 				return
 			}
-			if zb0037 > zf88ce922limitArrays {
+			if zb0038 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateKeys) >= int(zb0037) {
-				z.CreateKeys = (z.CreateKeys)[:zb0037]
+			if cap(z.CreateKeys) >= int(zb0038) {
+				z.CreateKeys = (z.CreateKeys)[:zb0038]
 			} else {
-				z.CreateKeys = make([]Key, zb0037)
+				z.CreateKeys = make([]Key, zb0038)
 			}
 			for za0018 := range z.CreateKeys {
 				bts, err = z.CreateKeys[za0018].UnmarshalMsg(bts)
@@ -2309,39 +2406,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RevokeKeys":
-			var zb0038 uint32
-			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokeKeys")
 				return
 			}
-			if zb0038 > zf88ce922limitArrays {
+			if zb0039 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0038) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0038]
+			if cap(z.RevokeKeys) >= int(zb0039) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0039]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0038)
+				z.RevokeKeys = make([]KeyID, zb0039)
 			}
 			for za0019 := range z.RevokeKeys {
-				var zb0039 uint32
-				zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0040 uint32
+				zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokeKeys", za0019)
 					return
 				}
-				for zb0039 > 0 {
+				for zb0040 > 0 {
 					{
-						var zb0040 uint64
-						zb0040, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0041 uint64
+						zb0041, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "RevokeKeys", za0019, "Born")
 							return
 						}
-						z.RevokeKeys[za0019].Born = Version(zb0040)
+						z.RevokeKeys[za0019].Born = Version(zb0041)
 					}
-					if zb0039--; zb0039 == 0 {
+					if zb0040--; zb0040 == 0 {
 						break
 					}
 					z.RevokeKeys[za0019].Token, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2349,10 +2446,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "RevokeKeys", za0019, "Token")
 						return
 					}
-					if zb0039--; zb0039 == 0 {
+					if zb0040--; zb0040 == 0 {
 						break
 					}
-					for ; zb0039 > 0; zb0039-- {
+					for ; zb0040 > 0; zb0040-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2362,20 +2459,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0041 uint32
-			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0042 uint32
+			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0041 > zf88ce922limitArrays {
+			if zb0042 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0041) {
-				z.Quotas = (z.Quotas)[:zb0041]
+			if cap(z.Quotas) >= int(zb0042) {
+				z.Quotas = (z.Quotas)[:zb0042]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0041)
+				z.Quotas = make([]QuotaChange, zb0042)
 			}
 			for za0020 := range z.Quotas {
 				bts, err = z.Quotas[za0020].UnmarshalMsg(bts)
@@ -2385,51 +2482,51 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0042 uint32
-			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0042 > zf88ce922limitArrays {
+			if zb0043 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0042) {
-				z.CORS = (z.CORS)[:zb0042]
+			if cap(z.CORS) >= int(zb0043) {
+				z.CORS = (z.CORS)[:zb0043]
 			} else {
-				z.CORS = make([]CORSChange, zb0042)
+				z.CORS = make([]CORSChange, zb0043)
 			}
 			for za0021 := range z.CORS {
-				var zb0043 uint32
-				zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0044 uint32
+				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS", za0021)
 					return
 				}
-				for zb0043 > 0 {
+				for zb0044 > 0 {
 					bts, err = z.CORS[za0021].Bucket.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0021, "Bucket")
 						return
 					}
-					if zb0043--; zb0043 == 0 {
+					if zb0044--; zb0044 == 0 {
 						break
 					}
-					var zb0044 uint32
-					zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0045 uint32
+					zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0021, "Rules")
 						return
 					}
-					if zb0044 > zf88ce922limitArrays {
+					if zb0045 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0021].Rules) >= int(zb0044) {
-						z.CORS[za0021].Rules = (z.CORS[za0021].Rules)[:zb0044]
+					if cap(z.CORS[za0021].Rules) >= int(zb0045) {
+						z.CORS[za0021].Rules = (z.CORS[za0021].Rules)[:zb0045]
 					} else {
-						z.CORS[za0021].Rules = make([]CORSRule, zb0044)
+						z.CORS[za0021].Rules = make([]CORSRule, zb0045)
 					}
 					for za0022 := range z.CORS[za0021].Rules {
 						bts, err = z.CORS[za0021].Rules[za0022].UnmarshalMsg(bts)
@@ -2438,10 +2535,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if zb0043--; zb0043 == 0 {
+					if zb0044--; zb0044 == 0 {
 						break
 					}
-					for ; zb0043 > 0; zb0043-- {
+					for ; zb0044 > 0; zb0044-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2451,39 +2548,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Settle":
-			var zb0045 uint32
-			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settle")
 				return
 			}
-			if zb0045 > zf88ce922limitArrays {
+			if zb0046 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0045) {
-				z.Settle = (z.Settle)[:zb0045]
+			if cap(z.Settle) >= int(zb0046) {
+				z.Settle = (z.Settle)[:zb0046]
 			} else {
-				z.Settle = make([]Progress, zb0045)
+				z.Settle = make([]Progress, zb0046)
 			}
 			for za0023 := range z.Settle {
-				var zb0046 uint32
-				zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0047 uint32
+				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Settle", za0023)
 					return
 				}
-				for zb0046 > 0 {
+				for zb0047 > 0 {
 					{
-						var zb0047 uint64
-						zb0047, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0048 uint64
+						zb0048, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Settle", za0023, "Route")
 							return
 						}
-						z.Settle[za0023].Route = RouteID(zb0047)
+						z.Settle[za0023].Route = RouteID(zb0048)
 					}
-					if zb0046--; zb0046 == 0 {
+					if zb0047--; zb0047 == 0 {
 						break
 					}
 					bts, err = z.Settle[za0023].Window.UnmarshalMsg(bts)
@@ -2491,10 +2588,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Settle", za0023, "Window")
 						return
 					}
-					if zb0046--; zb0046 == 0 {
+					if zb0047--; zb0047 == 0 {
 						break
 					}
-					for ; zb0046 > 0; zb0046-- {
+					for ; zb0047 > 0; zb0047-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2504,39 +2601,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "AllPulled":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0048 > zf88ce922limitArrays {
+			if zb0049 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0048) {
-				z.AllPulled = (z.AllPulled)[:zb0048]
+			if cap(z.AllPulled) >= int(zb0049) {
+				z.AllPulled = (z.AllPulled)[:zb0049]
 			} else {
-				z.AllPulled = make([]Progress, zb0048)
+				z.AllPulled = make([]Progress, zb0049)
 			}
 			for za0024 := range z.AllPulled {
-				var zb0049 uint32
-				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0050 uint32
+				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AllPulled", za0024)
 					return
 				}
-				for zb0049 > 0 {
+				for zb0050 > 0 {
 					{
-						var zb0050 uint64
-						zb0050, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0051 uint64
+						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "AllPulled", za0024, "Route")
 							return
 						}
-						z.AllPulled[za0024].Route = RouteID(zb0050)
+						z.AllPulled[za0024].Route = RouteID(zb0051)
 					}
-					if zb0049--; zb0049 == 0 {
+					if zb0050--; zb0050 == 0 {
 						break
 					}
 					bts, err = z.AllPulled[za0024].Window.UnmarshalMsg(bts)
@@ -2544,10 +2641,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AllPulled", za0024, "Window")
 						return
 					}
-					if zb0049--; zb0049 == 0 {
+					if zb0050--; zb0050 == 0 {
 						break
 					}
-					for ; zb0049 > 0; zb0049-- {
+					for ; zb0050 > 0; zb0050-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2557,39 +2654,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0051 > zf88ce922limitArrays {
+			if zb0052 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0051) {
-				z.Complete = (z.Complete)[:zb0051]
+			if cap(z.Complete) >= int(zb0052) {
+				z.Complete = (z.Complete)[:zb0052]
 			} else {
-				z.Complete = make([]Progress, zb0051)
+				z.Complete = make([]Progress, zb0052)
 			}
 			for za0025 := range z.Complete {
-				var zb0052 uint32
-				zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0053 uint32
+				zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Complete", za0025)
 					return
 				}
-				for zb0052 > 0 {
+				for zb0053 > 0 {
 					{
-						var zb0053 uint64
-						zb0053, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0054 uint64
+						zb0054, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Complete", za0025, "Route")
 							return
 						}
-						z.Complete[za0025].Route = RouteID(zb0053)
+						z.Complete[za0025].Route = RouteID(zb0054)
 					}
-					if zb0052--; zb0052 == 0 {
+					if zb0053--; zb0053 == 0 {
 						break
 					}
 					bts, err = z.Complete[za0025].Window.UnmarshalMsg(bts)
@@ -2597,10 +2694,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Complete", za0025, "Window")
 						return
 					}
-					if zb0052--; zb0052 == 0 {
+					if zb0053--; zb0053 == 0 {
 						break
 					}
-					for ; zb0052 > 0; zb0052-- {
+					for ; zb0053 > 0; zb0053-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2610,47 +2707,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetPlans":
-			var zb0054 uint32
-			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
-			if zb0054 > zf88ce922limitArrays {
+			if zb0055 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0054) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0054]
+			if cap(z.ForgetPlans) >= int(zb0055) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0055]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0054)
+				z.ForgetPlans = make([]PlanID, zb0055)
 			}
 			for za0026 := range z.ForgetPlans {
 				{
-					var zb0055 uint64
-					zb0055, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0056 uint64
+					zb0056, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ForgetPlans", za0026)
 						return
 					}
-					z.ForgetPlans[za0026] = PlanID(zb0055)
+					z.ForgetPlans[za0026] = PlanID(zb0056)
 				}
 			}
 		case "PutPlans":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PutPlans")
 				return
 			}
-			if zb0056 > zf88ce922limitArrays {
+			if zb0057 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0056) {
-				z.PutPlans = (z.PutPlans)[:zb0056]
+			if cap(z.PutPlans) >= int(zb0057) {
+				z.PutPlans = (z.PutPlans)[:zb0057]
 			} else {
-				z.PutPlans = make([]Plan, zb0056)
+				z.PutPlans = make([]Plan, zb0057)
 			}
 			for za0027 := range z.PutPlans {
 				bts, err = z.PutPlans[za0027].UnmarshalMsg(bts)
@@ -2660,20 +2757,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Unplan":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unplan")
 				return
 			}
-			if zb0057 > zf88ce922limitArrays {
+			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0057) {
-				z.Unplan = (z.Unplan)[:zb0057]
+			if cap(z.Unplan) >= int(zb0058) {
+				z.Unplan = (z.Unplan)[:zb0058]
 			} else {
-				z.Unplan = make([]Unplanning, zb0057)
+				z.Unplan = make([]Unplanning, zb0058)
 			}
 			for za0028 := range z.Unplan {
 				bts, err = z.Unplan[za0028].UnmarshalMsg(bts)
@@ -2683,39 +2780,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Plan":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0059 uint32
+			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Plan")
 				return
 			}
-			if zb0058 > zf88ce922limitArrays {
+			if zb0059 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0058) {
-				z.Plan = (z.Plan)[:zb0058]
+			if cap(z.Plan) >= int(zb0059) {
+				z.Plan = (z.Plan)[:zb0059]
 			} else {
-				z.Plan = make([]Planning, zb0058)
+				z.Plan = make([]Planning, zb0059)
 			}
 			for za0029 := range z.Plan {
-				var zb0059 uint32
-				zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0060 uint32
+				zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Plan", za0029)
 					return
 				}
-				for zb0059 > 0 {
+				for zb0060 > 0 {
 					{
-						var zb0060 uint64
-						zb0060, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0061 uint64
+						zb0061, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Plan", za0029, "Route")
 							return
 						}
-						z.Plan[za0029].Route = RouteID(zb0060)
+						z.Plan[za0029].Route = RouteID(zb0061)
 					}
-					if zb0059--; zb0059 == 0 {
+					if zb0060--; zb0060 == 0 {
 						break
 					}
 					bts, err = z.Plan[za0029].Planned.UnmarshalMsg(bts)
@@ -2723,10 +2820,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Plan", za0029, "Planned")
 						return
 					}
-					if zb0059--; zb0059 == 0 {
+					if zb0060--; zb0060 == 0 {
 						break
 					}
-					for ; zb0059 > 0; zb0059-- {
+					for ; zb0060 > 0; zb0060-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2736,20 +2833,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0061 uint32
-			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0062 uint32
+			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0061 > zf88ce922limitArrays {
+			if zb0062 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0061) {
-				z.Fix = (z.Fix)[:zb0061]
+			if cap(z.Fix) >= int(zb0062) {
+				z.Fix = (z.Fix)[:zb0062]
 			} else {
-				z.Fix = make([]Fix, zb0061)
+				z.Fix = make([]Fix, zb0062)
 			}
 			for za0030 := range z.Fix {
 				bts, err = z.Fix[za0030].UnmarshalMsg(bts)
@@ -2759,39 +2856,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Open":
-			var zb0062 uint32
-			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0063 uint32
+			zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0062 > zf88ce922limitArrays {
+			if zb0063 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0062) {
-				z.Open = (z.Open)[:zb0062]
+			if cap(z.Open) >= int(zb0063) {
+				z.Open = (z.Open)[:zb0063]
 			} else {
-				z.Open = make([]Progress, zb0062)
+				z.Open = make([]Progress, zb0063)
 			}
 			for za0031 := range z.Open {
-				var zb0063 uint32
-				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0064 uint32
+				zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Open", za0031)
 					return
 				}
-				for zb0063 > 0 {
+				for zb0064 > 0 {
 					{
-						var zb0064 uint64
-						zb0064, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0065 uint64
+						zb0065, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Open", za0031, "Route")
 							return
 						}
-						z.Open[za0031].Route = RouteID(zb0064)
+						z.Open[za0031].Route = RouteID(zb0065)
 					}
-					if zb0063--; zb0063 == 0 {
+					if zb0064--; zb0064 == 0 {
 						break
 					}
 					bts, err = z.Open[za0031].Window.UnmarshalMsg(bts)
@@ -2799,10 +2896,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Open", za0031, "Window")
 						return
 					}
-					if zb0063--; zb0063 == 0 {
+					if zb0064--; zb0064 == 0 {
 						break
 					}
-					for ; zb0063 > 0; zb0063-- {
+					for ; zb0064 > 0; zb0064-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2812,20 +2909,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0065 uint32
-			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0066 uint32
+			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0065 > zf88ce922limitArrays {
+			if zb0066 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0065) {
-				z.Vouch = (z.Vouch)[:zb0065]
+			if cap(z.Vouch) >= int(zb0066) {
+				z.Vouch = (z.Vouch)[:zb0066]
 			} else {
-				z.Vouch = make([]Vouching, zb0065)
+				z.Vouch = make([]Vouching, zb0066)
 			}
 			for za0032 := range z.Vouch {
 				bts, err = z.Vouch[za0032].UnmarshalMsg(bts)
@@ -2835,20 +2932,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "DeleteBuckets":
-			var zb0066 uint32
-			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0067 uint32
+			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0066 > zf88ce922limitArrays {
+			if zb0067 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0066) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0066]
+			if cap(z.DeleteBuckets) >= int(zb0067) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0067]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0066)
+				z.DeleteBuckets = make([]record.BucketID, zb0067)
 			}
 			for za0033 := range z.DeleteBuckets {
 				bts, err = z.DeleteBuckets[za0033].UnmarshalMsg(bts)
@@ -2875,20 +2972,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0067 uint32
-			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0068 uint32
+			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0067 > zf88ce922limitArrays {
+			if zb0068 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0067) {
-				z.Changes = (z.Changes)[:zb0067]
+			if cap(z.Changes) >= int(zb0068) {
+				z.Changes = (z.Changes)[:zb0068]
 			} else {
-				z.Changes = make([]Change, zb0067)
+				z.Changes = make([]Change, zb0068)
 			}
 			for za0034 := range z.Changes {
 				bts, err = z.Changes[za0034].UnmarshalMsg(bts)
@@ -2911,7 +3008,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 7 + z.Format.Msgsize() + 9
+	s = 3 + 7 + z.Format.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 9
 	if z.Settings == nil {
 		s += msgp.NilSize
 	} else {
@@ -6303,164 +6400,185 @@ func (z *SlotMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
-	// string "Version"
-	o = append(o, 0xde, 0x0, 0x12, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	// string "Hash"
-	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
-	o = msgp.AppendBytes(o, (z.Hash)[:])
-	// string "Settings"
-	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
-	o, err = z.Settings.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
+	_ = zb0001Mask
+	if z.Cluster.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
-	// string "LastBucket"
-	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
-	o, err = z.LastBucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastBucket")
-		return
-	}
-	// string "LastRoute"
-	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	o = msgp.AppendUint64(o, uint64(z.LastRoute))
-	// string "LastPlan"
-	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x50, 0x6c, 0x61, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.LastPlan))
-	// string "Servers"
-	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
-	for za0002 := range z.Servers {
-		if z.Servers[za0002] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Servers[za0002].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Servers", za0002)
-				return
-			}
-		}
-	}
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0003 := range z.Buckets {
-		if z.Buckets[za0003] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Buckets[za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Buckets", za0003)
-				return
-			}
-		}
-	}
-	// string "Routes"
-	o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
-	for za0004 := range z.Routes {
-		if z.Routes[za0004] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Routes[za0004].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Routes", za0004)
-				return
-			}
-		}
-	}
-	// string "Plans"
-	o = append(o, 0xa5, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Plans)))
-	for za0005 := range z.Plans {
-		if z.Plans[za0005] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Plans[za0005].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Plans", za0005)
-				return
-			}
-		}
-	}
-	// string "Redeploy"
-	o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
-	if z.Redeploy == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Redeploy.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Version))
+		// string "Hash"
+		o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+		o = msgp.AppendBytes(o, (z.Hash)[:])
+		// string "Settings"
+		o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+		o, err = z.Settings.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Redeploy")
+			err = msgp.WrapError(err, "Settings")
 			return
 		}
-	}
-	// string "Audits"
-	o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-	for za0006 := range z.Changes {
-		o, err = z.Changes[za0006].MarshalMsg(o)
+		// string "LastBucket"
+		o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o, err = z.LastBucket.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0006)
+			err = msgp.WrapError(err, "LastBucket")
 			return
 		}
-	}
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0007 := range z.Keys {
-		if z.Keys[za0007] == nil {
+		// string "LastRoute"
+		o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x52, 0x6f, 0x75, 0x74, 0x65)
+		o = msgp.AppendUint64(o, uint64(z.LastRoute))
+		// string "LastPlan"
+		o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x50, 0x6c, 0x61, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.LastPlan))
+		// string "Servers"
+		o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
+		for za0002 := range z.Servers {
+			if z.Servers[za0002] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Servers[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Servers", za0002)
+					return
+				}
+			}
+		}
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+		for za0003 := range z.Buckets {
+			if z.Buckets[za0003] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Buckets[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0003)
+					return
+				}
+			}
+		}
+		// string "Routes"
+		o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+		for za0004 := range z.Routes {
+			if z.Routes[za0004] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Routes[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Routes", za0004)
+					return
+				}
+			}
+		}
+		// string "Plans"
+		o = append(o, 0xa5, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Plans)))
+		for za0005 := range z.Plans {
+			if z.Plans[za0005] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Plans[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Plans", za0005)
+					return
+				}
+			}
+		}
+		// string "Redeploy"
+		o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
+		if z.Redeploy == nil {
 			o = msgp.AppendNil(o)
 		} else {
-			o, err = z.Keys[za0007].MarshalMsg(o)
+			o, err = z.Redeploy.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0007)
+				err = msgp.WrapError(err, "Redeploy")
 				return
 			}
 		}
-	}
-	// string "Earlier"
-	o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
-	for za0008 := range z.Earlier {
-		o = msgp.AppendUint64(o, z.Earlier[za0008])
-	}
-	// string "Format"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
-	}
-	// string "Groups"
-	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-	for za0009 := range z.Groups {
-		if z.Groups[za0009] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Groups[za0009].MarshalMsg(o)
+		// string "Audits"
+		o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+		for za0006 := range z.Changes {
+			o, err = z.Changes[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Groups", za0009)
+				err = msgp.WrapError(err, "Changes", za0006)
 				return
 			}
 		}
-	}
-	// string "LastGroup"
-	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70)
-	o, err = z.LastGroup.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LastGroup")
-		return
-	}
-	// string "OpenEra"
-	o = append(o, 0xa7, 0x4f, 0x70, 0x65, 0x6e, 0x45, 0x72, 0x61)
-	o, err = z.OpenEra.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "OpenEra")
-		return
+		// string "Keys"
+		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+		for za0007 := range z.Keys {
+			if z.Keys[za0007] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Keys[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0007)
+					return
+				}
+			}
+		}
+		// string "Earlier"
+		o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+		for za0008 := range z.Earlier {
+			o = msgp.AppendUint64(o, z.Earlier[za0008])
+		}
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		// string "Groups"
+		o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+		for za0009 := range z.Groups {
+			if z.Groups[za0009] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Groups[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0009)
+					return
+				}
+			}
+		}
+		// string "LastGroup"
+		o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o, err = z.LastGroup.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastGroup")
+			return
+		}
+		// string "OpenEra"
+		o = append(o, 0xa7, 0x4f, 0x70, 0x65, 0x6e, 0x45, 0x72, 0x61)
+		o, err = z.OpenEra.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenEra")
+			return
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Cluster"
+			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Cluster.Random)
+			o = msgp.AppendBool(o, z.Cluster.Upgraded)
+		}
 	}
 	return
 }
@@ -6820,6 +6938,38 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OpenEra")
 				return
 			}
+		case "Cluster":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cluster")
+				return
+			}
+			for zb0013 > 0 {
+				z.Cluster.Random, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cluster", "Random")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				z.Cluster.Upgraded, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cluster", "Upgraded")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				for ; zb0013 > 0; zb0013-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6892,7 +7042,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize()
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

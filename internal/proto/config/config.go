@@ -87,6 +87,7 @@ type Config struct {
 	Settings Settings
 	// Format is the level at which every process writes. It never falls. It is zero until a controller has set it.
 	Format   format.Level
+	Cluster  ClusterID
 	Redeploy *Redeploy // nil before the first
 	Changes  []Change  // oldest first
 	// Every plan, bucket, route and group id up to these has been given out.

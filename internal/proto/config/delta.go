@@ -10,6 +10,7 @@ import (
 // Delta is one config change, of any size. Apply takes its parts in the order of the fields.
 type Delta struct {
 	Format         format.Level      `msg:",omitempty"`
+	Cluster        ClusterID         `msg:",omitzero"`
 	Settings       *Settings         `msg:",omitempty"`
 	Boots          []Boot            `msg:",omitempty"`
 	Leave          []Leaving         `msg:",omitempty"`

@@ -45,6 +45,7 @@ type Snapshot struct {
 	Groups     []*Group
 	LastGroup  record.GroupID
 	OpenEra    record.Era
+	Cluster    ClusterID `msg:",omitzero"`
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -107,6 +108,7 @@ func (c *Config) Encode() []byte {
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
+		c.Cluster,
 	})
 }
 
@@ -124,7 +126,7 @@ func Decode(b []byte) (*Config, error) {
 		return nil, errors.New("config snapshot: an entry is empty")
 	}
 	c := &Config{
-		Version: s.Version, Hash: s.Hash, Format: s.Format, Settings: s.Settings, Redeploy: s.Redeploy, Changes: s.Changes,
+		Version: s.Version, Hash: s.Hash, Format: s.Format, Cluster: s.Cluster, Settings: s.Settings, Redeploy: s.Redeploy, Changes: s.Changes,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan, LastGroup: s.LastGroup, OpenEra: s.OpenEra,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {

@@ -25,3 +25,13 @@ func (c *Config) succeed(before *Config) {
 		c.earlier.PopMin()
 	}
 }
+
+// MayFollow reports whether c can be a later version of earlier. It looks further back than Contradicts, at what never changes.
+func (c *Config) MayFollow(earlier *Config) bool {
+	for b := range earlier.Buckets() {
+		if now := c.Bucket(b.ID); now != nil && now.Created != b.Created {
+			return false
+		}
+	}
+	return !c.Contradicts(earlier.Version, earlier.Hash) && (earlier.Cluster.IsZero() || earlier.Cluster == c.Cluster)
+}
