@@ -23,6 +23,7 @@ func demoCommand() *cobra.Command {
 	f.DurationVar(&s.Skew, "skew", s.Skew, "the span over which their clocks are spread")
 	f.StringArrayVar(&o.Cluster.Settings, "set", nil, "a cluster setting, as `NAME=VALUE`")
 	f.StringVar(&o.Cluster.Dir, "dir", "", "where to make the cluster's temporary directory (default $TMPDIR)")
+	f.BoolVar(&o.LivedIn, "lived-in", false, "grow the cluster from half its servers, and fill it to 75%; each has three disks, which take 1 GiB of memory")
 	f.Float64Var(&s.Rate, "rate", 0, "requests a second")
 	f.Float64Var(&s.Share, "share", s.Share, "the load as a share of the capacity, which is measured first")
 	f.IntVar(&s.Replace, "replace", s.Replace, "how many owners of each route change; 0 moves nothing")

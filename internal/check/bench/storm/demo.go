@@ -16,6 +16,7 @@ import (
 type Demo struct {
 	Storm   Options
 	Cluster local.Options
+	LivedIn bool
 	JSON    bool
 }
 
@@ -45,8 +46,14 @@ func (d *Demo) Run(ctx context.Context, stdout, stderr io.Writer) (err error) {
 	d.Cluster.Port, d.Cluster.Skew, d.Cluster.Died = port, d.Storm.Skew, abort
 	d.Storm.Say, d.Storm.Progress = func(line string) { _, _ = fmt.Fprintln(stderr, line) }, bench.StepPrinter(stderr)
 	d.Storm.Say(fmt.Sprintf("Starting %d servers, their clocks spread over %v, in %s.", d.Cluster.Servers, d.Cluster.Skew, d.Cluster.Dir))
-	cluster, err := local.Start(ctx, d.Cluster)
-	if err != nil {
+	var cluster *local.Running
+	if d.LivedIn {
+		if d.Storm.Fleet, err = StartLivedIn(ctx, d.Cluster, d.Storm.Workload); err != nil {
+			return err
+		}
+		defer d.Storm.Fleet.Stop()
+		cluster = d.Storm.Fleet.Running
+	} else if cluster, err = local.Start(ctx, d.Cluster); err != nil {
 		return err
 	}
 	defer cluster.Stop()

@@ -45,6 +45,9 @@ type Options struct {
 	// SecondMove orders another move of a fifth of the routes just after the boundary.
 	SecondMove bool
 
+	// Fleet is set if the cluster is a lived-in one. The storm fills it up first, and checks its old files too.
+	Fleet *LivedIn
+
 	// Say is told of each event, and of the load once a second. Progress is told of the longer steps.
 	Say      func(string)
 	Progress bench.Progress
@@ -101,7 +104,7 @@ type storm struct {
 	figures  *Figures
 }
 
-// Run runs a storm with valid options on a cluster that has no buckets yet. It returns figures if the load ran, and an
+// Run runs a storm with valid options on a cluster that has no buckets but the workload's. It returns figures if the load ran, and an
 // error if anything went wrong, a call failed or a promise was broken.
 func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, error) {
 	operator, hangUp, err := Operator(cluster.Cluster)
@@ -121,6 +124,12 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	if err := b.Prepare(ctx, o.Progress); err != nil {
 		return nil, err
 	}
+	if o.Fleet != nil {
+		o.Say(fmt.Sprintf("Filling the disks to %.0f%%.", 100*Fullness))
+		if err := o.Fleet.Fill(ctx); err != nil {
+			return nil, err
+		}
+	}
 
 	s := &storm{Options: o, cluster: cluster, operator: operator, figures: &Figures{Offered: o.Rate}}
 	if o.Rate == 0 {
@@ -137,6 +146,9 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	s.figures.Span = s.figures.Load.Around(s.figures.Boundary)
 	s.figures.History, err = b.Verify(ctx, history.PromisedRefusal, o.Progress)
+	if o.Fleet != nil {
+		err = errors.Join(err, o.Fleet.Verify(ctx, o.Progress))
+	}
 	for _, r := range []*bench.Result{s.figures.Capacity, s.figures.Load} {
 		if r != nil {
 			err = errors.Join(err, r.Err())
