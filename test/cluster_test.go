@@ -37,6 +37,8 @@ type cluster struct {
 	operator *admin.Client
 	// redeploying holds the endpoints of the servers that a redeploy has killed, until they serve again.
 	redeploying sync.Map
+	// fleet is nil unless the cluster is a lived-in one.
+	fleet *storm.LivedIn
 }
 
 // forgetful makes floors rise every few seconds, so that the dropping of old records races with everything else.
@@ -46,15 +48,26 @@ func forgetful() local.Options {
 
 func startCluster(t *testing.T, o local.Options) *cluster {
 	t.Helper()
-	port, release, err := local.FreePorts(local.PortsFor(o.Servers + 1)) // one may be added
+	running, err := local.Start(t.Context(), placeCluster(t, o))
+	must(t, err)
+	t.Cleanup(running.Stop)
+	return connect(t, running)
+}
+
+// placeCluster gives a cluster its program, its directory and its ports.
+func placeCluster(t *testing.T, o local.Options) local.Options {
+	t.Helper()
+	port, release, err := local.FreePorts(local.PortsFor(o.Servers + 3)) // each zone may get one more
 	must(t, err)
 	t.Cleanup(release)
 	o.Binary, o.Dir, o.Port = binary, cmp.Or(o.Dir, t.TempDir()), cmp.Or(o.Port, port)
 	o.Died = func(err error) { t.Errorf("a process ended by itself: %v", err) }
 	t.Cleanup(func() { keepLogs(t, filepath.Join(o.Dir, "logs")) })
-	running, err := local.Start(t.Context(), o)
-	must(t, err)
-	t.Cleanup(running.Stop)
+	return o
+}
+
+func connect(t *testing.T, running *local.Running) *cluster {
+	t.Helper()
 	operator, hangUp, err := storm.Operator(running.Cluster)
 	must(t, err)
 	t.Cleanup(hangUp)

@@ -12,6 +12,7 @@ import (
 
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -73,20 +74,22 @@ func TestOneFaultAtABoundary(t *testing.T) {
 		for _, r := range []role{oldOwner, newOwner, coordinator, holder, controller} {
 			for _, m := range []moment{before, at, after} {
 				if tr := (trial{f, r, m}); fullMatrix || slices.Contains(quickTrials(), tr) {
-					t.Run(fmt.Sprintf("%s_%s_%s", f, r, m.name), tr.run)
+					t.Run(fmt.Sprintf("%s_%s_%s", f, r, m.name), func(t *testing.T) {
+						share(t)
+						tr.run(t, startCluster)
+					})
 				}
 			}
 		}
 	}
 }
 
-func (tr trial) run(t *testing.T) {
-	share(t)
+func (tr trial) run(t *testing.T, start func(*testing.T, local.Options) *cluster) {
 	options, links := forgetful(), &network{t: t}
 	if tr.fault == cutOff || tr.fault == deafened || tr.fault == muted {
 		options.Adjust = links.adopt
 	}
-	c := startCluster(t, options)
+	c := start(t, options)
 	l := c.startLoad()
 	c.awaitFloorRise(l.hot)
 

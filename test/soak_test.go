@@ -28,9 +28,14 @@ const replaceAfter = 15 * time.Second
 // one drained and destroyed, one lost for good, a long stretch in which nothing may grow, and a redeploy back.
 func TestSoak(t *testing.T) {
 	share(t)
+	soak(t, startCluster, 1)
+}
+
+// soak adds that many servers before it takes two away.
+func soak(t *testing.T, start func(*testing.T, local.Options) *cluster, additions int) {
 	next := filepath.Join(t.TempDir(), "baton")
 	must(t, build(next, "-ldflags", "-X main.version=next"))
-	c := startCluster(t, local.Options{Servers: 12, Skew: storm.Skew,
+	c := start(t, local.Options{Servers: 12, Skew: storm.Skew,
 		Settings: []string{"renew-every=10s", "grace=10s", "replace-after=" + replaceAfter.String()}})
 	first := c.status().Servers[0].Build
 	w := bench.DefaultWorkload()
@@ -44,9 +49,13 @@ func TestSoak(t *testing.T) {
 
 	c.redeploy(next, "next")
 	at(0.1)
-	added, err := c.AddServer(t.Context())
-	must(t, err)
-	c.awaitHealth(added, admin.Up)
+	var added string
+	for range additions {
+		var err error
+		added, err = c.AddServer(t.Context())
+		must(t, err)
+		c.awaitHealth(added, admin.Up)
+	}
 	c.follow(c.operator.Rebalance(admin.Rebalance{Order: admin.Order{In: 2 * time.Second}}))
 	at(0.2)
 	const drained, lost = "s2", "s7"

@@ -85,6 +85,11 @@ func (c *cluster) awaitDiskUse(servers []string, limit int64) {
 // diskUse asks the file system, not the server.
 func (c *cluster) diskUse(name string) (bytes int64) {
 	c.t.Helper()
+	if c.fleet != nil {
+		bytes, _, err := c.fleet.Space(name)
+		must(c.t, err)
+		return bytes
+	}
 	must(c.t, filepath.WalkDir(c.Process(name).Dir, func(path string, _ fs.DirEntry, err error) error {
 		var stat syscall.Stat_t
 		if err == nil {
