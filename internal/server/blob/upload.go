@@ -24,6 +24,8 @@ type Upload struct {
 	durable  []record.Blob
 	held     []*heldBlob
 	closeEra func()
+	// failure is that of an Await, which may have left some blobs under an old key or era. No later one names them.
+	failure error
 }
 
 type heldBlob struct {
@@ -138,8 +140,15 @@ func (u *Upload) letGo(keep int) error {
 func (u *Upload) Send() { u.held[0].send() }
 
 // Await returns the blobs once they are durable, belong to the key, and are of no era below open.
-// A blob that fails either test may be swept, so it is stored again under a new id.
-func (u *Upload) Await(k record.Key, open record.Era) ([]record.Blob, error) {
+// A blob that fails either test may be swept, so it is stored again under a new id. Once Await has failed, it always does.
+func (u *Upload) Await(k record.Key, open record.Era) (blobs []record.Blob, _ error) {
+	if u.failure == nil {
+		blobs, u.failure = u.secure(k, open)
+	}
+	return blobs, u.failure
+}
+
+func (u *Upload) secure(k record.Key, open record.Era) ([]record.Blob, error) {
 	otherKey := k != u.key // the bucket has been deleted and created again
 	u.key = k
 	for i, b := range u.durable {
@@ -168,12 +177,15 @@ func (u *Upload) storeAgain(i int) error {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	again := u.stage(data)
-	err = again.await()
-	if again.group != nil {
-		u.durable[i] = again.blob()
-		u.release([]record.Blob{old})
+	if err := again.await(); err != nil {
+		if again.group != nil {
+			u.release([]record.Blob{again.blob()})
+		}
+		return err
 	}
-	return err
+	u.durable[i] = again.blob()
+	u.release([]record.Blob{old})
+	return nil
 }
 
 // End gives the blobs up, unless a record that names them has been sent.
