@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
@@ -57,7 +58,7 @@ func (h *Holds) renew() {
 		files, more = h.due()
 		cfg, byOwner := h.peers.Feed.Current(), map[config.ServerID][]wire.FileHold{}
 		for _, f := range files {
-			for _, id := range ownersEver(cfg.RouteOf(f.Key)) {
+			for _, id := range keepersOf(cfg, f.Key) {
 				byOwner[id] = append(byOwner[id], f)
 			}
 		}
@@ -81,10 +82,15 @@ func (h *Holds) due() (files []wire.FileHold, more bool) {
 	return files, h.running
 }
 
-// ownersEver returns the owners of a route's windows, planned ones included, so that a handover loses no hold.
-func ownersEver(r *config.Route) []config.ServerID {
+// keepersOf returns the owners of a key's windows, planned ones included, so that a handover loses no hold.
+// Once its bucket has been deleted, any server may release its blobs unasked, so then it returns them all.
+func keepersOf(cfg *config.Config, k record.Key) (all []config.ServerID) {
+	r := cfg.RouteOf(k)
 	if r == nil {
-		return nil
+		for s := range cfg.Servers() {
+			all = append(all, s.ID)
+		}
+		return all
 	}
 	windows := slices.Clone(r.Windows)
 	for _, p := range r.Planned {

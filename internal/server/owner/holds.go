@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -19,12 +20,33 @@ type holds struct {
 	count         int
 	nextPurge     time.Duration
 	overflowUntil time.Duration
+	// aged is a config that this server has had for wire.HoldHeard. recent takes its place once that is true of it too.
+	aged, recent *config.Config
+	recentSince  time.Duration
 }
 
 // RenewHolds keeps some files from being released for a little longer.
 func (o *Owner) RenewHolds(req *wire.Downloads) *wire.Reply {
 	o.holds.renew(req.Holds, o.Runtime.Elapsed())
 	return &wire.Reply{}
+}
+
+// UnreadInDeletedBucket reports whether no download is reading any blob of a key whose bucket has been deleted.
+// Such a key has no owners, so downloads tell every server. That takes them a moment.
+func (o *Owner) UnreadInDeletedBucket(k record.Key) bool {
+	now := o.Runtime.Elapsed()
+	aged := o.holds.age(o.Feed.Current(), now)
+	heard := aged != nil && k.Bucket <= aged.LastBucket && aged.Bucket(k.Bucket) == nil
+	return heard && !o.holds.overflowed(now) && !o.holds.covers(&wire.Question{Key: k}, &record.Record{}, now)
+}
+
+func (h *holds) age(current *config.Config, now time.Duration) (aged *config.Config) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.recent == nil || now-h.recentSince >= wire.HoldHeard {
+		h.aged, h.recent, h.recentSince = h.recent, current, now
+	}
+	return h.aged
 }
 
 func (h *holds) renew(files []wire.FileHold, now time.Duration) {

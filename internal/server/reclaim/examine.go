@@ -32,8 +32,10 @@ func (r *Reclaimer) examine(cfg *config.Config, notes []*record.Note) map[*recor
 	var untested []*record.Note
 	for _, n := range notes {
 		switch route := cfg.RouteOf(n.Key); {
-		case n.State == record.Dead, bucketDeleted(cfg, n.Key.Bucket):
+		case n.State == record.Dead:
 			outcomes[n] = outcome{dead, true}
+		case bucketDeleted(cfg, n.Key.Bucket):
+			outcomes[n] = outcome{dead, r.Owner.UnreadInDeletedBucket(n.Key)}
 		case route == nil:
 		case n.State == record.Untested:
 			untested = append(untested, n)
