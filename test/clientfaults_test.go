@@ -19,24 +19,28 @@ func (c *cluster) workplace(bucket string) *workplace {
 	return &workplace{ctx: c.t.Context(), c: c, endpoint: c.Process("s1").Endpoint, bucket: bucket, home: c.t.TempDir()}
 }
 
-// Two of three servers are paused, so the copies outlast boto3's read timeout. It does not retry.
-func TestClientsWaitForALongCopy(t *testing.T) {
+// Two of three servers are paused. A copy must say so by its status, since some clients take any 200 for success.
+// The clients that wait for it succeed once the servers are back.
+func TestClientsLearnTheOutcomeOfAStuckCopy(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})
 	w, u, body := c.workplace("films"), c.user("s1"), content(1, 100_000)
 	must(t, u.put("films", "a b", body))
 	const script = `
 import boto3, botocore.config, botocore.exceptions, sys
-s3 = boto3.client("s3", config=botocore.config.Config(read_timeout=6, retries={"total_max_attempts": 1}))
+s3 = boto3.client("s3", config=botocore.config.Config(retries={"total_max_attempts": 1}))
+statuses = []
+s3.meta.events.register_first("before-parse.s3", lambda response_dict, **_: statuses.append(response_dict["status_code"]))
 try:
     outcome = s3.copy_object(Bucket="films", Key="boto3", CopySource="films/" + sys.argv[1])["CopyObjectResult"]["ETag"][0]
 except botocore.exceptions.ClientError as e:
     outcome = e.response["Error"]["Code"]
-assert outcome == sys.argv[2], outcome`
+assert [outcome, *map(str, statuses)] == sys.argv[2:], (outcome, statuses)`
 	must(t, errors.Join(c.Pause("s2"), c.Pause("s3")))
+	must(t, w.run("python3", "-c", script, "a b", "ServiceUnavailable", "503"))
 	var clients errgroup.Group
-	clients.Go(func() error { return w.run("python3", "-c", script, "a b", `"`) })
-	clients.Go(func() error { return w.run("python3", "-c", script, "missing", "NoSuchKey") })
+	clients.Go(func() error { return w.run("python3", "-c", script, "a b", `"`, "200") })
+	clients.Go(func() error { return w.run("python3", "-c", script, "missing", "NoSuchKey", "404") })
 	clients.Go(func() error {
 		return w.run("aws", "s3api", "copy-object", "--bucket", "films", "--key", "aws", "--copy-source", "films/a b")
 	})

@@ -3,10 +3,12 @@ package test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -131,4 +133,47 @@ func TestAConditionalWriteThatLandedSucceedsWhenItIsSentAgain(t *testing.T) {
 	})
 	must(t, create(small)(overtaken, new("overtaken")))
 	must(t, u.expect(*bucket, "overtaken", large))
+}
+
+// Workers that were forked after their SDK had seeded its generator give their calls the same name.
+func TestWorkersThatShareACallsNameGetOneLock(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	must(t, c.user("s1").createBucket("locks"))
+	lock := func(server, key, attempt string) int {
+		r := c.signed(server, http.MethodPut, "locks/"+key, bytes.NewReader([]byte("mine")))
+		r.Header.Set("If-None-Match", "*")
+		r.Header.Set("Amz-Sdk-Invocation-Id", "shared")
+		r.Header.Set("Amz-Sdk-Request", attempt)
+		response, err := http.DefaultClient.Do(r)
+		if err != nil {
+			t.Error(err)
+			return 0
+		}
+		_ = response.Body.Close()
+		return response.StatusCode
+	}
+	for round := range 20 {
+		key := fmt.Sprint("lock-", round)
+		var winners atomic.Int32
+		var workers sync.WaitGroup
+		for i := range 6 {
+			workers.Go(func() {
+				switch status := lock(fmt.Sprint("s", 1+i%3), key, []string{"attempt=1", "ttl=20270105T100000Z; attempt=1; max=3"}[i%2]); status {
+				case http.StatusOK:
+					winners.Add(1)
+				case http.StatusPreconditionFailed:
+				default:
+					t.Errorf("%s: status %d", key, status)
+				}
+			})
+		}
+		workers.Wait()
+		if winners.Load() != 1 {
+			t.Fatalf("%d workers got %s", winners.Load(), key)
+		}
+		if status := lock("s1", key, "attempt=10; max=11"); status != http.StatusOK {
+			t.Fatalf("the winner's retry got status %d", status)
+		}
+	}
 }

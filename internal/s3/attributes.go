@@ -55,7 +55,7 @@ func (q *request) getAttributes() error {
 			return invalidArgument("x-amz-object-attributes must list some of ETag, Checksum, ObjectParts, StorageClass and ObjectSize.")
 		}
 	}
-	q.set("Last-Modified", modified(&file.Record).Format(http.TimeFormat))
+	q.setLastModified(&file.Record)
 	return q.respondXML(http.StatusOK, result)
 }
 

@@ -1,17 +1,30 @@
 package s3
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
 
-// invocationHeader is the AWS SDKs' name for a call. It is the same in each retry.
-const invocationHeader = "Amz-Sdk-Invocation-Id"
+	"baton.example/baton/internal/server/coord"
+)
 
-// call returns the object.Write.Call of a conditional write, or "" if the client has not named it.
+const (
+	// invocationHeader is the AWS SDKs' name for a call. It is the same in each retry.
+	invocationHeader = "Amz-Sdk-Invocation-Id"
+	// attemptHeader counts a call's attempts, as in "attempt=1; max=3".
+	attemptHeader = "Amz-Sdk-Request"
+)
+
+// call returns the object.Write.Call of a conditional write, which is zero if the client has not named it.
 // The name is not signed, so it is bound to the access key and to what the request asks for. With it,
 // no other caller and no other condition can be told that an earlier write was theirs.
-func (q *request) call(match string) string {
+func (q *request) call(match string) coord.Call {
 	id := q.header(invocationHeader)
 	if id == "" {
-		return ""
+		return coord.Call{}
 	}
-	return fmt.Sprintf("%q %v %q %q %q", id, q.access.ID, match, q.r.Header["If-None-Match"], q.query.Get(uploadIDParam))
+	call := coord.Call{Name: fmt.Sprintf("%q %v %q %q %q", id, q.access.ID, match, q.r.Header["If-None-Match"], q.query.Get(uploadIDParam))}
+	for field := range strings.SplitSeq(q.header(attemptHeader), ";") {
+		call.First = call.First || strings.TrimSpace(field) == "attempt=1"
+	}
+	return call
 }

@@ -14,7 +14,7 @@ func TestOnlyARetrySharesItsCall(t *testing.T) {
 	calls := make(chan string, 1)
 	f := start(t, func(f *fixture) {
 		f.backend.write = func(w object.Write) (record.Version, error) {
-			calls <- w.Call
+			calls <- w.Call.Name
 			return record.Version{}, coord.ErrConflict
 		}
 	})

@@ -194,11 +194,7 @@ func (q *request) completeUpload() error {
 	if condition != nil {
 		order.Call = q.call(q.header("If-Match"))
 	}
-	var file record.Record
-	err = q.keepWaiting(func() (err error) {
-		file, err = q.Multipart.Complete(order)
-		return err
-	})
+	file, err := q.Multipart.Complete(order)
 	if err != nil {
 		return err
 	}

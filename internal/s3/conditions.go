@@ -16,6 +16,23 @@ func modified(r *record.Record) time.Time {
 	return time.Unix(0, r.Meta.Modified).Truncate(time.Second).UTC()
 }
 
+// answerDate returns the answer's Date, which is read from the clock once.
+func (q *request) answerDate() time.Time {
+	if q.date.IsZero() {
+		q.date = q.Now().UTC()
+	}
+	return q.date
+}
+
+// setLastModified shows no date after the answer's own (RFC 9110, 8.8.2.1). A file has one if the clocks were ahead.
+func (q *request) setLastModified(r *record.Record) {
+	shown := modified(r)
+	if shown.After(q.answerDate()) {
+		shown = q.answerDate()
+	}
+	q.set("Last-Modified", shown.Format(http.TimeFormat))
+}
+
 // etagListed reports whether a list of entity tags, or "*", covers etag. As in S3, the quotes are optional.
 func etagListed(list, etag string, allowWeak bool) bool {
 	for tag := range strings.SplitSeq(list, ",") {
@@ -56,6 +73,9 @@ func (q *request) parseReadConditions(n conditionHeaders) (c readConditions, err
 	c = readConditions{match: q.header(n.match), noneMatch: q.header(n.noneMatch), ifRange: q.header("If-Range")}
 	if c.modifiedSince, err = q.dateHeader(n.modifiedSince); err != nil {
 		return c, err
+	}
+	if !c.modifiedSince.IsZero() && c.modifiedSince.After(q.Now()) {
+		c.modifiedSince = time.Time{} // nobody can know that a file has not changed since then
 	}
 	c.unmodifiedSince, err = q.dateHeader(n.unmodifiedSince)
 	return c, err

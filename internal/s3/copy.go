@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -21,16 +22,25 @@ import (
 const (
 	copyRangeHeader = copySourceHeader + "-Range"
 	directiveHeader = "X-Amz-Metadata-Directive"
+	// selfCopyTries is how often a file is copied onto itself, if other writes keep replacing it meanwhile.
+	selfCopyTries = 4
 )
 
-// openSource returns the copy's source as a body, and its description. span is nil for the whole file. The caller closes the body.
-func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
+func errSourceKeepsChanging() error {
+	return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "The file kept being replaced while it was copied onto itself. Nothing has changed; try again."}
+}
+
+// errSourceChanged fails one try at such a copy.
+var errSourceChanged = errors.New("the file has been replaced since it was read")
+
+// openSource returns the copy's source as a body, and its record. span is nil for the whole file. The caller closes the body.
+func (q *request) openSource(span *byteRange) (*body, *record.Record, error) {
 	if q.r.ContentLength != 0 {
-		return nil, record.Meta{}, badRequest("InvalidRequest", "A copy has no body.")
+		return nil, nil, badRequest("InvalidRequest", "A copy has no body.")
 	}
 	conditions, err := q.parseReadConditions(sourceConditions())
 	if err != nil {
-		return nil, record.Meta{}, err
+		return nil, nil, err
 	}
 	b := new(body)
 	b.intake = q.newIntake(b)
@@ -52,7 +62,7 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 	}
 	if err != nil {
 		b.close()
-		return nil, record.Meta{}, err
+		return nil, nil, err
 	}
 	if b.size == file.Size && file.Manifest == nil {
 		b.etag = file.Meta.ETag
@@ -62,7 +72,7 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 	b.left = b.size
 	if file.Body != nil {
 		out, in := io.Pipe()
-		b.source, b.pipe = out, out
+		b.source, b.pipe = moving{out, q.moved}, out
 		context.AfterFunc(q.r.Context(), func() { in.CloseWithError(errClientGone()) })
 		go func() {
 			if _, err := file.Body.WriteTo(in); err != nil {
@@ -71,7 +81,7 @@ func (q *request) openSource(span *byteRange) (*body, record.Meta, error) {
 			_ = in.Close()
 		}()
 	}
-	return b, file.Meta, nil
+	return b, &file.Record, nil
 }
 
 func copiedRange(span *byteRange, size int64) (offset, length int64, err error) {
@@ -102,8 +112,13 @@ func (q *request) copyObject() error {
 	var meta record.Meta
 	var version record.Version
 	err := q.keepWaiting(func() (err error) {
-		version, err = q.storeCopy(&meta)
-		return err
+		for range selfCopyTries {
+			meta = record.Meta{}
+			if version, err = q.storeCopy(&meta); !errors.Is(err, errSourceChanged) {
+				return err
+			}
+		}
+		return errSourceKeepsChanging()
 	})
 	if err != nil {
 		return err
@@ -132,14 +147,23 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 		}
 	case directive != "" && directive != "COPY":
 		return none, invalidArgument("x-amz-metadata-directive must be COPY or REPLACE.")
-	case *q.source == source{q.bucket, q.key} && algorithm == "":
+	case q.copiesOntoItself() && algorithm == "":
 		return none, badRequest("InvalidRequest", "A copy of a file onto itself must replace its metadata or its checksum.")
 	}
-	b, original, err := q.openSource(nil)
+	b, from, err := q.openSource(nil)
 	if err != nil {
 		return none, err
 	}
 	defer b.close()
+	if b.size > record.MaxBlobSize {
+		if err := q.refuseEarly(&write); err != nil {
+			return none, err
+		}
+	}
+	if q.copiesOntoItself() {
+		write.If = ifStill(from.Origin, write.If)
+	}
+	original := from.Meta
 	sum := storedChecksum(original.Headers)
 	if directive != "REPLACE" {
 		meta.Headers = slices.DeleteFunc(slices.Clone(original.Headers), func(h record.Header) bool { return h == sum })
@@ -156,6 +180,41 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 	}
 	q.carry(&write, b, meta)
 	return q.Backend.Write(write)
+}
+
+func (q *request) copiesOntoItself() bool { return *q.source == source{q.bucket, q.key} }
+
+// ifStill adds to a condition, which may be nil, that the file is the one that was first written as origin.
+// Without that, a change of metadata would bring back bytes that have been replaced or deleted.
+func ifStill(origin record.Version, also func(*record.Record) error) func(*record.Record) error {
+	return func(present *record.Record) error {
+		switch {
+		case !present.Live:
+			return object.ErrNoSuchKey
+		case present.Origin != origin:
+			return errSourceChanged
+		case also != nil:
+			return also(present)
+		}
+		return nil
+	}
+}
+
+// refuseEarly tests a large copy's condition before it begins, while a refusal can still have its own status.
+// It leaves alone a retry that may find its own call's work.
+func (q *request) refuseEarly(w *object.Write) error {
+	if w.If == nil || w.Reserved != nil {
+		return nil
+	}
+	mayBeRetry := w.Call.Name != "" && !w.Call.First
+	present, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key})
+	switch {
+	case errors.Is(err, object.ErrNoSuchKey) && !mayBeRetry:
+		return w.If(&record.Record{})
+	case err != nil, mayBeRetry && len(present.Lineage) > 0:
+		return nil
+	}
+	return w.If(&present.Record)
 }
 
 func (q *request) copyPart() error {

@@ -85,6 +85,11 @@ func (q *request) explain(err error) *apiError {
 
 func (q *request) fail(err error) {
 	e := q.explain(err)
+	if q.answerBegun && q.r.Header[extension.ReservationHeader] == nil {
+		// Some clients take any whole answer of status 200 for success. One that reserves is Baton's own, and reads the document.
+		q.trace.Status = e.status
+		panic(http.ErrAbortHandler)
+	}
 	document := struct {
 		XMLName       xml.Name `xml:"Error"`
 		Code, Message string

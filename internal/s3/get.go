@@ -139,7 +139,7 @@ func (d *download) send(file *object.File, overrides []record.Header) error {
 		d.set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, file.Size))
 	}
 	d.set("ETag", quoted(file.Meta.ETag))
-	d.set("Last-Modified", modified(&file.Record).Format(http.TimeFormat))
+	d.setLastModified(&file.Record)
 	d.set("Accept-Ranges", "bytes")
 	d.set("Content-Length", strconv.FormatInt(length, 10))
 	d.set("Content-Type", "binary/octet-stream")

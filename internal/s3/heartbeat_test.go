@@ -1,16 +1,15 @@
 package s3
 
 import (
+	"cmp"
+	"encoding/xml"
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
@@ -37,70 +36,102 @@ func (h heldUploads) Complete(c object.Completion) (record.Record, error) {
 	return record.Record{}, err
 }
 
-// The work ends only once the client has heard from the server, so a silent server never finishes.
-func TestALongCopyOrCompleteKeepsItsClientWaiting(t *testing.T) {
-	name, key, source, id := new(bucket), new("copy"), new(bucket+"/source"), new("id")
-	calls := map[string]func(*sdk.Client) (etag *string, err error){
-		"CopyObject": func(c *sdk.Client) (*string, error) {
-			out, err := c.CopyObject(t.Context(), &sdk.CopyObjectInput{Bucket: name, Key: key, CopySource: source})
-			if err != nil {
-				return nil, err
+// dripping is a source that yields a byte now and then, and the rest once the client has heard from the server.
+type dripping struct{ heard <-chan struct{} }
+
+const drippingSize = 1000
+
+func (d dripping) WriteTo(w io.Writer) (int64, error) {
+	for sent := range drippingSize {
+		select {
+		case <-d.heard:
+			_, err := w.Write(make([]byte, drippingSize-sent))
+			return drippingSize, err
+		case <-time.After(heartbeatEvery / 100):
+			if _, err := w.Write([]byte{0}); err != nil {
+				return 0, err
 			}
-			return out.CopyObjectResult.ETag, nil
-		},
-		"UploadPartCopy": func(c *sdk.Client) (*string, error) {
-			out, err := c.UploadPartCopy(t.Context(), &sdk.UploadPartCopyInput{Bucket: name, Key: key, CopySource: source, UploadId: id, PartNumber: new(int32(1))})
-			if err != nil {
-				return nil, err
-			}
-			return out.CopyPartResult.ETag, nil
-		},
-		"Complete": func(c *sdk.Client) (*string, error) {
-			parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: new("00")}}}
-			out, err := c.CompleteMultipartUpload(t.Context(), &sdk.CompleteMultipartUploadInput{Bucket: name, Key: key, UploadId: id, MultipartUpload: parts})
-			if err != nil {
-				return nil, err
-			}
-			return out.ETag, nil
-		},
+		}
 	}
-	var tests sync.WaitGroup // they mostly sleep, so they all run at once even on two cores
-	defer tests.Wait()
-	for call, send := range calls {
-		for code, outcome := range map[string]error{"": nil, "InsufficientStorage": coord.ErrFull} {
-			tests.Go(func() {
-				t.Run(call+"/"+code, func(t *testing.T) {
-					heard := make(chan struct{})
-					f := start(t, func(f *fixture) {
-						f.backend.write = func(w object.Write) (record.Version, error) {
-							if w.Key == "source" {
-								return f.backend.Backend.Write(w)
-							}
-							select {
-							case <-heard:
-							case <-time.After(10 * heartbeatEvery):
-								return record.Version{}, errors.New("the client has heard nothing")
-							}
-							if outcome != nil {
-								return record.Version{}, outcome
-							}
-							return f.backend.Backend.Write(w)
-						}
-						f.multipart = heldUploads{backend: f.backend}
-					})
-					f.put("source", "content")
-					etag, err := send(sdk.New(f.sdk.Options(), func(o *sdk.Options) {
-						o.HTTPClient = smithyhttp.ClientDoFunc(func(r *http.Request) (*http.Response, error) {
-							defer close(heard)
-							return f.server.Client().Do(r)
-						})
-					}))
-					if sdkCode(err) != code || err == nil && len(*etag) < 32 {
-						t.Errorf("got ETag %v and error %v", etag, err)
+	return 0, errors.New("the client has heard nothing")
+}
+
+const completeBody = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>00</ETag></Part></CompleteMultipartUpload>"
+
+// together runs subtests that mostly sleep, all at once even on two cores.
+func together(t *testing.T) (run func(string, func(*testing.T)), wait func()) {
+	var tests sync.WaitGroup
+	return func(name string, test func(*testing.T)) { tests.Go(func() { t.Run(name, test) }) }, tests.Wait
+}
+
+// The copy ends only once the client has heard from the server, so a silent server never finishes.
+func TestALongCopyKeepsItsClientWaiting(t *testing.T) {
+	run, wait := together(t)
+	defer wait()
+	for result, target := range map[string]string{"CopyObjectResult": "/files/copy", "CopyPartResult": "/files/copy?uploadId=id&partNumber=1"} {
+		for name, outcome := range map[string]error{"stored": nil, "failed": coord.ErrFull} {
+			run(result+"/"+name, func(t *testing.T) {
+				heard := make(chan struct{})
+				f := start(t, func(f *fixture) {
+					f.backend.read = func(r object.Read) (*object.File, error) {
+						file := &object.File{Record: record.Record{Live: true, Size: drippingSize}, Body: dripping{heard}}
+						r.Range(&file.Record)
+						return file, nil
 					}
+					f.backend.write = func(w object.Write) (record.Version, error) {
+						version, err := f.backend.Backend.Write(w)
+						return version, cmp.Or(err, outcome)
+					}
+					f.multipart = heldUploads{backend: f.backend}
 				})
+				response, err := f.server.Client().Do(f.signed(http.MethodPut, target, "", "X-Amz-Copy-Source: files/source"))
+				close(heard)
+				f.must(err)
+				text, err := io.ReadAll(response.Body)
+				f.must(response.Body.Close())
+				document := strings.TrimSpace(strings.TrimPrefix(string(text), xml.Header))
+				stored := err == nil && strings.HasPrefix(document, "<"+result)
+				brokenOff := errors.Is(err, io.ErrUnexpectedEOF) && document == ""
+				if response.StatusCode != http.StatusOK || outcome == nil && !stored || outcome != nil && !brokenOff {
+					t.Errorf("got %s, %q and %v", response.Status, text, err)
+				}
 			})
 		}
+	}
+}
+
+// Some clients take any 200 for success, and then delete the source.
+func TestAStuckCopyOrCompleteGetsItsOwnStatus(t *testing.T) {
+	run, wait := together(t)
+	defer wait()
+	for name, send := range map[string]func(*fixture) reply{
+		"CopyObject": func(f *fixture) reply {
+			return f.do(http.MethodPut, "/files/copy", "", "X-Amz-Copy-Source: files/source")
+		},
+		"UploadPartCopy": func(f *fixture) reply {
+			return f.do(http.MethodPut, "/files/copy?uploadId=id&partNumber=1", "", "X-Amz-Copy-Source: files/source")
+		},
+		"Complete": func(f *fixture) reply { return f.do(http.MethodPost, "/files/copy?uploadId=id", completeBody) },
+	} {
+		run(name, func(t *testing.T) {
+			f := start(t, func(f *fixture) {
+				f.backend.write = func(w object.Write) (record.Version, error) {
+					if w.Key == "source" {
+						return f.backend.Backend.Write(w)
+					}
+					if w.Body != nil {
+						_, _ = io.Copy(io.Discard, w.Body)
+					}
+					time.Sleep(heartbeatEvery * 3 / 2)
+					return record.Version{}, coord.ErrUnavailable
+				}
+				f.multipart = heldUploads{backend: f.backend}
+			})
+			f.put("source", "content")
+			if got := send(f); got.status != http.StatusServiceUnavailable {
+				t.Errorf("got %d %s", got.status, got.body)
+			}
+		})
 	}
 }
 

@@ -33,6 +33,8 @@ type request struct {
 	turn   turn
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool
+	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck
+	date        time.Time     // the answer's, once something has needed it
 
 	// These hide the handler's. They are nil until the request is authenticated, and then confined to its key.
 	Backend   Backend

@@ -49,11 +49,18 @@ type Write struct {
 	If func(present *record.Record) error
 	// Abandoned reports whether the client has stopped waiting. It must ask the connection itself, not a cached state.
 	Abandoned func() bool
-	// Call, when set, is the client's name for a conditional write, and is the same in each of its retries.
-	// A retry with the same content succeeds if it finds that the call has taken effect.
-	Call string
+	Call      Call
 	// Reserved, when set, makes this one of several attempts that take effect once between them. It excludes If.
 	Reserved *Reservation
+}
+
+// Call is what a client says about its attempts at a conditional write.
+type Call struct {
+	// Name, when set, is the same in each attempt. A retry with the same content succeeds if it finds that the call has taken effect.
+	Name string
+	// First says that this attempt is no retry. Whatever has been written under the name is then another call's:
+	// forked processes make up the same names.
+	First bool
 }
 
 // Bytes are a value's blobs. The last of them may travel while the write's query does.

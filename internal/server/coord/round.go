@@ -33,7 +33,7 @@ func (w *writer) beforeRounds() error {
 	w.replaced = t.winner.Manifest
 	switch {
 	case !t.confirmed(w.window):
-		underWay := !t.promise.IsZero() && !t.winner.Version.Above(t.promise) && t.promise.Write != w.id
+		underWay := !t.promise.IsZero() && !t.winner.Version.Above(t.promise) && !w.chose(t.promise)
 		if underWay && w.giveWay(w.Runtime, t.promise) {
 			return errAgain
 		}
@@ -97,7 +97,7 @@ func successionOf(r *record.Record) []record.Version {
 // judge returns the write's outcome if the key's value is the winner, or errPropose.
 func (w *writer) judge(winner *record.Record) error {
 	succession := successionOf(winner)
-	ours := slices.IndexFunc(succession, func(v record.Version) bool { return v.Write == w.id })
+	ours := slices.IndexFunc(succession, w.isOurs)
 	switch {
 	case ours >= 0:
 		w.Value.Origin = succession[ours]

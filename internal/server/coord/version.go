@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -14,8 +15,20 @@ func (c *Coordinator) newWriteID() record.WriteID { return record.WriteID(c.Runt
 // choose returns a version above all that the request has seen. Its counter is the cluster time if that is high enough.
 // The time dates the file, and makes it likely that a version chosen before any query is already the highest.
 func (o *op) choose(id record.WriteID, attempt uint32) record.Version {
-	o.counter = max(o.counter+1, uint64(max(o.Now().UnixNano(), 0)))
+	now := uint64(max(o.Now().UnixNano(), 0))
+	o.counter = max(nextCounter(o.counter, now), now)
 	return record.Version{Window: o.window.Num, Counter: o.counter, Write: id, Attempt: attempt}
+}
+
+// nextCounter counts past the highest counter seen. If that is a date from clocks that were ahead, clients may have cached it,
+// in whole seconds. So the first write after it goes on to the next second. Later ones stay near that second's start,
+// or a busy key's date would run away from the time.
+func nextCounter(seen, now uint64) uint64 {
+	const second, farAhead, nearStart = uint64(time.Second), uint64(3 * time.Second), uint64(time.Millisecond)
+	if seen > now+farAhead && seen%second >= nearStart {
+		return seen - seen%second + second
+	}
+	return seen + 1
 }
 
 // announce returns a version that two owners of the window have heard of. It is above every version that was announced,

@@ -57,8 +57,8 @@ func (o *op) put(req Write) (Written, error) {
 	w := &writer{op: o, Write: req, id: o.newWriteID(), attempt: uint32(o.Runtime.Uint64())}
 	if w.If != nil {
 		w.next = lookFirst
-		if w.Call != "" {
-			w.id = callID(w.Call, &w.Value)
+		if w.Call.Name != "" {
+			w.id = callID(w.Call.Name, &w.Value)
 		}
 	}
 	err := w.adoptReservation()
@@ -77,6 +77,12 @@ func (o *op) put(req Write) (Written, error) {
 }
 
 func (w *writer) hasSent() bool { return w.exposure == inDoubt || w.exposure == settled }
+
+// chose reports whether a version is one that this very attempt has chosen.
+func (w *writer) chose(v record.Version) bool { return v.Write == w.id && v.Attempt == w.attempt }
+
+// isOurs reports whether a version is that of an attempt at this call.
+func (w *writer) isOurs(v record.Version) bool { return w.chose(v) || v.Write == w.id && !w.Call.First }
 
 // settle notes that nothing which the attempt has sent so far can still win.
 func (w *writer) settle() {

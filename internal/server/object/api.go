@@ -63,7 +63,7 @@ type Write struct {
 	// These are as in a coord.Write.
 	If        func(present *record.Record) error
 	Abandoned func() bool
-	Call      string
+	Call      coord.Call
 	Reserved  *coord.Reservation
 }
 

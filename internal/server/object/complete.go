@@ -21,7 +21,7 @@ type Completion struct {
 	// of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
 	// If, Call and Abandoned are as in a Write.
-	Call      string
+	Call      coord.Call
 	If        func(present *record.Record) error
 	Abandoned func() bool
 }

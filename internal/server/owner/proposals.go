@@ -77,10 +77,12 @@ func (p *proposals) spill() {
 	p.open = slices.Delete(p.open, maxProposals/2, maxProposals)
 }
 
-// ahead returns something that a round must wait for, which is another write's lower proposal, or nil.
+// ahead returns something that a round must wait for, which is another attempt's lower proposal, or nil.
 func (p *proposals) ahead(subject uint64, ballot record.Version) *env.Latch {
 	for _, other := range p.open {
-		if other.subject == subject && other.version.Write != ballot.Write && ballot.Above(other.version) && !other.over.IsOpen() {
+		// A reservation is announced with no attempt's number, and belongs to all of them.
+		own := other.version.Write == ballot.Write && (other.version.Attempt == ballot.Attempt || other.version.Attempt == 0)
+		if other.subject == subject && !own && ballot.Above(other.version) && !other.over.IsOpen() {
 			return other.over
 		}
 	}

@@ -1,0 +1,67 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/object"
+)
+
+// Another client's write is acknowledged after the copy has read the file, and before it commits.
+func TestACopyOntoItselfUndoesNoWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		method, body string
+		rivals       int
+		status       int
+		stamped      string
+	}{
+		"replaced":                     {http.MethodPut, "new", 1, http.StatusOK, "yes"},
+		"replaced with the same bytes": {http.MethodPut, "old", 1, http.StatusOK, "yes"},
+		"deleted":                      {http.MethodDelete, "", 1, http.StatusNotFound, ""},
+		"replaced every time":          {http.MethodPut, "new", 100, http.StatusServiceUnavailable, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			copies := 0
+			f := start(t, func(f *fixture) {
+				f.backend.write = func(w object.Write) (record.Version, error) {
+					if b, ok := w.Body.(*body); ok && b.pipe != nil {
+						if copies++; copies <= test.rivals {
+							f.do(test.method, "/files/k", test.body)
+						}
+					}
+					return f.backend.Backend.Write(w)
+				}
+			})
+			f.put("k", "old")
+			got := f.do(http.MethodPut, "/files/k", "", "X-Amz-Copy-Source: files/k", directiveHeader+": REPLACE", "X-Amz-Meta-Stamped: yes")
+			if got.status != test.status || test.status == http.StatusOK && copies != 2 {
+				t.Errorf("after %d copies: %d %s", copies, got.status, got.body)
+			}
+			f.holds("k", test.body)
+			if stamped := f.do(http.MethodHead, "/files/k", "").header.Get("X-Amz-Meta-Stamped"); stamped != test.stamped {
+				t.Errorf("the metadata is %q", stamped)
+			}
+		})
+	}
+}
+
+// Once a long copy has sent its 200, a refusal could only break the connection.
+func TestALargeCopyTestsItsConditionFirst(t *testing.T) {
+	f := start(t, func(f *fixture) {
+		f.backend.write = func(w object.Write) (record.Version, error) {
+			if w.If != nil {
+				t.Error("the copy has begun")
+			}
+			return f.backend.Backend.Write(w)
+		}
+	})
+	f.put("source", strings.Repeat("x", record.MaxBlobSize+1))
+	f.put("taken", "old")
+	for _, test := range []struct{ key, condition, code string }{{"taken", "If-None-Match: *", "PreconditionFailed"}, {"absent", "If-Match: *", "NoSuchKey"}} {
+		if got := f.do(http.MethodPut, "/files/"+test.key, "", "X-Amz-Copy-Source: files/source", test.condition); got.code != test.code {
+			t.Errorf("%s: %d %s", test.condition, got.status, got.body)
+		}
+	}
+}
