@@ -980,8 +980,8 @@ func (z ClusterID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(39)
+	var zb0001Mask uint64 /* 39 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1091,37 +1091,45 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Unplan == nil {
+	if z.SealGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Plan == nil {
+	if z.DeleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Fix == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Open == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Vouch == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Redeploy == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Changes == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
+	}
+	if z.Redeploy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
+	}
+	if z.Changes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1510,84 +1518,108 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0028 := range z.Unplan {
-				o, err = z.Unplan[za0028].MarshalMsg(o)
+			// string "SealGroups"
+			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
+			for za0028 := range z.SealGroups {
+				o, err = z.SealGroups[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0028)
+					err = msgp.WrapError(err, "SealGroups", za0028)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0029 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0029].Route))
-				o, err = z.Plan[za0029].Planned.MarshalMsg(o)
+			// string "DeleteGroups"
+			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
+			for za0029 := range z.DeleteGroups {
+				o, err = z.DeleteGroups[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0029, "Planned")
+					err = msgp.WrapError(err, "DeleteGroups", za0029)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0030 := range z.Fix {
-				o, err = z.Fix[za0030].MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0030 := range z.Unplan {
+				o, err = z.Unplan[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0030)
+					err = msgp.WrapError(err, "Unplan", za0030)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0031 := range z.Open {
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0031 := range z.Plan {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0031].Route))
-				o, err = z.Open[za0031].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0031].Route))
+				o, err = z.Plan[za0031].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0031, "Window")
+					err = msgp.WrapError(err, "Plan", za0031, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0032 := range z.Vouch {
-				o, err = z.Vouch[za0032].MarshalMsg(o)
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0032 := range z.Fix {
+				o, err = z.Fix[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0032)
+					err = msgp.WrapError(err, "Fix", za0032)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0033 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0033].MarshalMsg(o)
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0033 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0033].Route))
+				o, err = z.Open[za0033].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0033)
+					err = msgp.WrapError(err, "Open", za0033, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0034 := range z.Vouch {
+				o, err = z.Vouch[za0034].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", za0034)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0035 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0035].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0035)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1600,14 +1632,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-			for za0034 := range z.Changes {
-				o, err = z.Changes[za0034].MarshalMsg(o)
+			for za0036 := range z.Changes {
+				o, err = z.Changes[za0036].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0034)
+					err = msgp.WrapError(err, "Changes", za0036)
 					return
 				}
 			}
@@ -2756,74 +2788,120 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Unplan":
+		case "SealGroups":
 			var zb0058 uint32
 			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
+				err = msgp.WrapError(err, "SealGroups")
 				return
 			}
 			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0058) {
-				z.Unplan = (z.Unplan)[:zb0058]
+			if cap(z.SealGroups) >= int(zb0058) {
+				z.SealGroups = (z.SealGroups)[:zb0058]
 			} else {
-				z.Unplan = make([]Unplanning, zb0058)
+				z.SealGroups = make([]record.GroupID, zb0058)
 			}
-			for za0028 := range z.Unplan {
-				bts, err = z.Unplan[za0028].UnmarshalMsg(bts)
+			for za0028 := range z.SealGroups {
+				bts, err = z.SealGroups[za0028].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0028)
+					err = msgp.WrapError(err, "SealGroups", za0028)
 					return
 				}
 			}
-		case "Plan":
+		case "DeleteGroups":
 			var zb0059 uint32
 			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Plan")
+				err = msgp.WrapError(err, "DeleteGroups")
 				return
 			}
 			if zb0059 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0059) {
-				z.Plan = (z.Plan)[:zb0059]
+			if cap(z.DeleteGroups) >= int(zb0059) {
+				z.DeleteGroups = (z.DeleteGroups)[:zb0059]
 			} else {
-				z.Plan = make([]Planning, zb0059)
+				z.DeleteGroups = make([]record.GroupID, zb0059)
 			}
-			for za0029 := range z.Plan {
-				var zb0060 uint32
-				zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0029 := range z.DeleteGroups {
+				bts, err = z.DeleteGroups[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0029)
+					err = msgp.WrapError(err, "DeleteGroups", za0029)
 					return
 				}
-				for zb0060 > 0 {
+			}
+		case "Unplan":
+			var zb0060 uint32
+			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplan")
+				return
+			}
+			if zb0060 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unplan) >= int(zb0060) {
+				z.Unplan = (z.Unplan)[:zb0060]
+			} else {
+				z.Unplan = make([]Unplanning, zb0060)
+			}
+			for za0030 := range z.Unplan {
+				bts, err = z.Unplan[za0030].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0030)
+					return
+				}
+			}
+		case "Plan":
+			var zb0061 uint32
+			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			if zb0061 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Plan) >= int(zb0061) {
+				z.Plan = (z.Plan)[:zb0061]
+			} else {
+				z.Plan = make([]Planning, zb0061)
+			}
+			for za0031 := range z.Plan {
+				var zb0062 uint32
+				zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0031)
+					return
+				}
+				for zb0062 > 0 {
 					{
-						var zb0061 uint64
-						zb0061, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0063 uint64
+						zb0063, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0029, "Route")
+							err = msgp.WrapError(err, "Plan", za0031, "Route")
 							return
 						}
-						z.Plan[za0029].Route = RouteID(zb0061)
+						z.Plan[za0031].Route = RouteID(zb0063)
 					}
-					if zb0060--; zb0060 == 0 {
+					if zb0062--; zb0062 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0029].Planned.UnmarshalMsg(bts)
+					bts, err = z.Plan[za0031].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0029, "Planned")
+						err = msgp.WrapError(err, "Plan", za0031, "Planned")
 						return
 					}
-					if zb0060--; zb0060 == 0 {
+					if zb0062--; zb0062 == 0 {
 						break
 					}
-					for ; zb0060 > 0; zb0060-- {
+					for ; zb0062 > 0; zb0062-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2833,73 +2911,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0062 uint32
-			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0064 uint32
+			zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0062 > zf88ce922limitArrays {
+			if zb0064 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0062) {
-				z.Fix = (z.Fix)[:zb0062]
+			if cap(z.Fix) >= int(zb0064) {
+				z.Fix = (z.Fix)[:zb0064]
 			} else {
-				z.Fix = make([]Fix, zb0062)
+				z.Fix = make([]Fix, zb0064)
 			}
-			for za0030 := range z.Fix {
-				bts, err = z.Fix[za0030].UnmarshalMsg(bts)
+			for za0032 := range z.Fix {
+				bts, err = z.Fix[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0030)
+					err = msgp.WrapError(err, "Fix", za0032)
 					return
 				}
 			}
 		case "Open":
-			var zb0063 uint32
-			zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0065 uint32
+			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0063 > zf88ce922limitArrays {
+			if zb0065 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0063) {
-				z.Open = (z.Open)[:zb0063]
+			if cap(z.Open) >= int(zb0065) {
+				z.Open = (z.Open)[:zb0065]
 			} else {
-				z.Open = make([]Progress, zb0063)
+				z.Open = make([]Progress, zb0065)
 			}
-			for za0031 := range z.Open {
-				var zb0064 uint32
-				zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0033 := range z.Open {
+				var zb0066 uint32
+				zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0031)
+					err = msgp.WrapError(err, "Open", za0033)
 					return
 				}
-				for zb0064 > 0 {
+				for zb0066 > 0 {
 					{
-						var zb0065 uint64
-						zb0065, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0067 uint64
+						zb0067, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0031, "Route")
+							err = msgp.WrapError(err, "Open", za0033, "Route")
 							return
 						}
-						z.Open[za0031].Route = RouteID(zb0065)
+						z.Open[za0033].Route = RouteID(zb0067)
 					}
-					if zb0064--; zb0064 == 0 {
+					if zb0066--; zb0066 == 0 {
 						break
 					}
-					bts, err = z.Open[za0031].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0033].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0031, "Window")
+						err = msgp.WrapError(err, "Open", za0033, "Window")
 						return
 					}
-					if zb0064--; zb0064 == 0 {
+					if zb0066--; zb0066 == 0 {
 						break
 					}
-					for ; zb0064 > 0; zb0064-- {
+					for ; zb0066 > 0; zb0066-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2909,48 +2987,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0066 uint32
-			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0068 uint32
+			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0066 > zf88ce922limitArrays {
+			if zb0068 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0066) {
-				z.Vouch = (z.Vouch)[:zb0066]
+			if cap(z.Vouch) >= int(zb0068) {
+				z.Vouch = (z.Vouch)[:zb0068]
 			} else {
-				z.Vouch = make([]Vouching, zb0066)
+				z.Vouch = make([]Vouching, zb0068)
 			}
-			for za0032 := range z.Vouch {
-				bts, err = z.Vouch[za0032].UnmarshalMsg(bts)
+			for za0034 := range z.Vouch {
+				bts, err = z.Vouch[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0032)
+					err = msgp.WrapError(err, "Vouch", za0034)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0067 uint32
-			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0069 uint32
+			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0067 > zf88ce922limitArrays {
+			if zb0069 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0067) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0067]
+			if cap(z.DeleteBuckets) >= int(zb0069) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0069]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0067)
+				z.DeleteBuckets = make([]record.BucketID, zb0069)
 			}
-			for za0033 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0033].UnmarshalMsg(bts)
+			for za0035 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0033)
+					err = msgp.WrapError(err, "DeleteBuckets", za0035)
 					return
 				}
 			}
@@ -2972,25 +3050,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0068 uint32
-			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0070 uint32
+			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0068 > zf88ce922limitArrays {
+			if zb0070 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0068) {
-				z.Changes = (z.Changes)[:zb0068]
+			if cap(z.Changes) >= int(zb0070) {
+				z.Changes = (z.Changes)[:zb0070]
 			} else {
-				z.Changes = make([]Change, zb0068)
+				z.Changes = make([]Change, zb0070)
 			}
-			for za0034 := range z.Changes {
-				bts, err = z.Changes[za0034].UnmarshalMsg(bts)
+			for za0036 := range z.Changes {
+				bts, err = z.Changes[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0034)
+					err = msgp.WrapError(err, "Changes", za0036)
 					return
 				}
 			}
@@ -3097,29 +3175,37 @@ func (z *Delta) Msgsize() (s int) {
 	for za0027 := range z.PutPlans {
 		s += z.PutPlans[za0027].Msgsize()
 	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0028 := range z.SealGroups {
+		s += z.SealGroups[za0028].Msgsize()
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0029 := range z.DeleteGroups {
+		s += z.DeleteGroups[za0029].Msgsize()
+	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0028 := range z.Unplan {
-		s += z.Unplan[za0028].Msgsize()
+	for za0030 := range z.Unplan {
+		s += z.Unplan[za0030].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0029 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0029].Planned.Msgsize()
+	for za0031 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0031].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0030 := range z.Fix {
-		s += z.Fix[za0030].Msgsize()
+	for za0032 := range z.Fix {
+		s += z.Fix[za0032].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0031 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0031].Window.Msgsize()
+	for za0033 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0033].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0032 := range z.Vouch {
-		s += z.Vouch[za0032].Msgsize()
+	for za0034 := range z.Vouch {
+		s += z.Vouch[za0034].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0033 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0033].Msgsize()
+	for za0035 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0035].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -3128,8 +3214,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0034 := range z.Changes {
-		s += z.Changes[za0034].Msgsize()
+	for za0036 := range z.Changes {
+		s += z.Changes[za0036].Msgsize()
 	}
 	return
 }
@@ -3365,8 +3451,8 @@ func (z *Grant) Msgsize() (s int) {
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Former == nil {
 		zb0001Len--
@@ -3391,6 +3477,10 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Closed == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Sealed == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3454,6 +3544,11 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Closed"
 			o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Closed)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Sealed"
+			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Sealed)
 		}
 	}
 	return
@@ -3633,6 +3728,12 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Closed")
 				return
 			}
+		case "Sealed":
+			z.Sealed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sealed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3647,7 +3748,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 

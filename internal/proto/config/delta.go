@@ -38,6 +38,8 @@ type Delta struct {
 	Complete       []Progress        `msg:",omitempty"`
 	ForgetPlans    []PlanID          `msg:",omitempty"`
 	PutPlans       []Plan            `msg:",omitempty"`
+	SealGroups     []record.GroupID  `msg:",omitempty"`
+	DeleteGroups   []record.GroupID  `msg:",omitempty"`
 	Unplan         []Unplanning      `msg:",omitempty"`
 	Plan           []Planning        `msg:",omitempty"`
 	Fix            []Fix             `msg:",omitempty"`

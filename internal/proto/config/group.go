@@ -39,6 +39,8 @@ type Group struct {
 	Salvaged bool `msg:",omitempty"`
 	// Closed says that writers should choose another group. No holder checks it.
 	Closed bool `msg:",omitempty"`
+	// Sealed says that the holders refuse new copies, so that a closed group can be deleted. It changes only with the epoch.
+	Sealed bool `msg:",omitempty"`
 }
 
 // Members returns the holders, and then the former holders.
@@ -61,7 +63,7 @@ func (g *Group) Faults() []ServerID {
 	})
 }
 
-// Group returns nil for an unknown id.
+// Group returns nil for a group that is unknown or deleted.
 func (c *Config) Group(id record.GroupID) *Group { g, _ := c.groups.Get(id); return g }
 
 // Groups yields the groups in order of id.
@@ -223,6 +225,9 @@ func (e *editor) completeGroup(c GroupEpoch) error {
 func (e *editor) closeGroup(c GroupClosing) error {
 	return e.editGroup(c.Group, func(g *Group) error {
 		g.Closed = c.Closed
+		if g.Sealed && !g.Closed {
+			g.Epoch, g.Sealed = Epoch(e.Version), false
+		}
 		return nil
 	})
 }
