@@ -185,8 +185,8 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	var before []admin.Server
 	c.eventually(func() error { // the figures in status lag behind the writes
 		before = c.status().Servers
-		if i := slices.IndexFunc(before, func(s admin.Server) bool { return s.Name != borrower && s.Used < files/2*inline }); i >= 0 {
-			return fmt.Errorf("%s reports only %d bytes", before[i].Name, before[i].Used)
+		if i := slices.IndexFunc(before, func(s admin.Server) bool { return s.Name != borrower && recordBytes(s) < files/2*inline }); i >= 0 {
+			return fmt.Errorf("%s reports only %d bytes", before[i].Name, recordBytes(before[i]))
 		}
 		return nil
 	})
@@ -213,7 +213,7 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	})
 	must(t, checkPieces())
 	for i, s := range c.status().Servers {
-		if grown := s.Used - before[i].Used; grown >= files/2*inline/2 {
+		if grown := recordBytes(s) - recordBytes(before[i]); grown >= files/2*inline/2 {
 			t.Errorf("%s has grown by %d bytes (the borrower is %s)", s.Name, grown, borrower)
 		}
 	}
@@ -244,4 +244,12 @@ func (c *cluster) restartEach(stop, whileDown func(server string) error) {
 	}})
 	must(c.t, err)
 	c.awaitComplete()
+}
+
+// recordBytes is what a server's records take on its disk.
+func recordBytes(s admin.Server) int64 {
+	for _, d := range s.Disks {
+		s.Used -= d.Used
+	}
+	return s.Used
 }

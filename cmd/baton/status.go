@@ -50,6 +50,9 @@ func showStatus(w io.Writer, s *admin.Status) {
 	if g.Total > 0 && g.Writable == 0 {
 		fmt.Fprintln(w, "No new files:\tno open group has two holders that are up and have room")
 	}
+	for _, trouble := range s.DiskTroubles() {
+		fmt.Fprintf(w, "Disk:\t%s\n", trouble)
+	}
 	showMigration(w, s)
 	if s.FloorBucket != "" {
 		fmt.Fprintf(w, "Oldest floor:\t%v, in %s\n", s.FloorAge.Round(time.Second), s.FloorBucket)
@@ -102,13 +105,17 @@ func showMigration(w io.Writer, s *admin.Status) {
 
 // showDisks lists the disks of the servers that have several, or one that has failed.
 func showDisks(w io.Writer, servers []admin.Server) {
-	header := "\nSERVER\tDISK\tSIZE\tPIECES\tROOM\tPROBLEM\n"
+	header := "\nSERVER\tDISK\tSIZE\tPIECES\tFREE\tROOM\tPROBLEM\n"
 	for _, v := range servers {
 		if len(v.Disks) < 2 && v.FailedDisks() == 0 {
 			continue
 		}
 		for _, d := range v.Disks {
-			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\t%s\t%s\n", header, v.Name, d.Dir, byteCount(d.Capacity), byteCount(d.Used), byteCount(max(d.Room, 0)), d.Problem)
+			if d.Full {
+				d.Problem = "full"
+			}
+			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+				header, v.Name, d.Dir, byteCount(d.Capacity), byteCount(d.Used), byteCount(d.Free), byteCount(max(d.Room, 0)), d.Problem)
 			header = ""
 		}
 	}
@@ -125,6 +132,9 @@ func healthText(s admin.Server) string {
 	}
 	if s.FailedDisks() > 0 {
 		text += ", disk failed"
+	}
+	if !s.Full && slices.ContainsFunc(s.Disks, func(d admin.Disk) bool { return d.Full }) {
+		text += ", disk full"
 	}
 	switch {
 	case s.Draining:

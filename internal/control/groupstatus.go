@@ -14,6 +14,7 @@ import (
 func (t *term) countGroups(s *admin.Status, c *config.Config, needed []bool) {
 	spaces := t.member.heartbeats.spaces(c.ServerCount())
 	for i := range s.Servers {
+		addDisks(&s.Servers[i])
 		if spaces[i+1].full() {
 			s.Servers[i].Full, s.Servers[i].CatchingUp = true, false
 		}
@@ -80,9 +81,25 @@ func (g group) hasTwoFaults(alive func(config.ServerID) bool) bool {
 func describeDisks(disks []wire.DiskState) []admin.Disk {
 	described := make([]admin.Disk, len(disks))
 	for i, d := range disks {
-		described[i] = admin.Disk{Dir: d.Dir, Capacity: d.Capacity, Used: d.Used, Room: d.Room, Problem: d.Problem}
+		described[i] = admin.Disk{
+			Dir: d.Dir, Capacity: d.Capacity, Used: d.Used, Room: d.Room, Problem: d.Problem,
+			Free: max(d.Free, d.Room), // format 2 reports only the room
+			Full: d.Problem == "" && spaceOf(disks[i:i+1]).full(),
+		}
 	}
 	return described
+}
+
+// addDisks turns the figures of a server's records into those of the whole server.
+// The records share the first disk with pieces, so its free space is not counted twice.
+func addDisks(s *admin.Server) {
+	var free, room int64
+	for _, d := range s.Disks {
+		if d.Problem == "" {
+			s.Used, free, room = s.Used+d.Used, free+d.Free, room+d.Room
+		}
+	}
+	s.Free, s.Room = max(s.Free, free), max(s.Room, room)
 }
 
 // addGroupsLeft adds to a plan's progress the groups that it has yet to hand over completely.

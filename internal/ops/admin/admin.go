@@ -129,6 +129,10 @@ type Status struct {
 	Routes   RouteCounts       `json:"routes"`
 	Groups   GroupCounts       `json:"groups"`
 	Awaited  Awaited           `json:"awaited"`
+	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
+	Lost int64 `json:"lost_files"`
+	// Garbage is about how much the copies of deleted and replaced files take on all disks, while they wait out grace.
+	Garbage int64 `json:"garbage_bytes"`
 
 	// FloorAge is how long ago the oldest floor started, and FloorBucket is where. Nothing newer has been swept there.
 	FloorAge    time.Duration `json:"floor_age_ns"`
@@ -164,7 +168,7 @@ type Server struct {
 
 	Held
 
-	// From its last report, if there has been one.
+	// From its last report, if there has been one. Used, Free and Room cover its records and pieces, on every disk that works.
 	Used        int64         `json:"used_bytes"`
 	Free        int64         `json:"free_bytes"`
 	Room        int64         `json:"room_bytes"`         // what is free, less the reserve

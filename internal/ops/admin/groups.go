@@ -47,7 +47,9 @@ type Disk struct {
 	Dir      string `json:"dir"`
 	Capacity int64  `json:"capacity_bytes"`
 	Used     int64  `json:"used_bytes"`
+	Free     int64  `json:"free_bytes"`
 	Room     int64  `json:"room_bytes"`
+	Full     bool   `json:"full"`              // it works, and the next blob may not fit
 	Problem  string `json:"problem,omitempty"` // why it is out of use
 }
 
@@ -59,4 +61,20 @@ func (h *Held) FailedDisks() (n int) {
 		}
 	}
 	return n
+}
+
+// DiskTroubles has a phrase for each disk that is out of use or full, on the servers that are not down.
+func (s *Status) DiskTroubles() (phrases []string) {
+	for _, server := range s.Servers {
+		for _, d := range server.Disks {
+			switch {
+			case server.Health == Down:
+			case d.Problem != "":
+				phrases = append(phrases, fmt.Sprintf("%s on %s is out of use: %s", d.Dir, server.Name, d.Problem))
+			case d.Full:
+				phrases = append(phrases, fmt.Sprintf("%s on %s is full", d.Dir, server.Name))
+			}
+		}
+	}
+	return phrases
 }

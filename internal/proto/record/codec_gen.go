@@ -958,8 +958,8 @@ func (z *Meta) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -974,6 +974,7 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Origin")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Bytes)
 	return
 }
 
@@ -1069,6 +1070,14 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1083,7 +1092,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + msgp.ArrayHeaderSize + (len(z.Blobs) * (16 * (msgp.ByteSize))) + z.Origin.Msgsize()
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + msgp.ArrayHeaderSize + (len(z.Blobs) * (16 * (msgp.ByteSize))) + z.Origin.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -1279,8 +1288,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1331,6 +1340,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, (z.Blobs[za0004].ID)[:])
 		o = msgp.AppendInt64(o, z.Blobs[za0004].Size)
 	}
+	o = msgp.AppendBool(o, z.Lost)
 	return
 }
 
@@ -1560,6 +1570,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1584,7 +1602,7 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.Manifest.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size)) + msgp.BoolSize
 	return
 }
 

@@ -10,6 +10,8 @@ type Note struct {
 	Blobs []BlobID // never empty
 	// Origin is that of the record which named the blobs. Only a Displaced note has one.
 	Origin Version
+	// Bytes is the size of one copy of the blobs, or zero if that is not known. It is only shown to operators.
+	Bytes int64
 }
 
 // NoteState is what is known of a note's blobs.

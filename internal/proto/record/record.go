@@ -143,6 +143,9 @@ type Record struct {
 	OldBlobs []Blob
 	Manifest *Manifest
 	Blobs    []Blob
+
+	// Lost marks a file of which some bytes were found on no server (rule D6). It is for counting, and forbids nothing.
+	Lost bool
 }
 
 // IsInline reports whether the record's body, which may be empty, is part of it.

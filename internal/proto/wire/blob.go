@@ -51,6 +51,8 @@ type DiskState struct {
 	Dir string
 	// Room is how many more bytes of pieces it takes.
 	Capacity, Used, Room int64
+	// Free is what its file system has left, the reserve included.
+	Free int64 `msg:",omitempty"`
 	// Problem is empty while the disk works.
 	Problem string `msg:",omitempty"`
 }

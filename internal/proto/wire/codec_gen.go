@@ -341,6 +341,303 @@ func (z AskTime) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Audit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "ID"
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Bucket"
+	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	// string "Spans"
+	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		o, err = z.Spans[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+	}
+	// string "From"
+	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+	o = msgp.AppendString(o, z.From)
+	// string "Read"
+	o = append(o, 0xa4, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendBool(o, z.Read)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Audit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Bucket":
+			bts, err = z.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "Spans":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Spans) >= int(zb0002) {
+				z.Spans = (z.Spans)[:zb0002]
+			} else {
+				z.Spans = make([]record.Span, zb0002)
+			}
+			for za0001 := range z.Spans {
+				bts, err = z.Spans[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0001)
+					return
+				}
+			}
+		case "From":
+			z.From, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+		case "Read":
+			z.Read, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Read")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Audit) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 7 + z.Bucket.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Spans {
+		s += z.Spans[za0001].Msgsize()
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.From) + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AuditPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Checked"
+	o = append(o, 0x86, 0xa7, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Checked)
+	// string "Short"
+	o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Short)))
+	for za0001 := range z.Short {
+		o = msgp.AppendString(o, z.Short[za0001])
+	}
+	// string "Lost"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0002 := range z.Lost {
+		o = msgp.AppendString(o, z.Lost[za0002])
+	}
+	// string "Undecided"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x64, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Undecided)))
+	for za0003 := range z.Undecided {
+		o = msgp.AppendString(o, z.Undecided[za0003])
+	}
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o = msgp.AppendString(o, z.Next)
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.Last)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AuditPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Checked":
+			z.Checked, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checked")
+				return
+			}
+		case "Short":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Short")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Short) >= int(zb0002) {
+				z.Short = (z.Short)[:zb0002]
+			} else {
+				z.Short = make([]string, zb0002)
+			}
+			for za0001 := range z.Short {
+				z.Short[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Short", za0001)
+					return
+				}
+			}
+		case "Lost":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lost) >= int(zb0003) {
+				z.Lost = (z.Lost)[:zb0003]
+			} else {
+				z.Lost = make([]string, zb0003)
+			}
+			for za0002 := range z.Lost {
+				z.Lost[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0002)
+					return
+				}
+			}
+		case "Undecided":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Undecided")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Undecided) >= int(zb0004) {
+				z.Undecided = (z.Undecided)[:zb0004]
+			} else {
+				z.Undecided = make([]string, zb0004)
+			}
+			for za0003 := range z.Undecided {
+				z.Undecided[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Undecided", za0003)
+					return
+				}
+			}
+		case "Next":
+			z.Next, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		case "Last":
+			z.Last, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AuditPage) Msgsize() (s int) {
+	s = 1 + 8 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Short {
+		s += msgp.StringPrefixSize + len(z.Short[za0001])
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Lost {
+		s += msgp.StringPrefixSize + len(z.Lost[za0002])
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Undecided {
+		s += msgp.StringPrefixSize + len(z.Undecided[za0003])
+	}
+	s += 5 + msgp.StringPrefixSize + len(z.Next) + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z BucketAction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -705,6 +1002,136 @@ func (z *CatchUp) Msgsize() (s int) {
 		s += z.Groups[za0001].Msgsize()
 	}
 	s += 5 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Census) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Blobs"
+	o = append(o, 0x83, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	// string "Epochs"
+	o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
+	for za0002 := range z.Epochs {
+		o, err = z.Epochs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Epochs", za0002)
+			return
+		}
+	}
+	// string "Read"
+	o = append(o, 0xa4, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendBool(o, z.Read)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Census) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Blobs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Blobs) >= int(zb0002) {
+				z.Blobs = (z.Blobs)[:zb0002]
+			} else {
+				z.Blobs = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Blobs {
+				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001)
+					return
+				}
+			}
+		case "Epochs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epochs")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Epochs) >= int(zb0003) {
+				z.Epochs = (z.Epochs)[:zb0003]
+			} else {
+				z.Epochs = make([]config.Epoch, zb0003)
+			}
+			for za0002 := range z.Epochs {
+				bts, err = z.Epochs[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Epochs", za0002)
+					return
+				}
+			}
+		case "Read":
+			z.Read, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Read")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Census) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Epochs {
+		s += z.Epochs[za0002].Msgsize()
+	}
+	s += 5 + msgp.BoolSize
 	return
 }
 
@@ -1476,12 +1903,16 @@ func (z *Cursor) Msgsize() (s int) {
 func (z *DiskState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
-	if z.Problem == "" {
+	if z.Free == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Problem == "" {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1501,6 +1932,11 @@ func (z *DiskState) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x6d)
 		o = msgp.AppendInt64(o, z.Room)
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Free"
+			o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
+			o = msgp.AppendInt64(o, z.Free)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Problem"
 			o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
 			o = msgp.AppendString(o, z.Problem)
@@ -1555,6 +1991,12 @@ func (z *DiskState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Room")
 				return
 			}
+		case "Free":
+			z.Free, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Free")
+				return
+			}
 		case "Problem":
 			z.Problem, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1575,7 +2017,7 @@ func (z *DiskState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DiskState) Msgsize() (s int) {
-	s = 1 + 4 + msgp.StringPrefixSize + len(z.Dir) + 9 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Problem)
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.Dir) + 9 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Problem)
 	return
 }
 
@@ -3065,8 +3507,8 @@ func (z Latest) Msgsize() (s int) {
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Delimiter == "" {
 		zb0001Len--
@@ -3075,6 +3517,10 @@ func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Tombstones == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Blobs == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3112,6 +3558,11 @@ func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Tombstones"
 			o = append(o, 0xaa, 0x54, 0x6f, 0x6d, 0x62, 0x73, 0x74, 0x6f, 0x6e, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.Tombstones)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Blobs"
+			o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+			o = msgp.AppendBool(o, z.Blobs)
 		}
 	}
 	return
@@ -3198,6 +3649,12 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tombstones")
 				return
 			}
+		case "Blobs":
+			z.Blobs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3216,7 +3673,7 @@ func (z *List) Msgsize() (s int) {
 	for za0001 := range z.Routes {
 		s += z.Routes[za0001].Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 10 + msgp.StringPrefixSize + len(z.Delimiter) + 6 + msgp.IntSize + 6 + msgp.IntSize + 11 + msgp.BoolSize
+	s += 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 10 + msgp.StringPrefixSize + len(z.Delimiter) + 6 + msgp.IntSize + 6 + msgp.IntSize + 11 + msgp.BoolSize + 6 + msgp.BoolSize
 	return
 }
 
@@ -3346,25 +3803,43 @@ func (z *ListReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Locate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Key"
-	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Replaced == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Resolve"
-	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x6f, 0x6c, 0x76, 0x65)
-	o = msgp.AppendBool(o, z.Resolve)
-	// string "Blobs"
-	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o, err = z.Blobs[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Key"
+		o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+		o, err = z.Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Key")
 			return
+		}
+		// string "Resolve"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x6f, 0x6c, 0x76, 0x65)
+		o = msgp.AppendBool(o, z.Resolve)
+		// string "Blobs"
+		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+		for za0001 := range z.Blobs {
+			o, err = z.Blobs[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Replaced"
+			o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Replaced)
 		}
 	}
 	return
@@ -3427,6 +3902,12 @@ func (z *Locate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Replaced":
+			z.Replaced, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaced")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3445,23 +3926,49 @@ func (z *Locate) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
 	}
+	s += 9 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Version"
-	o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Replaced == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "HasBlobs"
-	o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendBool(o, z.HasBlobs)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		// string "HasBlobs"
+		o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+		o = msgp.AppendBool(o, z.HasBlobs)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Replaced"
+			o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced)))
+			for za0001 := range z.Replaced {
+				o, err = z.Replaced[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Replaced", za0001)
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -3499,6 +4006,29 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasBlobs")
 				return
 			}
+		case "Replaced":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaced")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Replaced) >= int(zb0002) {
+				z.Replaced = (z.Replaced)[:zb0002]
+			} else {
+				z.Replaced = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Replaced {
+				bts, err = z.Replaced[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replaced", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3513,7 +4043,10 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LocateReply) Msgsize() (s int) {
-	s = 1 + 8 + z.Version.Msgsize() + 9 + msgp.BoolSize
+	s = 1 + 8 + z.Version.Msgsize() + 9 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Replaced {
+		s += z.Replaced[za0001].Msgsize()
+	}
 	return
 }
 
@@ -3596,6 +4129,89 @@ func (z *Measure) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Buckets {
 		s += z.Buckets[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Mend) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Blobs"
+	o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Mend) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Blobs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Blobs) >= int(zb0002) {
+				z.Blobs = (z.Blobs)[:zb0002]
+			} else {
+				z.Blobs = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Blobs {
+				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Mend) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
 	}
 	return
 }
@@ -3879,6 +4495,34 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Ping) Msgsize() (s int) {
 	s = 1 + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Presence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Presence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Presence(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Presence) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -4306,8 +4950,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -4404,6 +5048,14 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Presence == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4599,17 +5251,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Locate == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "Version"
-				o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-				o, err = z.Locate.Version.MarshalMsg(o)
+				o, err = z.Locate.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Locate", "Version")
+					err = msgp.WrapError(err, "Locate")
 					return
 				}
-				// string "HasBlobs"
-				o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-				o = msgp.AppendBool(o, z.Locate.HasBlobs)
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
@@ -4738,6 +5384,27 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Lags[za0008].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Lags", za0008)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "Presence"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
+			for za0009 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0009]))
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "Audit"
+			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
 					return
 				}
 			}
@@ -5101,60 +5768,27 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Locate == nil {
 					z.Locate = new(LocateReply)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Locate.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Locate")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0010 > 0 {
-					zb0010--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Locate")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Version":
-						bts, err = z.Locate.Version.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Locate", "Version")
-							return
-						}
-					case "HasBlobs":
-						z.Locate.HasBlobs, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Locate", "HasBlobs")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Locate")
-							return
-						}
-					}
-				}
 			}
 		case "Held":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
 			}
-			if zb0011 > zf88ce922limitArrays {
+			if zb0010 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Held) >= int(zb0011) {
-				z.Held = (z.Held)[:zb0011]
+			if cap(z.Held) >= int(zb0010) {
+				z.Held = (z.Held)[:zb0010]
 			} else {
-				z.Held = make([]Held, zb0011)
+				z.Held = make([]Held, zb0010)
 			}
 			for za0004 := range z.Held {
 				bts, err = z.Held[za0004].UnmarshalMsg(bts)
@@ -5164,20 +5798,20 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Usage":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if zb0012 > zf88ce922limitArrays {
+			if zb0011 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Usage) >= int(zb0012) {
-				z.Usage = (z.Usage)[:zb0012]
+			if cap(z.Usage) >= int(zb0011) {
+				z.Usage = (z.Usage)[:zb0011]
 			} else {
-				z.Usage = make([]BucketUsage, zb0012)
+				z.Usage = make([]BucketUsage, zb0011)
 			}
 			for za0005 := range z.Usage {
 				bts, err = z.Usage[za0005].UnmarshalMsg(bts)
@@ -5231,18 +5865,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cover == nil {
 					z.Cover = new(CoverReply)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cover")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cover")
@@ -5250,30 +5884,30 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0014 uint32
-						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0013 uint32
+						zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Cover", "Routes")
 							return
 						}
-						if zb0014 > zf88ce922limitArrays {
+						if zb0013 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Cover.Routes) >= int(zb0014) {
-							z.Cover.Routes = (z.Cover.Routes)[:zb0014]
+						if cap(z.Cover.Routes) >= int(zb0013) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0013]
 						} else {
-							z.Cover.Routes = make([]Coverage, zb0014)
+							z.Cover.Routes = make([]Coverage, zb0013)
 						}
 						for za0006 := range z.Cover.Routes {
 							{
-								var zb0015 uint8
-								zb0015, bts, err = msgp.ReadUint8Bytes(bts)
+								var zb0014 uint8
+								zb0014, bts, err = msgp.ReadUint8Bytes(bts)
 								if err != nil {
 									err = msgp.WrapError(err, "Cover", "Routes", za0006)
 									return
 								}
-								z.Cover.Routes[za0006] = Coverage(zb0015)
+								z.Cover.Routes[za0006] = Coverage(zb0014)
 							}
 						}
 					default:
@@ -5296,18 +5930,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Time == nil {
 					z.Time = new(ClusterTime)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Time")
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+				if zb0015 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Time")
@@ -5370,20 +6004,20 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Has":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Has")
 				return
 			}
-			if zb0017 > zf88ce922limitArrays {
+			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Has) >= int(zb0017) {
-				z.Has = (z.Has)[:zb0017]
+			if cap(z.Has) >= int(zb0016) {
+				z.Has = (z.Has)[:zb0016]
 			} else {
-				z.Has = make([]bool, zb0017)
+				z.Has = make([]bool, zb0016)
 			}
 			for za0007 := range z.Has {
 				z.Has[za0007], bts, err = msgp.ReadBoolBytes(bts)
@@ -5393,25 +6027,69 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Lags":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lags) >= int(zb0017) {
+				z.Lags = (z.Lags)[:zb0017]
+			} else {
+				z.Lags = make([]GroupLag, zb0017)
+			}
+			for za0008 := range z.Lags {
+				bts, err = z.Lags[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0008)
+					return
+				}
+			}
+		case "Presence":
 			var zb0018 uint32
 			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lags")
+				err = msgp.WrapError(err, "Presence")
 				return
 			}
 			if zb0018 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lags) >= int(zb0018) {
-				z.Lags = (z.Lags)[:zb0018]
+			if cap(z.Presence) >= int(zb0018) {
+				z.Presence = (z.Presence)[:zb0018]
 			} else {
-				z.Lags = make([]GroupLag, zb0018)
+				z.Presence = make([]Presence, zb0018)
 			}
-			for za0008 := range z.Lags {
-				bts, err = z.Lags[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Presence {
+				{
+					var zb0019 uint8
+					zb0019, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Presence", za0009)
+						return
+					}
+					z.Presence[za0009] = Presence(zb0019)
+				}
+			}
+		case "Audit":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0008)
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(AuditPage)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
 					return
 				}
 			}
@@ -5474,7 +6152,7 @@ func (z *Reply) Msgsize() (s int) {
 	if z.Locate == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 8 + z.Locate.Version.Msgsize() + 9 + msgp.BoolSize
+		s += z.Locate.Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
 	for za0004 := range z.Held {
@@ -5523,6 +6201,12 @@ func (z *Reply) Msgsize() (s int) {
 	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 5 + msgp.ArrayHeaderSize
 	for za0008 := range z.Lags {
 		s += z.Lags[za0008].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
 	}
 	return
 }
@@ -6203,8 +6887,8 @@ func (z *ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -6270,73 +6954,85 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Inspect == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Downloads == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Notes == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Compare == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.FetchPiece == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Arrived == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.HasPieces == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.CatchUp == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.FetchOld == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.DropOld == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Watch == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Witness == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Register == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Report == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Bucket == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Latest == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Admin == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
+	}
+	if z.Bucket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6602,6 +7298,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Audit"
+			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
+			if z.Audit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Audit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -6614,7 +7323,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -6640,7 +7349,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -6653,7 +7362,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -6683,7 +7392,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -6706,7 +7415,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -6725,7 +7434,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -6744,7 +7453,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -6757,7 +7466,39 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Census"
+			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
+			if z.Census == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Census.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Census")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Mend"
+			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
+			if z.Mend == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Blobs"
+				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Mend.Blobs)))
+				for za0006 := range z.Mend.Blobs {
+					o, err = z.Mend.Blobs[za0006].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Mend", "Blobs", za0006)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -6770,7 +7511,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -6786,7 +7527,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -6812,7 +7553,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -6828,7 +7569,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -6851,7 +7592,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -6864,7 +7605,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -6877,7 +7618,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -6888,7 +7629,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -7449,6 +8190,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Audit":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Audit = nil
+			} else {
+				if z.Audit == nil {
+					z.Audit = new(Audit)
+				}
+				bts, err = z.Audit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
 		case "Inspect":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -7815,6 +8573,84 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Census":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Census = nil
+			} else {
+				if z.Census == nil {
+					z.Census = new(Census)
+				}
+				bts, err = z.Census.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Census")
+					return
+				}
+			}
+		case "Mend":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Mend = nil
+			} else {
+				if z.Mend == nil {
+					z.Mend = new(Mend)
+				}
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Mend")
+					return
+				}
+				if zb0020 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0020 > 0 {
+					zb0020--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Mend")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Blobs":
+						var zb0021 uint32
+						zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Mend", "Blobs")
+							return
+						}
+						if zb0021 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Mend.Blobs) >= int(zb0021) {
+							z.Mend.Blobs = (z.Mend.Blobs)[:zb0021]
+						} else {
+							z.Mend.Blobs = make([]record.BlobID, zb0021)
+						}
+						for za0006 := range z.Mend.Blobs {
+							bts, err = z.Mend.Blobs[za0006].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Mend", "Blobs", za0006)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Mend")
+							return
+						}
+					}
+				}
+			}
 		case "FetchOld":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -7843,18 +8679,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0020 > zf88ce922limitMaps {
+				if zb0022 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -7887,18 +8723,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -7943,18 +8779,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0022 > zf88ce922limitMaps {
+				if zb0024 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -7987,18 +8823,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -8071,18 +8907,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0024 > zf88ce922limitMaps {
+				if zb0026 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -8109,18 +8945,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0025 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -8264,6 +9100,12 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1
 	}
+	s += 6
+	if z.Audit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Audit.Msgsize()
+	}
 	s += 8
 	if z.Inspect == nil {
 		s += msgp.NilSize
@@ -8320,6 +9162,21 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.CatchUp.Msgsize()
+	}
+	s += 7
+	if z.Census == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Census.Msgsize()
+	}
+	s += 5
+	if z.Mend == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.ArrayHeaderSize
+		for za0006 := range z.Mend.Blobs {
+			s += z.Mend.Blobs[za0006].Msgsize()
+		}
 	}
 	s += 9
 	if z.FetchOld == nil {
@@ -8529,6 +9386,63 @@ func (z *RouteLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RouteLoad) Msgsize() (s int) {
 	s = 1 + z.Route.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RouteLoss) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Files)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RouteLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RouteLoss) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + msgp.Int64Size
 	return
 }
 

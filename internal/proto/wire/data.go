@@ -116,10 +116,13 @@ type Locate struct {
 	Key     record.Key
 	Resolve bool
 	Blobs   []record.Blob // blobs from format 1 to look for
+	// Replaced asks for the blobs that the server's notes say the file, or its parts, used to have.
+	Replaced bool `msg:",omitempty"`
 }
 
 // LocateReply is what one server holds.
 type LocateReply struct {
-	Version  record.Version // of its record
-	HasBlobs bool           // it has every chunk of the blobs asked for
+	Version  record.Version  // of its record
+	HasBlobs bool            // it has every chunk of the blobs asked for
+	Replaced []record.BlobID `msg:",omitempty"`
 }

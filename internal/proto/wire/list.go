@@ -13,6 +13,8 @@ type List struct {
 	Limit, Files int
 	// Tombstones asks for all of them. Otherwise long runs of them are left out.
 	Tombstones bool `msg:",omitempty"`
+	// Blobs asks for each file's, which are otherwise left out too.
+	Blobs bool `msg:",omitempty"`
 }
 
 // Passes returns the folder whose further entries an answer leaves out after this one, or "". One live file shows a folder.

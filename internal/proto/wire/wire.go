@@ -73,6 +73,7 @@ type Request struct {
 	Claim    *Claim    `msg:",omitempty"`
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
+	Audit    *Audit    `msg:",omitempty"`
 
 	// To an owner, about what may be garbage.
 	Inspect   *Inspect   `msg:",omitempty"`
@@ -85,6 +86,8 @@ type Request struct {
 	Arrived    *Arrived    `msg:",omitempty"`
 	HasPieces  *HasPieces  `msg:",omitempty"`
 	CatchUp    *CatchUp    `msg:",omitempty"`
+	Census     *Census     `msg:",omitempty"`
+	Mend       *Mend       `msg:",omitempty"`
 
 	// To a server that holds bytes in format 1.
 	FetchOld *FetchOld `msg:",omitempty"`
@@ -108,7 +111,8 @@ type Request struct {
 // Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
 func (r *Request) Bulk() bool {
 	return r.PutCopy != nil || r.GetCopy != nil || r.Compare != nil || r.FetchPiece != nil || r.Inspect != nil || r.Notes != nil ||
-		r.FetchOld != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil
+		r.FetchOld != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil ||
+		r.Census != nil || r.Audit != nil
 }
 
 // Status is how a request, or one route of a scan, was taken.
@@ -166,6 +170,8 @@ type Reply struct {
 	Key      *record.Key `msg:",omitempty"` // of a fetched piece
 	Has      []bool      `msg:",omitempty"`
 	Lags     []GroupLag  `msg:",omitempty"`
+	Presence []Presence  `msg:",omitempty"`
+	Audit    *AuditPage  `msg:",omitempty"`
 
 	Payload []byte `msg:"-"`
 }

@@ -60,7 +60,7 @@ func (t *txn) noteDisplaced(k record.Key, loser, winner *record.Record) {
 	if len(loser.Blobs) == 0 || slices.Equal(loser.Blobs, winner.Blobs) {
 		return
 	}
-	n := record.Note{State: record.Displaced, Key: k, Origin: loser.Origin, Blobs: make([]record.BlobID, len(loser.Blobs))}
+	n := record.Note{State: record.Displaced, Key: k, Origin: loser.Origin, Bytes: loser.Size, Blobs: make([]record.BlobID, len(loser.Blobs))}
 	for i, b := range loser.Blobs {
 		n.Blobs[i] = b.ID
 	}

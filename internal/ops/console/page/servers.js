@@ -3,11 +3,8 @@ import {brief, bytes, count} from './format.js';
 
 const mostRows = 20; // a larger fleet is drawn as tiles too
 export const fullDisk = 0.85;
-export const usedBytes = s => s.used_bytes + s.piece_bytes;
-const workingDisks = s => (s.disks ?? []).filter(d => !d.problem);
-export const failedDisks = s => (s.disks ?? []).length - workingDisks(s).length;
-const freeBytes = s => Math.max(s.free_bytes, workingDisks(s).reduce((room, d) => room + d.room_bytes, 0));
-export const diskShare = s => usedBytes(s) / Math.max(1, usedBytes(s) + freeBytes(s));
+export const failedDisks = s => (s.disks ?? []).filter(d => d.problem).length;
+export const diskShare = s => s.used_bytes / Math.max(1, s.used_bytes + s.free_bytes);
 
 const space = s => s.health !== 'down' && (s.full ? 'full' : s.catching_up && 'catching up');
 const health = s => [s.health, space(s), failedDisks(s) && 'disk failed', s.draining && 'draining', s.drained && 'drained'].filter(Boolean).join(', ');
@@ -28,7 +25,7 @@ const columns = [
   {name: 'Slots', number: true, rank: s => s.slots, cell: s => count(s.slots)},
   {name: 'Requests/s', number: true, rank: s => s.rate, cell: whileUp(s => count(s.rate))},
   {name: 'p99', number: true, rank: s => s.p99_ns, cell: s => s.rate ? brief(s.p99_ns / 1e6) : '–'},
-  {name: 'Disk', rank: diskShare, cell: s => gauge(segment(diskShare(s) > fullDisk ? 'failed' : '', diskShare(s)), bytes(usedBytes(s)))},
+  {name: 'Disk', rank: diskShare, cell: s => gauge(segment(diskShare(s) > fullDisk ? 'failed' : '', diskShare(s)), bytes(s.used_bytes))},
   {name: 'Clock', rank: s => Math.abs(s.clock_offset_ns), cell: whileUp(clockCell)},
 ];
 
@@ -70,7 +67,7 @@ export class Servers {
     const rows = found.sort((a, b) => rank(b) - rank(a)).slice(0, mostRows).map(s => {
       const row = el('tr', '', ...columns.map(c => el('td', c.number && 'number', c.cell(s, widest))));
       const disks = (s.disks ?? []).map(d => `${d.dir}: ${d.problem ?? `${bytes(d.room_bytes)} of room`}`);
-      row.title = [s.endpoint, `Build ${s.build}`, `${bytes(freeBytes(s))} free`, ...disks].join('\n');
+      row.title = [s.endpoint, `Build ${s.build}`, `${bytes(s.free_bytes)} free`, ...disks].join('\n');
       return row;
     });
     for (const column of columns) column.header.ariaSort = column === this.#sortedBy ? 'descending' : null;

@@ -1,17 +1,18 @@
 import {$, el, fill} from './dom.js';
 import {brief, bytes, clock, count, plural} from './format.js';
-import {diskShare, failedDisks, fullDisk, usedBytes} from './servers.js';
+import {diskShare, failedDisks, fullDisk} from './servers.js';
 
 // toleratedSkew is the span of clocks within which no handover is held up.
 const toleratedSkew = 2500;
 
-function verdict({servers, routes, groups, mass_outage: massOutage}, down) {
+function verdict({servers, routes, groups, mass_outage: massOutage, lost_files: lost}, down) {
   if (routes.refusing) return ['bad', `${plural(routes.refusing, 'route')} refusing requests`];
   if (groups.unreadable) return ['bad', `${plural(groups.unreadable, 'group')} with no server up`];
   if (groups.total && !groups.writable) return ['bad', 'No group can store new files'];
   if (routes.full) return ['bad', `${plural(routes.full, 'route')} out of space`];
   if (massOutage) return ['bad', 'Mass outage: no server is being replaced'];
   if (groups.two_faults) return ['bad', `${plural(groups.two_faults, 'group')} with two faults: start a server, or salvage`];
+  if (lost) return ['bad', `${plural(lost, 'file')} lost: baton audit names them`];
   if (groups.no_successor) return ['warn', `${plural(groups.no_successor, 'group')} waiting for a server with room`];
   if (down) return ['warn', `${plural(down, 'server')} down, every route serving`];
   const full = servers.filter(s => s.full).length;
@@ -43,7 +44,7 @@ export function showSummary(overview) {
     figure('Short of copies', count(routes.short), `${count(routes.refusing)} refusing requests`, routes.refusing ? 'bad' : routes.short ? 'warn' : ''),
     figure('Groups', count(groups.total), `${count(groups.short)} short of a copy`, groups.unreadable ? 'bad' : groups.short ? 'warn' : ''),
     figure('Clock skew', brief(skew), 'fastest less slowest', skew > toleratedSkew ? 'warn' : ''),
-    figure('On disk', bytes(servers.reduce((total, s) => total + usedBytes(s), 0)), `the fullest is at ${Math.round(100 * fullest)}%`, fullest > fullDisk ? 'warn' : ''),
+    figure('On disk', bytes(servers.reduce((total, s) => total + s.used_bytes, 0)), `the fullest is at ${Math.round(100 * fullest)}%`, fullest > fullDisk ? 'warn' : ''),
   );
 }
 

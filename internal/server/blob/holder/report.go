@@ -45,7 +45,7 @@ func (h *Holder) progress(g *group) wire.GroupProgress {
 func (h *Holder) Disks() []wire.DiskState {
 	var all []wire.DiskState
 	for _, d := range h.Pieces.Disks() {
-		state := wire.DiskState{Dir: d.Name, Capacity: d.Capacity, Used: d.Used, Room: d.Room}
+		state := wire.DiskState{Dir: d.Name, Capacity: d.Capacity, Used: d.Used, Free: d.Free, Room: d.Room}
 		if d.Err != nil {
 			state.Problem = d.Err.Error()
 		}

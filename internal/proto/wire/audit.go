@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple RouteLoss
+
+// Census asks a member which of some blobs it has (rule D6). The answer is in Presence, in the same order.
+type Census struct {
+	Blobs []record.BlobID
+	// Epochs has the epoch of each blob's group.
+	Epochs []config.Epoch
+	// Read has each piece read and checked, where the member would otherwise go by its index.
+	Read bool
+}
+
+// Presence is what a member says of one blob.
+type Presence uint8
+
+// The kinds of presence.
+const (
+	Unsure  Presence = iota // it cannot answer under the epoch, or its disk does not work
+	Present                 // it has a synced piece
+	Lacking                 // under the epoch, it has none
+)
+
+// Mend asks a holder to fetch these blobs from the other members. OK says that it has tried them all.
+type Mend struct{ Blobs []record.BlobID }
+
+// Audit asks any server to check one page of a bucket's files. NotReady says that it is still at work, and the
+// same request should be sent again.
+type Audit struct {
+	// ID names the page. It is random.
+	ID     uint64
+	Bucket record.BucketID
+	// Spans select the routes whose first hash lies in one of them, so a split meanwhile loses no file.
+	Spans []record.Span
+	From  string
+	Read  bool
+}
+
+// AuditPage answers an Audit.
+type AuditPage struct {
+	Checked int
+	// Short files had a blob with fewer than three copies. No copy of some blob of an Undecided one could be reached.
+	Short, Lost, Undecided []string
+	// Next is the From of the next page, unless this is the Last.
+	Next string
+	Last bool
+}
+
+// RouteLoss counts the files of a route that one owner's records mark as lost.
+type RouteLoss struct {
+	Route config.RouteID
+	Files int64
+}
