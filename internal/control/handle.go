@@ -79,7 +79,7 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 		t.time.hear(from.Server, report)
 	}
 	now := t.time.read()
-	return &wire.Reply{Version: c.Version, Report: &wire.ReportReply{Term: t.id, Unfit: *t.unfit.Load()}, Time: &now}
+	return &wire.Reply{Version: c.Version, Report: new(*t.advice.Load()), Time: &now}
 }
 
 func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply {

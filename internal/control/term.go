@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -32,9 +33,9 @@ type term struct {
 	loads       *loads
 	holdings    *holdings
 	time        *timekeeper
-	health      atomic.Pointer[place.Healths]     // as of the last round
-	unfit       atomic.Pointer[[]config.ServerID] // for new copies
-	noSuccessor atomic.Int64                      // how many groups have a slot that no server can take
+	health      atomic.Pointer[place.Healths]    // as of the last round
+	advice      atomic.Pointer[wire.ReportReply] // likewise
+	noSuccessor atomic.Int64                     // how many groups have a slot that no server can take
 
 	began, polled, maintained time.Duration
 	config                    *config.Config
@@ -219,16 +220,7 @@ func (t *term) checkHealth() {
 		maps.Copy(t.dirty, state.routes)
 	}
 	t.health.Store(&all)
-	t.unfit.Store(new(unfitServers(all, t.member.heartbeats.spaces(t.config.ServerCount()))))
-}
-
-func unfitServers(health place.Healths, spaces []space) (servers []config.ServerID) {
-	for id, s := range spaces {
-		if health[id] == place.Down || s.full() {
-			servers = append(servers, config.ServerID(id))
-		}
-	}
-	return servers
+	t.advice.Store(t.advise(all))
 }
 
 // round drafts one delta from the waiting requests and the dirty routes, writes it, and answers.

@@ -30,6 +30,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		}
 		report := &wire.Report{Term: term, Progress: progress, Groups: r.holder.Progress(all), Disks: r.holder.Disks()}
 		report.HasNotes = r.reclaim.HoldsUpDrain()
+		report.Usage.Releasing = r.reclaim.Releasing()
 		report.OldestEra = r.blobs.OldestEra()
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
@@ -57,6 +58,8 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		}
 		s.clock.Hear(reply.Time, asked)
 		r.blobs.HearUnfit(reply.Report.Unfit)
+		r.blobs.HearReleasing(reply.Report.Releasing)
+		r.reclaim.HearRoomy(reply.Report.Roomy)
 		all, term = reply.Report.Term != term, reply.Report.Term
 		if !all {
 			progressed.Wait(reportEvery - reportGap)

@@ -5214,34 +5214,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Report == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// check for omitted fields
-				zb0003Len := uint32(2)
-				var zb0003Mask uint8 /* 2 bits */
-				_ = zb0003Mask
-				if z.Report.Unfit == nil {
-					zb0003Len--
-					zb0003Mask |= 0x2
-				}
-				// variable map header, size zb0003Len
-				o = append(o, 0x80|uint8(zb0003Len))
-
-				// skip if no fields are to be emitted
-				if zb0003Len != 0 {
-					// string "Term"
-					o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
-					o = msgp.AppendUint64(o, z.Report.Term)
-					if (zb0003Mask & 0x2) == 0 { // if not omitted
-						// string "Unfit"
-						o = append(o, 0xa5, 0x55, 0x6e, 0x66, 0x69, 0x74)
-						o = msgp.AppendArrayHeader(o, uint32(len(z.Report.Unfit)))
-						for za0003 := range z.Report.Unfit {
-							o, err = z.Report.Unfit[za0003].MarshalMsg(o)
-							if err != nil {
-								err = msgp.WrapError(err, "Report", "Unfit", za0003)
-								return
-							}
-						}
-					}
+				o, err = z.Report.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Report")
+					return
 				}
 			}
 		}
@@ -5262,10 +5238,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-			for za0004 := range z.Held {
-				o, err = z.Held[za0004].MarshalMsg(o)
+			for za0003 := range z.Held {
+				o, err = z.Held[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0004)
+					err = msgp.WrapError(err, "Held", za0003)
 					return
 				}
 			}
@@ -5274,10 +5250,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0005 := range z.Usage {
-				o, err = z.Usage[za0005].MarshalMsg(o)
+			for za0004 := range z.Usage {
+				o, err = z.Usage[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0005)
+					err = msgp.WrapError(err, "Usage", za0004)
 					return
 				}
 			}
@@ -5318,8 +5294,8 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Routes"
 				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Cover.Routes)))
-				for za0006 := range z.Cover.Routes {
-					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0006]))
+				for za0005 := range z.Cover.Routes {
+					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0005]))
 				}
 			}
 		}
@@ -5372,18 +5348,18 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
-			for za0007 := range z.Has {
-				o = msgp.AppendBool(o, z.Has[za0007])
+			for za0006 := range z.Has {
+				o = msgp.AppendBool(o, z.Has[za0006])
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0008 := range z.Lags {
-				o, err = z.Lags[za0008].MarshalMsg(o)
+			for za0007 := range z.Lags {
+				o, err = z.Lags[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0008)
+					err = msgp.WrapError(err, "Lags", za0007)
 					return
 				}
 			}
@@ -5392,8 +5368,8 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
-			for za0009 := range z.Presence {
-				o = msgp.AppendUint8(o, uint8(z.Presence[za0009]))
+			for za0008 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0008]))
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
@@ -5701,60 +5677,10 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Report == nil {
 					z.Report = new(ReportReply)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Report.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Report")
 					return
-				}
-				if zb0008 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0008 > 0 {
-					zb0008--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Report")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Term":
-						z.Report.Term, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Report", "Term")
-							return
-						}
-					case "Unfit":
-						var zb0009 uint32
-						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Report", "Unfit")
-							return
-						}
-						if zb0009 > zf88ce922limitArrays {
-							err = msgp.ErrLimitExceeded
-							return
-						}
-						if cap(z.Report.Unfit) >= int(zb0009) {
-							z.Report.Unfit = (z.Report.Unfit)[:zb0009]
-						} else {
-							z.Report.Unfit = make([]config.ServerID, zb0009)
-						}
-						for za0003 := range z.Report.Unfit {
-							bts, err = z.Report.Unfit[za0003].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Report", "Unfit", za0003)
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Report")
-							return
-						}
-					}
 				}
 			}
 		case "Locate":
@@ -5775,48 +5701,48 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Held":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
 			}
-			if zb0010 > zf88ce922limitArrays {
+			if zb0008 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Held) >= int(zb0010) {
-				z.Held = (z.Held)[:zb0010]
+			if cap(z.Held) >= int(zb0008) {
+				z.Held = (z.Held)[:zb0008]
 			} else {
-				z.Held = make([]Held, zb0010)
+				z.Held = make([]Held, zb0008)
 			}
-			for za0004 := range z.Held {
-				bts, err = z.Held[za0004].UnmarshalMsg(bts)
+			for za0003 := range z.Held {
+				bts, err = z.Held[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0004)
+					err = msgp.WrapError(err, "Held", za0003)
 					return
 				}
 			}
 		case "Usage":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if zb0011 > zf88ce922limitArrays {
+			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Usage) >= int(zb0011) {
-				z.Usage = (z.Usage)[:zb0011]
+			if cap(z.Usage) >= int(zb0009) {
+				z.Usage = (z.Usage)[:zb0009]
 			} else {
-				z.Usage = make([]BucketUsage, zb0011)
+				z.Usage = make([]BucketUsage, zb0009)
 			}
-			for za0005 := range z.Usage {
-				bts, err = z.Usage[za0005].UnmarshalMsg(bts)
+			for za0004 := range z.Usage {
+				bts, err = z.Usage[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0005)
+					err = msgp.WrapError(err, "Usage", za0004)
 					return
 				}
 			}
@@ -5865,18 +5791,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cover == nil {
 					z.Cover = new(CoverReply)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cover")
 					return
 				}
-				if zb0012 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cover")
@@ -5884,30 +5810,30 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0013 uint32
-						zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0011 uint32
+						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Cover", "Routes")
 							return
 						}
-						if zb0013 > zf88ce922limitArrays {
+						if zb0011 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Cover.Routes) >= int(zb0013) {
-							z.Cover.Routes = (z.Cover.Routes)[:zb0013]
+						if cap(z.Cover.Routes) >= int(zb0011) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0011]
 						} else {
-							z.Cover.Routes = make([]Coverage, zb0013)
+							z.Cover.Routes = make([]Coverage, zb0011)
 						}
-						for za0006 := range z.Cover.Routes {
+						for za0005 := range z.Cover.Routes {
 							{
-								var zb0014 uint8
-								zb0014, bts, err = msgp.ReadUint8Bytes(bts)
+								var zb0012 uint8
+								zb0012, bts, err = msgp.ReadUint8Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Cover", "Routes", za0006)
+									err = msgp.WrapError(err, "Cover", "Routes", za0005)
 									return
 								}
-								z.Cover.Routes[za0006] = Coverage(zb0014)
+								z.Cover.Routes[za0005] = Coverage(zb0012)
 							}
 						}
 					default:
@@ -5930,18 +5856,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Time == nil {
 					z.Time = new(ClusterTime)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Time")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Time")
@@ -6004,76 +5930,76 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Has":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Has")
+				return
+			}
+			if zb0014 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Has) >= int(zb0014) {
+				z.Has = (z.Has)[:zb0014]
+			} else {
+				z.Has = make([]bool, zb0014)
+			}
+			for za0006 := range z.Has {
+				z.Has[za0006], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Has", za0006)
+					return
+				}
+			}
+		case "Lags":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+			if zb0015 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lags) >= int(zb0015) {
+				z.Lags = (z.Lags)[:zb0015]
+			} else {
+				z.Lags = make([]GroupLag, zb0015)
+			}
+			for za0007 := range z.Lags {
+				bts, err = z.Lags[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0007)
+					return
+				}
+			}
+		case "Presence":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Has")
+				err = msgp.WrapError(err, "Presence")
 				return
 			}
 			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Has) >= int(zb0016) {
-				z.Has = (z.Has)[:zb0016]
+			if cap(z.Presence) >= int(zb0016) {
+				z.Presence = (z.Presence)[:zb0016]
 			} else {
-				z.Has = make([]bool, zb0016)
+				z.Presence = make([]Presence, zb0016)
 			}
-			for za0007 := range z.Has {
-				z.Has[za0007], bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Has", za0007)
-					return
-				}
-			}
-		case "Lags":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lags")
-				return
-			}
-			if zb0017 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Lags) >= int(zb0017) {
-				z.Lags = (z.Lags)[:zb0017]
-			} else {
-				z.Lags = make([]GroupLag, zb0017)
-			}
-			for za0008 := range z.Lags {
-				bts, err = z.Lags[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0008)
-					return
-				}
-			}
-		case "Presence":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Presence")
-				return
-			}
-			if zb0018 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Presence) >= int(zb0018) {
-				z.Presence = (z.Presence)[:zb0018]
-			} else {
-				z.Presence = make([]Presence, zb0018)
-			}
-			for za0009 := range z.Presence {
+			for za0008 := range z.Presence {
 				{
-					var zb0019 uint8
-					zb0019, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0017 uint8
+					zb0017, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Presence", za0009)
+						err = msgp.WrapError(err, "Presence", za0008)
 						return
 					}
-					z.Presence[za0009] = Presence(zb0019)
+					z.Presence[za0008] = Presence(zb0017)
 				}
 			}
 		case "Audit":
@@ -6143,10 +6069,7 @@ func (z *Reply) Msgsize() (s int) {
 	if z.Report == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
-		for za0003 := range z.Report.Unfit {
-			s += z.Report.Unfit[za0003].Msgsize()
-		}
+		s += z.Report.Msgsize()
 	}
 	s += 7
 	if z.Locate == nil {
@@ -6155,12 +6078,12 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Locate.Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0004 := range z.Held {
-		s += z.Held[za0004].Msgsize()
+	for za0003 := range z.Held {
+		s += z.Held[za0003].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0005 := range z.Usage {
-		s += z.Usage[za0005].Msgsize()
+	for za0004 := range z.Usage {
+		s += z.Usage[za0004].Msgsize()
 	}
 	s += 8
 	if z.Claimed == nil {
@@ -6199,8 +6122,8 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Key.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 5 + msgp.ArrayHeaderSize
-	for za0008 := range z.Lags {
-		s += z.Lags[za0008].Msgsize()
+	for za0007 := range z.Lags {
+		s += z.Lags[za0007].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
 	if z.Audit == nil {
@@ -6780,12 +6703,20 @@ func (z *Report) Msgsize() (s int) {
 func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Unfit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.Roomy == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Releasing == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6806,6 +6737,16 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Roomy"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x6f, 0x6d, 0x79)
+			o = msgp.AppendBool(o, z.Roomy)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Releasing"
+			o = append(o, 0xa9, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Releasing)
 		}
 	}
 	return
@@ -6862,6 +6803,18 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Roomy":
+			z.Roomy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roomy")
+				return
+			}
+		case "Releasing":
+			z.Releasing, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Releasing")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6880,6 +6833,7 @@ func (z *ReportReply) Msgsize() (s int) {
 	for za0001 := range z.Unfit {
 		s += z.Unfit[za0001].Msgsize()
 	}
+	s += 6 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
@@ -10351,22 +10305,40 @@ func (z *Under) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Used"
-	o = append(o, 0x85, 0xa4, 0x55, 0x73, 0x65, 0x64)
-	o = msgp.AppendInt64(o, z.Used)
-	// string "Free"
-	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
-	o = msgp.AppendInt64(o, z.Free)
-	// string "Reserved"
-	o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x65, 0x72, 0x76, 0x65, 0x64)
-	o = msgp.AppendInt64(o, z.Reserved)
-	// string "Behind"
-	o = append(o, 0xa6, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
-	o = msgp.AppendBool(o, z.Behind)
-	// string "EraseLate"
-	o = append(o, 0xa9, 0x45, 0x72, 0x61, 0x73, 0x65, 0x4c, 0x61, 0x74, 0x65)
-	o = msgp.AppendBool(o, z.EraseLate)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Releasing == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Used"
+		o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Used)
+		// string "Free"
+		o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
+		o = msgp.AppendInt64(o, z.Free)
+		// string "Reserved"
+		o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x65, 0x72, 0x76, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Reserved)
+		// string "Behind"
+		o = append(o, 0xa6, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
+		o = msgp.AppendBool(o, z.Behind)
+		// string "EraseLate"
+		o = append(o, 0xa9, 0x45, 0x72, 0x61, 0x73, 0x65, 0x4c, 0x61, 0x74, 0x65)
+		o = msgp.AppendBool(o, z.EraseLate)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Releasing"
+			o = append(o, 0xa9, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Releasing)
+		}
+	}
 	return
 }
 
@@ -10422,6 +10394,12 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "EraseLate")
 				return
 			}
+		case "Releasing":
+			z.Releasing, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Releasing")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10436,7 +10414,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize + 10 + msgp.BoolSize
+	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 

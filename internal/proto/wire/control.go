@@ -80,6 +80,8 @@ type Usage struct {
 	Behind bool
 	// EraseLate says that its files may hold what was deleted longer ago than erase-within allows.
 	EraseLate bool
+	// Releasing says that it knows of replaced blobs that are waiting out grace.
+	Releasing bool `msg:",omitempty"`
 }
 
 // Known is false for the zero Usage, which stands for a server that has not said.
@@ -96,6 +98,10 @@ type ReportReply struct {
 	Term uint64
 	// Unfit are the servers that are down, or have no room for pieces. It is only advice.
 	Unfit []config.ServerID `msg:",omitempty"`
+	// Roomy says that every disk has room to spare, so garbage may wait out grace.
+	Roomy bool `msg:",omitempty"`
+	// Releasing says that some server has such garbage, so a write that finds no room should wait.
+	Releasing bool `msg:",omitempty"`
 }
 
 // BucketAction is a step in the life of a bucket.

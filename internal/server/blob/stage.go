@@ -47,6 +47,9 @@ type staging struct {
 	rounds    int
 	restUntil time.Duration
 	problem   error
+	// fullSince is zero until it waits for room. lastTry says that no garbage was left when it was last sent.
+	fullSince time.Duration
+	lastTry   bool
 }
 
 type copyState uint8
@@ -120,10 +123,18 @@ func (s *staging) sendMissing() {
 // await returns once two holders have acknowledged the blob under one epoch. The third copy is never cancelled.
 func (s *staging) await() error {
 	began := s.Runtime.Elapsed()
-	defer func() { s.Peers.Pacer.Observe(s.Runtime.Elapsed() - began) }()
+	defer func() {
+		if s.fullSince == 0 { // slowing the background work would only put off the room
+			s.Peers.Pacer.Observe(s.Runtime.Elapsed() - began)
+		}
+		s.endWaitForRoom()
+	}()
 	s.send()
 	for s.group == nil || !s.collect() {
 		if s.Runtime.Elapsed()-began >= patience {
+			if s.fullSince != 0 {
+				return s.errFull()
+			}
 			return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(s.problem, wire.ErrTimeout))
 		}
 		if err := s.reconsider(); err != nil {
@@ -183,13 +194,13 @@ func (s *staging) reconsider() error {
 	present, rested := cfg.Group(s.group.ID), s.Runtime.Elapsed() >= s.restUntil
 	switch {
 	case s.count(underWay)+s.count(acknowledged) == config.Copies:
-	case !rested && s.rounds > hastyMoves:
+	case !rested && s.rounds > hastyMoves && s.fullSince == 0:
 	case fit.unfit < s.judge(present).unfit:
 		s.restart(cfg, best)
 	case present.Epoch != s.group.Epoch:
 		s.enter(present)
 	case s.count(refusedAsFull) >= config.Quorum:
-		return fmt.Errorf("%w: %w", ErrFull, s.problem)
+		return s.waitForRoom()
 	case rested:
 		s.sendMissing()
 	}

@@ -101,13 +101,6 @@ func (r *Reclaimer) offer(cfg *config.Config, notes []record.Note) bool {
 }
 
 // HoldsUpDrain reports whether this server is being drained and still has notes, or cannot tell.
-func (r *Reclaimer) HoldsUpDrain() (has bool) {
-	if r.Feed.Current().Server(r.Self).Leaves == 0 {
-		return false
-	}
-	err := r.Owner.Notes(owner.NoteID{}, env.Forever, func(owner.Note) bool {
-		has = true
-		return false
-	})
-	return has || err != nil
+func (r *Reclaimer) HoldsUpDrain() bool {
+	return r.Feed.Current().Server(r.Self).Leaves != 0 && r.hasNotes(owner.NoteID{})
 }

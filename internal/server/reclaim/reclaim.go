@@ -66,15 +66,19 @@ type Reclaimer struct {
 	calls    caller
 	released released
 	refused  refusals
+	grace    grace
 }
 
 // New returns a Reclaimer that has not started.
 func New(o Options) *Reclaimer {
-	return &Reclaimer{
+	r := &Reclaimer{
 		Options: o,
 		calls:   caller{peers: o.Peers, silent: map[config.ServerID]bool{}},
 		refused: refusals{until: map[config.RouteID]time.Duration{}},
 	}
+	r.HearRoomy(true) // until the controller has had time to answer
+	r.grace.ended.Store(new(owner.NoteID))
+	return r
 }
 
 // Start begins reclaiming in the background.

@@ -31,7 +31,6 @@ type releaser struct {
 	// inCharge and rest are the last notes that were taken up for the owner in charge, and for any.
 	inCharge, rest owner.NoteID
 	nextRetry      time.Duration
-	pressure       pressure
 }
 
 func (r *releaser) run() {
@@ -47,11 +46,7 @@ func (r *releaser) step() (err error) {
 	if err := r.handOverNotes(cfg); err != nil {
 		return err
 	}
-	wait := max(cfg.Settings.GracePeriod(), wire.HoldHeard)
-	if wait > wire.HoldHeard && r.pressure.diskFull(r.Reclaimer, r.rest) {
-		wait = wire.HoldHeard
-	}
-	due := r.Owner.NoteClock() - wait
+	due := r.Owner.NoteClock() - r.grace.length(cfg, r.Runtime.Elapsed())
 	if r.inCharge, err = r.walk(r.inCharge, due, r.isInCharge); err != nil {
 		return err
 	}
@@ -63,6 +58,7 @@ func (r *releaser) step() (err error) {
 		r.nextRetry = now + env.Jitter(r.Runtime, max(min(longestRetry, cfg.Settings.RenewalPeriod()), retryShare*(now-began)))
 	}
 	r.rest, err = r.walk(r.rest, due-min(takeOver, cfg.Settings.LongestGrace()), func(*config.Config, *record.Note) bool { return true })
+	r.grace.ended.Store(new(r.rest))
 	return err
 }
 

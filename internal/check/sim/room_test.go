@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+const roomFile = 100 << 10
+
+// smallDisks returns three servers with the default grace, each with room for about 100 files.
+func smallDisks(t *testing.T) *sim {
+	s := scriptedWith(t, 3, config.DefaultSettings(), "b")
+	for _, n := range s.nodes {
+		s.fill(n, 100*roomFile+2<<20)
+	}
+	s.Run(3 * time.Second)
+	return s
+}
+
+// The writers would fill the disks many times over in the 2 s for which any replaced file is kept.
+func TestOverwritesNeverFailForRoom(t *testing.T) {
+	for _, controller := range []string{"up", "down"} {
+		t.Run("controller "+controller, func(t *testing.T) {
+			const writers, filesEach, rounds = 7, 10, 5
+			s := smallDisks(t)
+			if controller == "down" {
+				s.stopLedger()
+				for _, m := range s.members {
+					m.process.Kill()
+				}
+			}
+			running := writers
+			for w := range writers {
+				s.on(s.nodes[w%len(s.nodes)], func(co *object.Service) {
+					for i := range rounds * filesEach {
+						if err := putOf("b", fmt.Sprint(w, "-", i%filesEach), roomFile)(co); err != nil {
+							t.Errorf("put %d of writer %d: %v", i, w, err)
+							break
+						}
+					}
+					running--
+				})
+			}
+			s.RunUntil(4*time.Minute, func() bool { return running == 0 })
+			if running > 0 || s.Err() != nil {
+				t.Fatalf("%d writers have not ended: %v", running, s.Err())
+			}
+		})
+	}
+}
+
+func TestAFullClusterRefusesPromptlyAndTakesAFileRightAfterADelete(t *testing.T) {
+	s := smallDisks(t)
+	for i := 0; ; i++ {
+		began := s.Elapsed()
+		err := s.try(s.nodes[0], putOf("b", fmt.Sprint(i), roomFile))
+		if err == nil {
+			continue
+		}
+		if took := s.Elapsed() - began; !errors.Is(err, coord.ErrFull) || took > 1500*ms {
+			t.Fatalf("after %v: %v", took, err)
+		}
+		break
+	}
+	for i := range 3 {
+		s.do(t, s.nodes[1], putOf("b", fmt.Sprint(i), -1))
+	}
+	s.do(t, s.nodes[0], putOf("b", "new", roomFile))
+}

@@ -1,0 +1,30 @@
+package control
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// advise sums up the heartbeats into what every server is told in answer to its reports.
+func (t *term) advise(health place.Healths) *wire.ReportReply {
+	advice := &wire.ReportReply{Term: t.id, Roomy: true}
+	for s := range t.config.Servers() {
+		b, _ := t.member.heartbeats.last(s)
+		if health[s.ID] == place.Down || spaceOf(b.disks).full() {
+			advice.Unfit = append(advice.Unfit, s.ID)
+		}
+		if health[s.ID] != place.Down {
+			advice.Roomy = advice.Roomy && !slices.ContainsFunc(b.disks, isCrowded)
+			advice.Releasing = advice.Releasing || b.usage.Releasing
+		}
+	}
+	return advice
+}
+
+// isCrowded reports whether pieces take four fifths of what they could. Garbage must not fill the rest, which repair and moves need.
+func isCrowded(d wire.DiskState) bool {
+	return d.Problem == "" && d.Room < max(d.Used/4, record.MaxBlobSize)
+}
