@@ -64,8 +64,13 @@ func (s *sim) storm() {
 		if n.failing { // the sync that fails must not come after the storm, and a copy of the disk has no such fault
 			s.kill(n)
 			s.connect(n, n.disk.Clone(s.Rand))
+			for _, b := range n.bays {
+				s.load(n, b, b.disk.Clone(s.Rand))
+			}
 		}
-		n.disk.SetSyncTime(s.syncTime)
+		for _, d := range n.disks() {
+			d.SetSyncTime(s.syncTime)
+		}
 	}
 }
 
@@ -135,7 +140,7 @@ func (s *sim) inject(f fault) {
 		}
 	case failSync:
 		s.Logf("the next sync of %s fails", n.name)
-		n.disk.FailSync()
+		s.someDisk(n).FailSync()
 		n.failing = true
 	case rot:
 		s.rot(n)
@@ -237,7 +242,7 @@ func (s *sim) someRoom() int64 {
 	return world.Pick(s.World, s.tuning.Reserve*9/10, s.tuning.Reserve/2, 0)
 }
 
-// fill leaves a disk with so much room.
+// fill leaves each disk of a server with so much room.
 func (s *sim) fill(n *node, room int64) (mend func()) {
 	var used int64
 	if n.store != nil {
@@ -245,14 +250,21 @@ func (s *sim) fill(n *node, room int64) (mend func()) {
 	}
 	capacity := used + n.disk.Folder(piecesFolder).FolderSize() + room
 	s.Logf("the disk of %s shrinks to %d bytes", n.name, capacity)
-	d := n.disk
-	d.SetCapacity(capacity)
-	return s.mend(func() { d.SetCapacity(roomy) })
+	n.disk.SetCapacity(capacity)
+	for _, b := range n.bays {
+		b.disk.SetCapacity(b.disk.Folder(piecesFolder).FolderSize() + room)
+	}
+	return s.mend(func() {
+		n.disk.SetCapacity(n.size)
+		for _, b := range n.bays {
+			b.disk.SetCapacity(b.size)
+		}
+	})
 }
 
 func (s *sim) slowDown(n *node, syncTime time.Duration) (mend func()) {
-	s.Logf("the disk of %s takes %v to sync", n.name, syncTime)
-	d := n.disk
+	s.Logf("a disk of %s takes %v to sync", n.name, syncTime)
+	d := s.someDisk(n)
 	d.SetSyncTime(syncTime)
 	return s.mend(func() { d.SetSyncTime(s.syncTime) })
 }

@@ -82,7 +82,7 @@ func (s *sim) mayLose(n *node) bool {
 }
 
 func (s *sim) rot(n *node) {
-	if s.mayLose(n) && n.disk.Rot() {
+	if s.mayLose(n) && s.someDisk(n).Rot() {
 		s.Logf("a bit flips on %s", n.name)
 		s.reach(bitRot)
 		n.rotten, n.frozen, n.frozenPieces = true, nil, nil

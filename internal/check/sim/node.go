@@ -30,7 +30,9 @@ type node struct {
 	id      config.ServerID
 	name    string
 	skew    time.Duration
-	disk    *disk.Mem
+	disk    *disk.Mem // the first, which has the records
+	size    int64     // of that disk
+	bays    []*bay
 	failing bool // a sync has been set to fail, and has not yet
 	backups []*disk.Mem
 	losses
@@ -47,6 +49,7 @@ type node struct {
 	shown        record.Position
 	frozen       *records.Store
 	frozenPieces map[record.BlobID]bool
+	frozenStep   int // when frozenPieces was read, if the server is up
 	// scanned is the highest floor under which it has scanned for each key, since it got this disk.
 	scanned map[record.Key]record.WindowNum
 	fences  map[record.Key]fence
@@ -75,9 +78,10 @@ func (s *sim) nodeNamed(name string) *node {
 // startNodes boots the servers one by one, so that server n has the id n.
 func (s *sim) startNodes() {
 	for i := range s.servers {
-		n := &node{id: config.ServerID(i + 1), name: fmt.Sprint("s", i+1), skew: s.Between(0, s.skew) - s.skew/2}
+		n := &node{id: config.ServerID(i + 1), name: fmt.Sprint("s", i+1), skew: s.Between(0, s.skew) - s.skew/2, size: roomy}
 		s.nodes = append(s.nodes, n)
 		s.insertDisk(n, disk.NewMem(s.Rand))
+		s.addBays(n)
 		s.boot(n)
 		s.await("the first boot", 5*time.Second, n.serving)
 	}
@@ -90,12 +94,7 @@ func (s *sim) insertDisk(n *node, d *disk.Mem) {
 
 func (s *sim) connect(n *node, d *disk.Mem) {
 	n.disk, n.frozen, n.frozenPieces, n.failing = d, nil, nil, false
-	d.SetCapacity(roomy)
-	d.SetSyncTime(s.syncTime)
-	d.OnSync(func() {
-		s.changed = true
-		s.jolt(n, s.pJolt/4)
-	})
+	s.wire(n, d, n.size)
 }
 
 // boot starts a server that is down.
@@ -156,12 +155,12 @@ func (s *sim) openStore(n *node) {
 	}
 }
 
-// openPieces opens the piece store, in another folder of the same disk. Like the real one, it fills up before the records do.
+// openPieces opens the piece store, in another folder of each disk. Like the real one, it fills up before the records do.
 func (s *sim) openPieces(n *node, erasure *server.Erasure) {
 	tuning := pieces.Small()
 	tuning.Reserve = s.tuning.Reserve * 3 / 2
 	st, err := pieces.Open(pieces.Options{
-		Runtime: n.process, Disks: []pieces.Disk{pieces.Memory(n.name, n.process, n.disk.Folder(piecesFolder))},
+		Runtime: n.process, Disks: n.mountPieces(),
 		Log: s.logger(n.name), EraseWithin: erasure.Within, Tuning: tuning,
 	})
 	if err != nil {
@@ -194,7 +193,9 @@ func (s *sim) kill(n *node) {
 		n.shown = n.store.Head()
 	}
 	n.store, n.pieces, n.coord, n.frozen, n.frozenPieces = nil, nil, nil, nil, nil
-	n.disk.Kill()
+	for _, d := range n.disks() {
+		d.Kill()
+	}
 	n.process.Kill()
 }
 
@@ -207,7 +208,9 @@ func (s *sim) cutPower(n *node) {
 	}
 	n.unplugged = s.isolate(n.name, true, true)
 	s.kill(n)
-	n.disk.PowerLoss()
+	for _, d := range n.disks() {
+		d.PowerLoss()
+	}
 	n.frozen, n.frozenPieces, s.changed = nil, nil, true
 }
 

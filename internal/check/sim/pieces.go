@@ -16,22 +16,30 @@ import (
 	"baton.example/baton/internal/store/pieces"
 )
 
-// inSyncedPieces opens a copy of a server's pieces that has only what is certainly on the disk, in a world of its own,
-// and lets look read it. It does not if the disk is corrupt.
+// inSyncedPieces opens a copy of a server's pieces that has only what is certainly on its disks, in a world of its own,
+// and lets look read it. It does not if they are corrupt. A disk that is out of use counts, since it will be back.
 func (s *sim) inSyncedPieces(n *node, look func(*pieces.Store)) {
 	w := world.New(0)
 	defer w.Close()
-	copied, p := n.disk.Synced(rand.New(rand.NewPCG(0, 0))), w.NewProcess(n.name)
-	copied.SetCapacity(roomy)
-	copied.SetSyncTime(0)
+	p := w.NewProcess(n.name)
+	var copies []pieces.Disk
+	for i, d := range n.disks() {
+		copied := d.Synced(rand.New(rand.NewPCG(0, 0)))
+		copied.SetCapacity(roomy)
+		copied.SetSyncTime(0)
+		copies = append(copies, pieces.Memory(n.diskName(i), p, copied.Folder(piecesFolder)))
+	}
 	err := errors.New("it takes too long")
 	p.Do(time.Minute, func() {
 		var st *pieces.Store
 		st, err = pieces.Open(pieces.Options{
-			Runtime: p, Disks: []pieces.Disk{pieces.Memory(n.name, p, copied.Folder(piecesFolder))},
+			Runtime: p, Disks: copies,
 			Log: quiet(), EraseWithin: func() time.Duration { return time.Hour }, Tuning: pieces.Small(),
 		})
 		if err == nil {
+			for _, g := range st.LostGroups() {
+				st.Rehome(g) // it then shows what is left
+			}
 			look(st)
 		}
 	})
@@ -56,11 +64,13 @@ func blobsOf(st *pieces.Store) map[record.BlobID]bool {
 func (s *sim) hasPiece(n *node, id record.BlobID) bool {
 	if n.pieces != nil {
 		has, err := n.pieces.Peek(id)
-		if err == nil && (has || n.pieces.Disks()[0].Err == nil) {
+		if err == nil && (has || !slices.ContainsFunc(n.pieces.Disks(), func(d pieces.DiskStatus) bool { return d.Err != nil })) {
 			return has
 		}
-		// Its disk has failed a sync. The server is about to stop, and will come back with what is synced.
-		n.frozenPieces = nil
+		// A disk is out of use. The next start will bring back what is synced there.
+		if n.frozenStep != s.Steps() {
+			n.frozenPieces, n.frozenStep = nil, s.Steps()
+		}
 	}
 	if n.frozenPieces == nil {
 		n.frozenPieces = map[record.BlobID]bool{}

@@ -20,6 +20,7 @@ type profile struct {
 	isDrill bool
 
 	servers, zones, controls int
+	furtherDisks             int // in each server
 	settings                 config.Settings
 	tuning                   records.Tuning
 	scanPage, compactEvery   int
@@ -121,6 +122,7 @@ func drawProfile(w *world.World) profile {
 	}
 	// The uploads that begin before the storm expire during it, or after it.
 	p.pMultipart, p.settings.UploadExpiry = chance(0, 0, 0, 0, 0.2, 0.5), w.Between(3*time.Second, 15*time.Second)
+	p.furtherDisks = world.Pick(w, 0, 0, 1, 2)
 	for f := range numFaults {
 		if w.Chance(pFault) {
 			p.faults = append(p.faults, f)
