@@ -34,6 +34,8 @@ type FS interface {
 	SyncDir() error
 	// Space returns the free and the total bytes of the device.
 	Space() (free, total int64, err error)
+	// Device is the same for directories on one file system. Zero stands for one that is shared with no other.
+	Device() uint64
 	Close() error
 }
 
@@ -53,6 +55,8 @@ type File interface {
 	NoReadAhead()
 	Truncate(size int64) error
 	Size() (int64, error)
+	// InPlace fails with fs.ErrNotExist if the file's name no longer leads to it: it was removed, replaced or unmounted.
+	InPlace() error
 	Sync() error
 }
 

@@ -291,4 +291,5 @@ func (p *mount) Space() (free, total int64, err error) {
 	return free, total, err
 }
 
-func (p *mount) Close() error { return nil }
+func (p *mount) Device() uint64 { return 0 }
+func (p *mount) Close() error   { return nil }

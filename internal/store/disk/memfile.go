@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -184,6 +185,17 @@ func (f memFile) Size() (size int64, err error) {
 		return nil
 	})
 	return size, err
+}
+
+func (f memFile) InPlace() error {
+	return f.mount.do(func(m *Mem) error {
+		for _, n := range m.names {
+			if n == f.inode {
+				return nil
+			}
+		}
+		return fs.ErrNotExist
+	})
 }
 
 // Sync covers the writes that came before it began, and not those that come while it waits.

@@ -17,7 +17,10 @@ import (
 // maxBuffers is the most that one pwritev call takes.
 const maxBuffers = 1024
 
-type osDir struct{ dir *os.File }
+type osDir struct {
+	dir    *os.File
+	device uint64
+}
 
 // OpenDir creates a directory if need be, and locks it against other processes until Close.
 func OpenDir(path string) (FS, error) {
@@ -31,7 +34,11 @@ func OpenDir(path string) (FS, error) {
 	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("locking %s, which another process may be using: %w", path, err), dir.Close())
 	}
-	return osDir{dir}, nil
+	var s unix.Stat_t
+	if err := call("stat", dir, func(fd int) error { return unix.Fstat(fd, &s) }); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	return osDir{dir, s.Dev}, nil
 }
 
 // makeDir is os.MkdirAll with every new name synced.
@@ -80,8 +87,16 @@ func (d osDir) open(name string, flags int) (File, error) {
 func (d osDir) Space() (free, total int64, err error) {
 	var s unix.Statfs_t
 	err = call("statfs", d.dir, func(fd int) error { return unix.Fstatfs(fd, &s) })
-	return int64(s.Bavail) * s.Bsize, int64(s.Blocks) * s.Bsize, err
+	free, total = spaceOf(s)
+	return free, total, err
 }
+
+// spaceOf counts in Frsize. Bsize is only the best size for a transfer, and 256 times as much on Docker Desktop.
+func spaceOf(s unix.Statfs_t) (free, total int64) {
+	return int64(s.Bavail) * s.Frsize, int64(s.Blocks) * s.Frsize
+}
+
+func (d osDir) Device() uint64 { return d.device }
 
 type osFile struct{ *os.File }
 
@@ -138,6 +153,15 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) InPlace() error {
+	open, openErr := f.Stat()
+	named, namedErr := os.Stat(f.Name())
+	if err := errors.Join(openErr, namedErr); err != nil || os.SameFile(open, named) {
+		return err
+	}
+	return fmt.Errorf("%s has been replaced: %w", f.Name(), fs.ErrNotExist)
 }
 
 func (f osFile) ReadAt(b []byte, off int64) (int, error) {

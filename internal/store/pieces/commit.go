@@ -17,10 +17,8 @@ func (v *volume) runCommitter() error {
 		return len(batch) > 0 && v.unflushed() < v.data.LogPages-1
 	}) {
 		ops, taken := fillFrame(batch)
-		if len(ops) > 0 {
-			if err := v.commit(ops); err != nil {
-				return err
-			}
+		if err := v.commit(ops); err != nil {
+			return err
 		}
 		v.finish(taken)
 	}
@@ -33,7 +31,7 @@ func (v *volume) unflushed() page { return page(v.state.Applied - v.flushed) }
 func fillFrame(batch []*change) (ops []op, taken int) {
 	room := frameRoom
 	for i, c := range batch {
-		if c.settled {
+		if c.settled || c.op.Kind == opSync {
 			continue
 		}
 		room -= len(encode(&c.op))
@@ -45,15 +43,18 @@ func fillFrame(batch []*change) (ops []op, taken int) {
 	return ops, len(batch)
 }
 
+// commit only syncs if there are no ops.
 func (v *volume) commit(ops []op) error {
 	f := frame{Number: v.state.Applied + 1, Ops: ops}
 	err := v.watched(func() error {
-		if err := v.data.writeFrame(f); err != nil {
-			return err
+		if len(ops) > 0 {
+			if err := v.data.writeFrame(f); err != nil {
+				return err
+			}
 		}
 		return v.data.sync(v.rt)
 	})
-	if err != nil {
+	if err != nil || len(ops) == 0 {
 		return err
 	}
 	return v.watched(func() error { return v.apply(f) })

@@ -22,6 +22,37 @@ type dataFile struct {
 	disk.File
 	// dirty is set after a change, and cleared before a sync.
 	dirty atomic.Bool
+	// least is a size that the file has had. Nothing here ever makes it shorter.
+	least atomic.Int64
+}
+
+// errCut means that something else has taken the end off a data file.
+var errCut = errors.New("a data file has been cut short")
+
+// checkSize fails with errCut.
+func (f *dataFile) checkSize() error {
+	least := f.least.Load()
+	size, err := f.Size()
+	if err == nil && size < least {
+		return fmt.Errorf("%w, from %d bytes to %d", errCut, least, size)
+	}
+	return err
+}
+
+// write looks at the size before it goes to the end, since that would hide a cut.
+func (f *dataFile) write(offset, length int64, buffers [][]byte) error {
+	atEnd := offset+length >= f.least.Load()
+	if atEnd {
+		if err := f.checkSize(); err != nil {
+			return err
+		}
+	}
+	err := f.WriteAt(offset, buffers...)
+	f.dirty.Store(true)
+	for least := f.least.Load(); err == nil && least < offset+length; least = f.least.Load() {
+		f.least.CompareAndSwap(least, offset+length)
+	}
+	return err
 }
 
 func dataName(n int) string { return fmt.Sprintf("data-%d", n) }
@@ -42,6 +73,11 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 		f.NoReadAhead()
 		d.files = append(d.files, &dataFile{File: f})
 		d.files[n].dirty.Store(true) // the last run may have left writes in the page cache
+		size, err := f.Size()
+		if err != nil {
+			return err
+		}
+		d.files[n].least.Store(size)
 	}
 }
 
@@ -105,8 +141,14 @@ func (d *dataFiles) readAround(e extent) ([]byte, error) {
 	return append(lower, upper...), errors.Join(lowerErr, upperErr)
 }
 
-// lacks reports whether the extent's file is gone.
-func (d *dataFiles) lacks(e extent) bool { return int(e.Start/d.FilePages) >= len(d.files) }
+// lacks reports whether the extent's file is gone, or ends before the extent does.
+func (d *dataFiles) lacks(e extent) bool {
+	if int(e.Start/d.FilePages) >= len(d.files) {
+		return true
+	}
+	f, offset := d.locate(e.Start)
+	return offset+e.Pages.bytes() > f.least.Load()
+}
 
 // write fills the extents with the buffers, which must be exactly as long.
 func (d *dataFiles) write(extents []extent, buffers ...[]byte) error {
@@ -114,9 +156,7 @@ func (d *dataFiles) write(extents []extent, buffers ...[]byte) error {
 		var part [][]byte
 		part, buffers = cut(buffers, int(e.Pages.bytes()))
 		f, offset := d.locate(e.Start)
-		err := f.WriteAt(offset, part...)
-		f.dirty.Store(true)
-		if err != nil {
+		if err := f.write(offset, e.Pages.bytes(), part); err != nil {
 			return err
 		}
 	}

@@ -16,15 +16,47 @@ type DiskStatus struct {
 	Used, Room int64
 	// Stalled is true while a read, a write or a sync has been under way for over 5 s.
 	Stalled bool
+	// Damaged counts the pieces that have been found damaged or cut off since Open, and Scrubbed the bytes that the scrubber has read.
+	Damaged, Scrubbed int64
 	// Err is why the disk is out of use, or nil.
 	Err error
 }
 
 // Disks describes the disks, in the order of Options.Disks. It does not block.
+// Those on one file system have equal shares of what is free there, so that a sum counts it once.
 func (s *Store) Disks() []DiskStatus {
 	all := make([]DiskStatus, len(s.volumes))
+	sharers := map[fileSystem][]*DiskStatus{}
 	for i, v := range s.volumes {
 		all[i] = v.status()
+		if all[i].Err == nil && v.dir.Device() != 0 {
+			on := fileSystem{v.dir.Device(), all[i].Capacity}
+			sharers[on] = append(sharers[on], &all[i])
+		}
+	}
+	for on, disks := range sharers {
+		n, rest := int64(len(disks)), on.capacity
+		for _, d := range disks {
+			rest -= d.Used
+		}
+		for _, d := range disks {
+			d.Capacity, d.Free, d.Room = d.Used+rest/n, d.Free/n, d.Room/n
+		}
+	}
+	return all
+}
+
+// fileSystem has the capacity too, since directories with quotas of their own have the same device.
+type fileSystem struct {
+	device   uint64
+	capacity int64
+}
+
+// ScrubProgress says, for each of the Disks, how far the scrubber's pass has got, from 0 to 1. It does not block.
+func (s *Store) ScrubProgress() []float64 {
+	all := make([]float64, len(s.volumes))
+	for i, v := range s.volumes {
+		all[i] = v.scrubProgress()
 	}
 	return all
 }

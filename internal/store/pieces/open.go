@@ -27,10 +27,13 @@ func (v *volume) open(tuning Tuning) error {
 	if err != nil {
 		return err
 	}
+	if err := v.forgetCut(torn); err != nil {
+		return err
+	}
 	if err := v.begin(torn); err != nil {
 		return err
 	}
-	for _, task := range []func() error{v.runWriter, v.runCommitter, v.runCheckpoints, v.runReaper, v.runEraser, v.runScrubber} {
+	for _, task := range []func() error{v.runWriter, v.runCommitter, v.runCheckpoints, v.runReaper, v.runEraser, v.runScrubber, v.runProbe} {
 		v.run(task)
 	}
 	for _, p := range displaced {
@@ -59,7 +62,7 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	if err := v.data.open(v.dir, v.space.capacity); err != nil {
 		return err
 	}
-	return v.data.write([]extent{{0, 1}}, v.data.sealed())
+	return v.data.writeLabel()
 }
 
 // settleLog returns the log's frames once they are on the device. The last run may have failed to sync the last frame

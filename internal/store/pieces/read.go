@@ -69,6 +69,11 @@ func (v *volume) read(id record.BlobID, offset, length int) (content, error) {
 		}
 		c, err := v.data.readPiece(id, row, offset, length)
 		if errors.Is(err, ErrCorrupt) {
+			if cause := v.data.check(); cause != nil { // it is not this piece alone
+				v.fail(cause)
+				return content{}, v.failure()
+			}
+			v.locked(func() { v.damaged++ })
 			v.log.Error("discarding a damaged piece", "blob", fmt.Sprintf("%x", id[:]), "error", err)
 			if err := v.submit(&change{op: loseOp(id, row)}).Wait(); err != nil {
 				return content{}, err

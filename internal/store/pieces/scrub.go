@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"encoding/binary"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -57,6 +58,7 @@ func (v *volume) scrubPage() (bool, error) {
 		if err != nil && !isGone(err) && v.failure() == nil {
 			v.log.Warn("the scrubber cannot read", "error", err)
 		}
+		v.locked(func() { v.scrubbed += int64(len(p.Data)) })
 		if !v.tasks.Sleep(time.Duration(len(p.Data)+scrubReadCost) * time.Second / scrubRate) {
 			return false, nil
 		}
@@ -65,4 +67,21 @@ func (v *volume) scrubPage() (bool, error) {
 		return false, nil
 	}
 	return next != nil, v.submit(&change{op: op{Kind: opScrubbed, Value: next}}).Wait()
+}
+
+// scrubProgress returns the share of the disk's bytes that lies in groups with which the present pass is done.
+func (v *volume) scrubProgress() float64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.state.Scrubbed) == 0 {
+		return 0
+	}
+	var done int64
+	reached := record.Seq(binary.BigEndian.Uint64(v.state.Scrubbed))
+	for _, g := range v.groups {
+		if g.Born < reached {
+			done += g.Bytes
+		}
+	}
+	return float64(done) / float64(max(v.space.stored, 1))
 }

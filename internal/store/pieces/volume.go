@@ -49,6 +49,8 @@ type volume struct {
 	queue   queue
 	space   space
 	calls   calls
+	// damaged counts the pieces that were found damaged or cut off in this run, and scrubbed the bytes that the scrubber has read.
+	damaged, scrubbed int64
 }
 
 func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
@@ -172,12 +174,18 @@ func (v *volume) hasForgotten(g record.GroupID) bool {
 func (v *volume) status() DiskStatus {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	status := DiskStatus{Name: v.disk.name(), Capacity: v.space.capacity, Err: v.err}
+	status := DiskStatus{Name: v.disk.name(), Capacity: v.space.capacity, Damaged: v.damaged, Scrubbed: v.scrubbed, Err: v.err}
 	if v.err == nil {
 		status.Free, status.Used, status.Room = v.space.free, v.state.Used.bytes(), v.space.room()
 		status.Stalled = v.calls.stalled()
 	}
 	return status
+}
+
+func (v *volume) locked(f func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	f()
 }
 
 // measure asks the device how much is free.
