@@ -80,6 +80,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} has a disk out of use. baton status names it."}
 
+      - alert: BatonPiecesDamaged
+        expr: increase(baton_dir_damaged_pieces_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found damaged pieces in {{ $labels.dir }}. They are fetched again, but the disk may be dying."}
+
+      - alert: BatonScrubberStuck
+        # It rests for up to a day between passes.
+        expr: increase(baton_dir_scrubbed_bytes_total[2d]) == 0 and baton_dir_used_bytes > 0 and baton_dir_used_bytes offset 2d > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "No piece in {{ $labels.dir }} of {{ $labels.instance }} has been checked for two days."}
+
       - alert: BatonPieceDiskFilling
         expr: max by (job, server) (baton_cluster_server_room_ratio) < 0.1
         for: 10m

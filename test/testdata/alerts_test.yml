@@ -29,6 +29,24 @@ tests:
           - {labels: '{alertname="BatonNoController"}', value: 1}
           - {labels: '{alertname="BatonControlMemberDown"}', value: 1}
 
+  - name: one disk rots, the scrubber of another stops, and that of a third rests between passes
+    interval: 30s
+    input_series:
+      - {series: 'baton_dir_damaged_pieces_total{job="a", dir="/rots"}', values: 0x5900 2x200}
+      - {series: 'baton_dir_damaged_pieces_total{job="a", dir="/rests"}', values: 0x10 1x6100}
+      - {series: 'baton_dir_scrubbed_bytes_total{job="a", dir="/stops"}', values: 5x6100}
+      - {series: 'baton_dir_scrubbed_bytes_total{job="a", dir="/rests"}', values: 5x2880 9x2880 13x400}
+      - {series: 'baton_dir_scrubbed_bytes_total{job="a", dir="/empty"}', values: 0x6100}
+      - {series: 'baton_dir_used_bytes{job="a", dir="/stops"}', values: 4x6100}
+      - {series: 'baton_dir_used_bytes{job="a", dir="/rests"}', values: 4x6100}
+      - {series: 'baton_dir_used_bytes{job="a", dir="/empty"}', values: 0x6100}
+    promql_expr_test:
+      - expr: group by (alertname, dir) (ALERTS{alertstate="firing"})
+        eval_time: 50h
+        exp_samples:
+          - {labels: '{alertname="BatonPiecesDamaged", dir="/rots"}', value: 1}
+          - {labels: '{alertname="BatonScrubberStuck", dir="/stops"}', value: 1}
+
   - name: all else goes wrong
     interval: 1m
     input_series:

@@ -36,3 +36,25 @@ func (m *Monitor) WatchPieces(totals func() Pieces, disks func() []wire.DiskStat
 		}
 	}))
 }
+
+// Scrubbing is what has been checked in one directory since the start, and what was found damaged there.
+type Scrubbing struct {
+	Dir            string
+	Bytes, Damaged int64
+	// Progress is how far the present pass has got, from 0 to 1.
+	Progress float64
+}
+
+// WatchScrubbing adds the metrics of damage, and of the search for it.
+func (m *Monitor) WatchScrubbing(dirs func() []Scrubbing) {
+	m.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for _, d := range dirs() {
+			send := func(kind prometheus.ValueType, name, help string, value float64) {
+				out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, prometheus.Labels{"dir": d.Dir}), kind, value)
+			}
+			send(prometheus.CounterValue, "baton_dir_damaged_pieces_total", "The pieces that were found damaged or cut off there.", float64(d.Damaged))
+			send(prometheus.CounterValue, "baton_dir_scrubbed_bytes_total", "What the scrubber has read there.", float64(d.Bytes))
+			send(prometheus.GaugeValue, "baton_dir_scrub_progress_ratio", "How far its present pass has got.", d.Progress)
+		}
+	}))
+}

@@ -93,7 +93,7 @@ func (f *file) checkRoom() error {
 	if err := unix.Fstatfs(int(f.Fd()), &disk); err != nil {
 		return err
 	}
-	free, capacity := int64(disk.Bavail)*disk.Bsize, int64(disk.Blocks)*disk.Bsize
+	free, capacity := int64(disk.Bavail)*disk.Frsize, int64(disk.Blocks)*disk.Frsize
 	if free-fileCount*int64(len(f.lent))*slotBytes < min(max(capacity/16, 64<<20), 4<<30) {
 		return ErrNoRoom
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAQuotaCountsAsAFullDevice(t *testing.T) {
@@ -13,5 +15,11 @@ func TestAQuotaCountsAsAFullDevice(t *testing.T) {
 		if errors.Is(err, ErrNoSpace) != wantFull || !errors.Is(err, errno) {
 			t.Errorf("%v became %v", errno, err)
 		}
+	}
+}
+
+func TestSpaceIsCountedInFragments(t *testing.T) {
+	if free, total := spaceOf(unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096, Blocks: 10, Bavail: 3}); free != 3*4096 || total != 10*4096 {
+		t.Fatalf("%d of %d bytes are free", free, total)
 	}
 }

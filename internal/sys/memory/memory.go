@@ -18,13 +18,23 @@ const (
 )
 
 // Limit returns the memory that the process may use, and makes the garbage collector keep to it.
-// That is GOMEMLIMIT if it is set, or else most of the cgroup's limit, or else most of the machine's memory.
+// That is GOMEMLIMIT if it is set, or else most of the cgroup's limit or of the machine's memory, whichever is less.
 func Limit() (int64, error) {
-	limit, err := memlimit.Set(memlimit.WithRatio(goShare), memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
+	limit, err := memlimit.Set(memlimit.WithRatio(goShare), memlimit.WithProvider(lesser(memlimit.FromCgroup, memlimit.FromSystem)))
 	if err != nil {
 		return 0, fmt.Errorf("finding out how much memory there is: %w", err)
 	}
 	return limit, nil
+}
+
+func lesser(cgroup, machine memlimit.Provider) memlimit.Provider {
+	return func() (uint64, error) {
+		total, err := machine()
+		if limit, unlimited := cgroup(); unlimited == nil && (err != nil || limit < total) {
+			return limit, nil
+		}
+		return total, err
+	}
 }
 
 // Plan is the size of each cache and buffer, in bytes. Together they come to under half of the limit.
