@@ -45,8 +45,8 @@ type Scrubbing struct {
 	Progress float64
 }
 
-// WatchScrubbing adds the metrics of damage, and of the search for it.
-func (m *Monitor) WatchScrubbing(dirs func() []Scrubbing) {
+// watchScrubbing adds the metrics of damage, and of the search for it.
+func (m *Monitor) watchScrubbing(dirs func() []Scrubbing) {
 	m.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		for _, d := range dirs() {
 			send := func(kind prometheus.ValueType, name, help string, value float64) {

@@ -8,6 +8,7 @@ import (
 type Disk interface {
 	Usage() (used, free int64)
 	Full() bool
+	Scrubbing() []Scrubbing
 }
 
 // WatchDisk adds the metrics of a server's store.
@@ -15,6 +16,7 @@ func (m *Monitor) WatchDisk(d Disk) {
 	m.gauge("baton_disk_used_bytes", "What the store takes on its disk.", func() float64 { used, _ := d.Usage(); return float64(used) })
 	m.gauge("baton_disk_free_bytes", "What is still free there.", func() float64 { _, free := d.Usage(); return float64(free) })
 	m.gauge("baton_disk_full", "1 while the store refuses new files.", func() float64 { return oneIf(d.Full()) })
+	m.watchScrubbing(d.Scrubbing)
 }
 
 // WatchConfig adds the version of the config that a server works from.

@@ -13,15 +13,15 @@ import (
 
 func TestAnIdleDiskThatLosesItsPiecesFailsWithinSeconds(t *testing.T) {
 	for name, damage := range map[string]func(*rig, *volume) error{
-		"cut short": func(r *rig, v *volume) error { return v.data.files[0].Truncate(v.data.files[0].least.Load() - 1) },
-		"cut to 0":  func(r *rig, v *volume) error { return v.data.files[0].Truncate(0) },
-		"zeroed":    func(r *rig, v *volume) error { return v.data.files[0].Punch(0, 1<<20) },
-		"removed":   func(r *rig, v *volume) error { return v.dir.Remove(dataName(0)) },
-		"replaced": func(r *rig, v *volume) error {
+		"cut short": func(_ *rig, v *volume) error { return v.data.files[0].Truncate(v.data.files[0].least.Load() - 1) },
+		"cut to 0":  func(_ *rig, v *volume) error { return v.data.files[0].Truncate(0) },
+		"zeroed":    func(_ *rig, v *volume) error { return v.data.files[0].Punch(0, 1<<20) },
+		"removed":   func(_ *rig, v *volume) error { return v.dir.Remove(dataName(0)) },
+		"replaced": func(_ *rig, v *volume) error {
 			_, err := v.dir.Create(dataName(0))
 			return err
 		},
-		"failing": func(r *rig, v *volume) error {
+		"failing": func(r *rig, _ *volume) error {
 			r.mems[0].FailSync()
 			return nil
 		},
