@@ -1,5 +1,5 @@
 # docker build --build-arg VERSION=v0.1.0 -t baton .
-# docs/install.md says how to run it.
+# docs/start/install.md says how to run it.
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -23,5 +23,5 @@ One test in `test/routing` runs `go vet`, `go mod tidy -diff` and the remaining 
 Those tests used to spend the hedge budget by hand, so that a slow machine could add no attempts to their counts. From outside they cannot,
 so the client gained `Options.NoHedges`.
 
-**The check.** `go test ./test/routing -run Application` copies the client's folder alone, runs the steps of docs/client.md in a new module,
+**The check.** `go test ./test/routing -run Application` copies the client's folder alone, runs the steps of docs/reference/client.md in a new module,
 and fails if `go mod graph` names anything but the AWS SDK and xxhash.

@@ -10,7 +10,7 @@ At `7d35a80` a file's bytes lived on its route's three owners, in logs that were
 Tags, restaging, holds and bytes in pre-copy all existed to carry blobs along with their records.
 
 ## The design
-[Bytes](../docs/bytes.md) has the rules. A blob's id names its group, so nothing needs a table from blobs to servers. The other decisions have entries of their own:
+[Bytes](../docs/internals/bytes.md) has the rules. A blob's id names its group, so nothing needs a table from blobs to servers. The other decisions have entries of their own:
 [the piece store](pieces-in-place.md), [comparing](comparing-pieces.md), [placing and healing](placing-and-healing-groups.md), [redeploys](redeploy-and-groups.md),
 [erasing](erasing.md) and [leaving format 1](leaving-format-1.md). This one is about the writer and the reader.
 
@@ -40,7 +40,7 @@ The wrong guess was that two choices suffice. They do for load, but a slow serve
 A slow blob is not hedged to a second group. One fault never needs it, and under overload it would double the bytes that the disks are behind on.
 
 ## Results
-Six servers on one 32-vCPU AMD EPYC VM with one virtio disk, which ran nothing else, in turns. [Performance](../docs/performance.md) has the commands.
+Six servers on one 32-vCPU AMD EPYC VM with one virtio disk, which ran nothing else, in turns. [The past runs](runs-on-one-machine.md) have the commands.
 
 | | `7d35a80` | `c2c8172` |
 |---|---|---|

@@ -21,7 +21,7 @@ Three details carry it.
 
 The allowance of 1% stays, so a bucket far from its quota claims only when a server's share runs out.
 
-**Cost.** Server CPU for a 4 KiB PUT, in three turns on a 32-vCPU AMD EPYC VM shared with other work. The command is in `docs/teams.md`.
+**Cost.** Server CPU for a 4 KiB PUT, in three turns on a 32-vCPU AMD EPYC VM shared with other work. The command is in [the past runs](runs-on-one-machine.md#keys-cors-and-quotas).
 
 | Quota | µs |
 |---|---|

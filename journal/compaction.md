@@ -4,7 +4,7 @@
 One number, the ratio of stored to live bytes at which compaction starts, trades one for the other, and the gap is narrow.
 
 Measured on a 32-vCPU AMD EPYC VM (one virtio disk, ext4) at a load average of 50 to 200 from other work, with the commands in
-[docs/storage.md](../docs/storage.md) but for the sizes and rates given here. Amplification leaves out the first fill.
+[the past runs](runs-of-single-parts.md#the-record-store-space) but for the sizes and rates given here. Amplification leaves out the first fill.
 
 | start at | workload | peak use | amplification |
 |---|---|---|---|

@@ -53,7 +53,7 @@ What is left is mostly waking up: timers and four reports a second.
 
 ## Was the design to be replaced?
 
-No. On 1,000 one-core machines it met the goals in `docs/scale.md`. Its cost shows when a zone returns or everything restarts: every server applies the renewal of every route,
+No. On 1,000 one-core machines it met the goals in [the past runs](runs-on-many-machines.md#1000-servers). Its cost shows when a zone returns or everything restarts: every server applies the renewal of every route,
 the members send 3.6 to 5.4 GB, and for a second or two 5 to 11% of the servers are too busy to report and count as down. That grows with
 servers times routes.
 

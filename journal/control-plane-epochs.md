@@ -23,12 +23,12 @@ The same command must restart a member whatever happened to its directory, so th
   through etcd. That costs a second raft round for each change. In return a snapshot never passes through raft, and the ledger is one etcd key.
 - **Epoch numbers and promises**, as in Paxos. Without them, an unreleased tail on one member beats a shorter history that was released later.
 - **Servers as witnesses.** Three disks that were rolled back together look healthy. Asking every server always would stop the control plane from restarting while one server is dead, which is common.
-  Asking none forks the config. So half must answer, and all of them once there is any sign of loss. `docs/deployment.md` states the gap that this leaves.
+  Asking none forks the config. So half must answer, and all of them once there is any sign of loss. [The manual](../docs/operate/troubleshooting.md#the-control-plane-does-not-start) states the gap that this leaves.
 - **`--witnesses`**, since three empty members cannot tell a new cluster from a lost one. A `--bootstrap` flag would stay in the unit file and be wrong on the day that it mattered.
 
 ## Measurements and wrong guesses
 
-All on a 32-vCPU AMD EPYC VM shared with other work; the current times are in `docs/deployment.md`.
+All on a 32-vCPU AMD EPYC VM shared with other work; later times are in [the past runs](runs-on-one-machine.md#the-control-plane-and-calls-between-processes).
 
 - Rejoining at every start looked too slow: the experiment took 4.3 s. Most of that was etcd's rule that all peers have been connected for 5 s. With our own check in its place
   (at most one voter missing), it takes 0.09 s.

@@ -17,7 +17,7 @@ Options that were only reasoned about:
 
 An answer that writes nothing, such as "the bucket exists", costs one linearizable read for the round. Without it a deposed controller answers from an old config.
 
-**Measured** on a 32-vCPU AMD EPYC VM shared with other work. `docs/operations.md` has the controller's own costs: creating a bucket took 31 µs with
+**Measured** on a 32-vCPU AMD EPYC VM shared with other work. [The past runs](runs-of-single-parts.md#the-controller) have the controller's own costs: creating a bucket took 31 µs with
 10 routes and with 40,000. Single runs on real processes (`baton up --servers 9 --skew 2s` on 8 cores, no load, nearly empty buckets):
 
 | | |

@@ -1,6 +1,6 @@
 # Erasing a deleted file within a stated time
 
-Figures are from a 32-vCPU AMD EPYC VM with one virtio disk, shared with other work, one run each. The commands are in [the manual](../docs/erasing.md#what-it-costs).
+Figures are from a 32-vCPU AMD EPYC VM with one virtio disk, shared with other work, one run each. The commands are in [the past runs](runs-of-single-parts.md#erasing).
 
 ## The problem
 Deleting only made garbage, and garbage went when there was enough of it. Reading every path by which a name or a body reaches a disk gave this list, none of it bounded in time:

@@ -16,7 +16,7 @@ heard about the names after it, so the page ends there and the next goes on. The
 An owner steps over six entries before it seeks, since a seek costs about as much as a dozen steps and many folders are small.
 
 The same change merged the answers in order instead of through a map, and wrote the files' XML without reflection. Afterwards the front end is 7% of a page's
-CPU, and reading the index is 56%. [docs/other-calls.md](../docs/other-calls.md) has the figures. Folders
+CPU, and reading the index is 56%. [The past runs](runs-on-one-machine.md#other-calls) have the figures. Folders
 went to 9,500 to 26,600 a second. A flat listing of a million files did not measurably gain on the crowded machine (186,000 and 219,000 files a second before,
 196,000 and 179,000 after), though we had expected it to, and the commit's subject says so.
 

@@ -73,4 +73,4 @@ and `Content-Encoding: aws-chunked` on a body that is not framed.
 ## A copy is a read piped into a write
 
 Sharing blobs would be instant, but source and copy are on different routes, which move and forget apart. The pipe costs what an upload costs, and
-passes through the same rights, quotas and admission. MinIO copies 256 MiB in half the time ([the figures](../docs/s3.md#cost)); it also writes half the bytes.
+passes through the same rights, quotas and admission. MinIO copies 256 MiB in half the time ([the figures](runs-on-one-machine.md#multipart-uploads-copies-and-counters)); it also writes half the bytes.

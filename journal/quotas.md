@@ -9,7 +9,7 @@ and cost nothing on a bucket that has none.
 | Owners add their count to the answer to each query | No extra round trip, but one owner of a split bucket sees only its part, and the query comes after the body. Not built. |
 | The coordinator asks the owners for their counts (chosen) | The store already keeps them with the records, so there is no new durable state, and `baton usage` is the same code. |
 
-Asking for every write adds about a sixth to its CPU: 1,650 to 1,850 µs against 1,430 to 1,640 (the command is in `docs/teams.md`; 16 cores of a busy 32-vCPU AMD EPYC VM).
+Asking for every write adds about a sixth to its CPU: 1,650 to 1,850 µs against 1,430 to 1,640 (the command is in [the past runs](runs-on-one-machine.md#keys-cors-and-quotas); 16 cores of a busy 32-vCPU AMD EPYC VM).
 Caching the count for a time would bound the error only by the write rate. Instead each count gives the server an allowance: its share of 1% of the quota, or of the room
 that is left if that is less. The error is then at most 1% at any rate, small quotas are exact, and with a quota of 100 GiB the cost cannot be told from none (1,410 to 1,580 µs).
 Twelve writers on six servers stopped at 2,005,000 bytes under a quota of 2,000,000, in each of three runs (`go test -v -run QuotaOfASplit ./test`).

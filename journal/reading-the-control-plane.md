@@ -22,7 +22,7 @@ The tests had covered a dead party to a loan and a drained lender, and the other
 ## Timing the commands
 With 40,000 buckets, `baton routes` took 1,456 to 1,703 ms, and 439 to 507 ms with `--json`, which prints more. `text/tabwriter` writes each cell
 and its padding separately, and stdout has no buffer. With one it takes what the JSON does, and `usage` fell from 513 to 629 ms to under half
-of that. `docs/operations.md` has the table.
+of that. [The past runs](runs-on-one-machine.md#how-long-the-commands-take) have the table.
 
 ## Found and left
 - `baton quota BUCKET` waits for every server even when it only shows the limits, so a paused server delays it.

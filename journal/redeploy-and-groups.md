@@ -1,6 +1,6 @@
 # Redeploy: stopping a server that holds pieces
 
-Measurements are on a 32-vCPU AMD EPYC VM, shared with other work. [docs/redeploy.md](../docs/redeploy.md) has the steps.
+Measurements are on a 32-vCPU AMD EPYC VM, shared with other work. [The manual](../docs/operate/redeploy.md) has the steps.
 
 **Problem.** A loan takes a server out of its routes, but blobs no longer follow routes. A blob is acknowledged by two of its group's three holders, and the server
 that is about to stop may be one of them. One more lost disk would then lose an acknowledged file, at least until that server returns. The simulator shows it: its

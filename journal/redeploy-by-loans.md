@@ -1,7 +1,7 @@
 # Redeploy: what makes a server safe to stop, and what a loan costs
 
 Measurements are on a 32-vCPU AMD EPYC VM (one virtio disk, ext4, shared with other work), with six servers of 2 cores each.
-[docs/redeploy.md](../docs/redeploy.md) gives the commands and today's figures.
+[The past runs](runs-on-one-machine.md#a-redeploy) give the commands and later figures.
 
 ## Proving two other holders
 

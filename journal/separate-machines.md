@@ -1,7 +1,7 @@
 # Power cuts, lost disks and real clocks on separate machines
 
 `kill -9` leaves the page cache intact and closes every socket, so tests on one machine see neither a missing sync nor a peer that
-vanishes. These runs do. The set-up, the load and the current results are in `docs/guarantees.md`. Two limits of the method: the VMs'
+vanishes. These runs do. The set-up, the load and the results are in [the past runs](runs-of-the-checks.md#on-separate-machines). Two limits of the method: the VMs'
 network ran through tunnels on their own cores, and their power cut drops unsynced writes but never tears a 4 KiB block.
 
 | Run | Commit | Boundaries ordered | Operations checked | Broken promises | Longest time without an answer |

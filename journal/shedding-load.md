@@ -6,7 +6,7 @@ failed. The goals were 90% of the peak at twice the peak, quick 503s, no refusal
 the others' p99.
 
 All runs are three servers on 2 cores of a 32-vCPU AMD EPYC VM, with the generator on other cores. The machine was crowded, and one binary's peak
-varied by a fifth from run to run. [docs/overload.md](../docs/overload.md#figures) has the command.
+varied by a fifth from run to run. [The past runs](runs-on-one-machine.md#overload) have the command.
 
 ## Telling overload from a hiccup
 | Option | Why not, or why |

@@ -1,6 +1,6 @@
 # What 60 servers and 100 million records showed
 
-Hardware and commands are in `docs/scale.md`. Each comparison here is one run against one run, since the machines were costly.
+Hardware and commands are in [the past runs](runs-on-many-machines.md). Each comparison here is one run against one run, since the machines were costly.
 
 ## Forty first pages at once
 

@@ -1,7 +1,7 @@
 # Slow clients wait on disk, and one figure sizes the memory
 
 Figures are from a 32-vCPU AMD EPYC VM that other work shared, with load averages from 15 to 100. Counts and memory can be trusted; waits are rough.
-The load is `go run ./bench/slow` against `baton up --servers 3`: 5,000 slow uploads and 5,000 slow downloads on one server. [Memory](../docs/memory.md) has the current figures.
+The load is `go run ./bench/slow` against `baton up --servers 3`: 5,000 slow uploads and 5,000 slow downloads on one server. [The past runs](runs-on-one-machine.md#slow-clients) have later figures.
 
 ## The problem
 A body took its share of the budget, up to 4 MiB, before its first byte, and kept it at its client's pace. At 7d35a80, 8,543 of the 10,000 clients got 503.

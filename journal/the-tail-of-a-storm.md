@@ -6,7 +6,7 @@ At 70% of capacity with heavy-tailed sizes, the storm's p99.9 was 247 ms and its
     baton demo --share 0.7 --size 12KB --tail 1.2 --second-move=false
 
 The runs below are single ones, on 16 cores of a 32-vCPU AMD EPYC VM whose other cores were busy, so capacity wandered by a tenth. They guided the
-work; the repeated runs on a quiet machine are in docs/performance.md.
+work; the repeated runs on a quiet machine are in [the past runs](runs-on-one-machine.md#the-storm).
 
 What made progress possible was `perf record -g -C 0-15` through the boundary, with each sample put into one of twenty groups by its stack, and the groups
 printed for each tenth of a second. Totals over the run had shown nothing.

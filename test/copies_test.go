@@ -75,7 +75,7 @@ func TestALostDiskDoesNotOutvoteTheLastCopy(t *testing.T) {
 			files := map[string][]byte{"inline": content(1, 100), "blob": content(2, 2<<20+1), "deleted": nil}
 			must(t, errors.Join(u.put(bucket, "inline", files["inline"]), u.put(bucket, "blob", files["blob"]), u.delete(bucket, "deleted")))
 			if f == oldDisk {
-				time.Sleep(2 * time.Second) // for s1 to report how far its log has come: see the limits in docs/guarantees.md
+				time.Sleep(2 * time.Second) // for s1 to report how far its log has come: see the limits in docs/reference/guarantees.md
 			}
 
 			c.kill("s1", "s2")

@@ -12,7 +12,7 @@ import (
 	"baton.example/baton/internal/ops/local"
 )
 
-// fleet runs processes by hand, as docs/deployment.md does.
+// fleet runs processes by hand, as docs/operate/deploy.md does.
 type fleet struct {
 	t    *testing.T
 	dir  string

@@ -90,7 +90,7 @@ const (
 	stall = 250 * time.Millisecond
 )
 
-// verifyUnharmed is verify after a single fault, when no call may fail either, but for the limits in docs/guarantees.md.
+// verifyUnharmed is verify after a single fault, when no call may fail either, but for the limits in docs/reference/guarantees.md.
 // A conditional write may fail if it stalls, or if its server fails under it, which catches one of each swapper at most.
 // And if grace is so short that reservations expire during an upload, a server's fault may catch one upload of each trickler.
 func (l *load) verifyUnharmed() {

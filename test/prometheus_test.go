@@ -86,7 +86,7 @@ func TestPrometheusAnswersTheDashboardAndKnowsEveryDocumentedMetric(t *testing.T
 	if len(queries) < 20 {
 		t.Errorf("the dashboard has only the queries %q", queries)
 	}
-	selector, manual := regexp.MustCompile(`baton_\w+(\{[^}]*=[^}]*\})?`), read("../docs/monitoring.md")
+	selector, manual := regexp.MustCompile(`baton_\w+(\{[^}]*=[^}]*\})?`), read("../docs/operate/monitoring.md")
 	for _, query := range append(queries, selector.FindAllString(read("../deploy/alerts.yml")+manual, -1)...) {
 		c.eventually(func() error { return answers(strings.Replace(query+" ", "_wait_seconds ", "_wait_seconds_count", 1)) })
 	}
@@ -96,7 +96,7 @@ func TestPrometheusAnswersTheDashboardAndKnowsEveryDocumentedMetric(t *testing.T
 		promtool(t, page, "check", "metrics")
 		for _, match := range regexp.MustCompile(`# TYPE (baton_\w+)`).FindAllStringSubmatch(page, -1) {
 			if !strings.Contains(manual, "`"+match[1]+"`") {
-				t.Errorf("docs/monitoring.md lacks %s", match[1])
+				t.Errorf("docs/operate/monitoring.md lacks %s", match[1])
 			}
 		}
 	}

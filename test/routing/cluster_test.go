@@ -25,7 +25,7 @@ import (
 
 const bucket = "files"
 
-// These two are as docs/client.md states them.
+// These two are as docs/reference/client.md states them.
 const (
 	quietSpan  = 250 * time.Millisecond // the silence after which a server is probed
 	hugeUpload = 1 << 20                // the size above which an upload is never hedged

@@ -54,7 +54,7 @@ func main() {
 }
 `
 
-// The steps are read from docs/client.md, and run beside a copy of the client's folder alone.
+// The steps are read from docs/reference/client.md, and run beside a copy of the client's folder alone.
 func TestAnApplicationBuildsWithNoneOfTheServersLibraries(t *testing.T) {
 	t.Parallel()
 	c := &cluster{T: t}
@@ -62,7 +62,7 @@ func TestAnApplicationBuildsWithNoneOfTheServersLibraries(t *testing.T) {
 	c.must(os.CopyFS(copied, os.DirFS("../../client")))
 	c.must(os.WriteFile(filepath.Join(app, "main.go"), []byte(application), 0o600))
 	goIn(t, app, "mod", "init", "example.test/app")
-	page, err := os.ReadFile("../../docs/client.md")
+	page, err := os.ReadFile("../../docs/reference/client.md")
 	c.must(err)
 	for _, step := range regexp.MustCompile(`(?m)^    go (mod .*)$`).FindAllStringSubmatch(string(page), -1) {
 		args := strings.Fields(step[1])

@@ -1,4 +1,4 @@
-// Package scale takes the measurements in docs/scale.md that `baton bench` cannot.
+// Package scale takes the measurements in docs/reference/performance.md that `baton bench` cannot.
 package scale
 
 import (

@@ -128,7 +128,7 @@ func multipartMutants() []mutant {
 	}
 }
 
-// teamMutants break the promises of docs/teams.md.
+// teamMutants break the promises of docs/operate/teams.md.
 func teamMutants() []mutant {
 	return []mutant{
 		{"teams-right-goes-by-name", teams, usual, one("server/object/access.go", "key.RightOn(b) == config.NoRight",

@@ -205,7 +205,7 @@ func (s *sim) drawChange(k *key, room int64) *change {
 	return c
 }
 
-// checkQuota checks a round against docs/teams.md. The history checks that a refused write changed nothing.
+// checkQuota checks a round against docs/operate/teams.md. The history checks that a refused write changed nothing.
 func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, servers int) {
 	after, fits := s.held(filesBucket), make([]int, len(changes))
 	limits := []func(config.Quota) int64{func(q config.Quota) int64 { return q.Files }, func(q config.Quota) int64 { return q.Bytes }}

@@ -1,15 +1,15 @@
-# Scale
+# Past runs: 60 and 1,000 machines
 
-Lanternly keeps 2 billion files of 300 KB in 40,000 buckets on 60 servers, and does 25,000 writes and 90,000 reads a second. This page has
-what was measured on the way to that, and then, apart, [what follows from it](#extrapolated-sizing-for-lanternly).
+These are the runs that the manual gave up to release 0.2.0, in the words that it used then. [Performance](../docs/reference/performance.md) has the current figures.
+Until commit `a88d27e`, files' bytes moved with their routes and there were no groups. Run a command at the commit that its figure is from.
 
 All machines were AMD EPYC VMs with 4 GiB for each vCPU and a virtio disk with ext4, whose fsync takes under a millisecond. Their network ran through
 tunnels on their own cores, with round trips of 1 to 2 ms. Under load, Baton took about half of the CPU in use, and the tunnels and the kernel the rest. The VMs' speeds differ by up to a factor of two.
 
 ## Method
 
-Set the machines up as in [deployment](deployment.md#several-machines), in three zones, and build the measuring tool with `go build ./cmd/baton-lab`.
-Each load machine runs `baton bench` on keys of its own, and [checks](bench.md#the-check) every answer that it gets. `merge` works out exact percentiles over the seconds in which all of them ran.
+Set the machines up as in deployment, in three zones, and build the measuring tool with `go build ./cmd/baton-lab`.
+Each load machine runs `baton bench` on keys of its own, and checks every answer that it gets. `merge` works out exact percentiles over the seconds in which all of them ran.
 
     MIX='--client routing --puts 0.2074 --deletes 0.01 --heads 0 --lists 0 --keep'    # 25 writes to 90 reads, 4 KiB
     baton bench $MIX --seed $N --start-at 2030-01-01T12:00:00Z --samples $N.samples LOAD    # on each; the tables give LOAD
@@ -131,32 +131,10 @@ One run, at commit `88a17fa` with `15bdd3b` applied.
 
 So a pull's cost follows the writes that were missed. A hundred times the records doubles its CPU at most.
 
-## Extrapolated: sizing for Lanternly
+## Draining a dead server
 
-Nothing here has been run. It is arithmetic on Lanternly's figures, the measurements above and [pieces](pieces.md).
+First recorded in commit `4e466e0`.
 
-| For each of 60 servers | Need | From |
-|---|---|---|
-| Live bytes | 30 TB | 2 billion × 300 KB × 3 ÷ 60 |
-| Disk | 39 TB | 1.15 times that for free space between pieces, and room for two lost servers of its zone of 20 |
-| Index | 30 GB | 100 million × 100 bytes, and about twice as much again for the rows of pieces |
-| Memory | 64 GiB | 1 GiB for the process. The rest keeps the index in the page cache, or most lookups go to the disk. |
-| Disk writes | 380 MB/s | 375 MB/s of new bytes, each written once |
-| Disk reads | 450 MB/s | For clients, less what is cached. That takes SSDs. |
-| Network, outwards | 5.6 Gbit/s with the [Go client](client.md), 10 with plain ones | Reads and two copies of each write; a plain client adds a hop. Use 25 Gbit/s, to leave room for moves. |
-| Cores | 8 | 1,900 requests a second at 2.0 ms are 4 cores. The rest is for the network, repair and a lost zone. |
-
-A move or a [redeploy](redeploy.md) copies records, and no blobs. Replacing a dead server copies its 30 TB.
-A server that has been away for longer than the change log's hour compares all its records with
-two peers, at about 6 s of CPU for each million: 10 minutes of CPU. Each route has two working owners until its turn has come.
-
-## Extrapolated: 10,000 servers
-
-With 2 million routes, in the order in which they would be met:
-
-1. **The Go client** knows at most 4,096 servers. Requests for the others take one more hop.
-2. **Changes to many routes.** Every server gets and applies all of them. A full restart would send 100 times as much, 540 GB from three members, and keep each server's core busy for most of a minute.
-   This is the limit of the design. Past it, a server must hold only its own routes in full, or the fleet must be several clusters.
-3. **The snapshot** would be 48 MB, close to the 64 MiB that may wait on a connection, and the config would take 2 to 3 GiB on every server.
-4. **The controller** would need 3 to 4 cores for 40,000 reports a second, and about 3 s to take over. Planning keeps tables of all pairs of servers: 100 MB for a move and 400 MB for a rebalance.
-5. **A run of changes** would reach a server every 2 s, since servers space their watches by the size of the fleet.
+On nine idle 2-vCPU AMD EPYC VMs in three zones, filled by `baton bench --buckets 300 --keys 70 --size 300KB --duration 1s --rate 1 --keep`, one with
+1.95 GB lost power. `baton drain s7 --in 0s` had three copies of everything back after 6.2 s (one run). The two other servers of its zone took half each, for
+which their disks need 2.6 s (372 MB/s by `dd conv=fdatasync`) and their network 1.6 s (609 MB/s by three TCP streams).

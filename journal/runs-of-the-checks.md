@@ -1,0 +1,79 @@
+# Past runs: soaks, power cuts and other checkers
+
+These are the runs that the manual gave up to release 0.2.0, in the words that it used then. [Performance](../docs/reference/performance.md) has the current figures.
+Until commit `a88d27e`, files' bytes moved with their routes and there were no groups. Run a command at the commit that its figure is from.
+
+## The soak
+
+`TestSoak` for 30 minutes on an 8-vCPU AMD EPYC VM, at commit 2c1a6c5: 12 servers, 3,588 moves, two redeploys, a server added, one drained and one
+lost. Every promise held in 699,308 operations, and the longest wait was 123 ms. Eighteen attempts got a 500.
+Over the last 18 minutes the servers' memory and descriptors rose by 4%, and their disks by 15%, while new files added about 22% to the live bytes.
+
+## On separate machines
+
+Nine 2-vCPU AMD EPYC VMs ran the servers, and three more the control members, set up as in deployment with `grace=10s` and
+`renew-every=30s`. Their real clocks were spread over 2 s. Another machine sent the load, and moved 40 routes every 3 s, so that a boundary was always near:
+
+    baton bench --buckets 300 --keys 20 --size 20KB --tail 1.3 --rate 1000 --client routing --tricklers 4 --new-keys 0.1 --duration 420s
+    baton move --routes 40 --replace 1|2|3 --at TIME      # every seventh with --for 6s
+
+| Faults | Boundaries | Result |
+|---|---|---|
+| One at a time: five power cuts that drop unsynced writes, one followed by an empty disk and one by an old one; a machine destroyed and replaced; a pause; partitions both ways and one way; a clock jump of 45 s; the control plane cut off, and without power | about 100 | Every promise held, no call failed, and none took over 0.5 s. |
+| The power of all twelve cut at once, for 2 s, five times | 56 | Every promise held. Calls failed while nothing was running. No key went unanswered for more than 3.6 s. |
+
+Those runs used format 1. The piece store overwrites in place, so commit `7a200fc` lost power while it reused space. Four such VMs ran the servers and three the
+control members, with `grace=2s` and `renew-every=10s`. The load saved about 5.9 GB over 0.5 GB of live files:
+
+    baton bench --buckets 50 --keys 20 --size 300KB --tail 1 --puts 0.5 --new-keys 0.02 --rate 200 --timeout 5s --duration 200s
+
+One server lost power three times, and all of them three times, once with the control members. Every promise held in 48,546 operations.
+Calls failed only while nothing was running. No key went unanswered for more than 5.1 s.
+
+## The independent check
+
+A second recorder and checker, written by a model that did not write Baton and kept outside this repository, held commit `e7c1b23` to these promises.
+Its load had copies, multipart uploads and files of up to 13 MiB. It did not cover full disks, rot, TLS or more than nine servers.
+
+| Where | Faults | Calls | Result |
+|---|---|---|---|
+| One 32-vCPU AMD EPYC VM, 8 runs | Kills, pauses, cuts, slow, old and empty disks, restarts of everything, overload | 1,090,000 | Every promise held. |
+| Twelve such VMs of 1 or 2 vCPUs, with a move every 3 s | Power cuts of one machine and of all, a destroyed machine, one-way partitions | 526,000 | Every promise held. |
+
+A later round of the 8 runs found one wrong error code, for a revoked key that was refused all the same. It is fixed; only that run was repeated, at `85cda29`, and it passed.
+
+Another such checker held format 2, at `2acb588`, to the same promises: three runs of six servers on that 32-vCPU VM, two of them on tmpfs, with 333,000 calls in all.
+It killed, paused, drained, redeployed and replaced servers, and gave them old and empty disks. One run began in format 1. Every promise held.
+That run ended early, because a restarted server found its port still taken. On a machine with a load average of several hundred, erasing has taken longer than `erase-within`.
+
+## ceph/s3-tests
+
+Of the 883 tests in `test_s3.py` and `test_headers.py` at its commit `8f0ae7b`, **260 pass**, 93 skip themselves and 530 fail.
+They ran one at a time against `baton up` at commit `aa06e10`, with the cluster's key for every user, no `api_name` and `BOTO_DISABLE_CRT=true`.
+The groups are model-labelled, by each test's name and error.
+
+| Tests of | Pass | Need a refused feature too | Marked as failing on AWS | Other failures |
+|---|---|---|---|---|
+| Multipart uploads | 29 | 24 | | |
+| Copies | 16 | 89 | | 1 |
+| Conditional reads and writes | 25 | 17 | 5 | |
+| Checksums, aws-chunked, `Expect` | 21 | 4 | | 2 |
+| DeleteObjects | 4 | 4 | | |
+| Presigned URLs, overrides, CORS | 5 | 23 | | |
+| Listings | 78 | 4 | 2 | 1 |
+| All else | 82 | 336 | 5 | 13 |
+
+Most tests of presigned URLs and CORS begin by making a bucket public. With that step left out, 21 of the 28 pass. Two of the rest read
+anonymously, four sign headers with version 2, and one wants 403 rather than 400 for a URL that lasts over a week.
+
+| Other failures | Why |
+|---|---|
+| `object_copy_not_owned_bucket`, `bucket_create_exists_nonowner` | They need buckets that belong to the user who created them. Here only admins create buckets. |
+| `*_bad_expect_mismatch` (2) | An unknown `Expect` gets 417. They want it ignored. |
+| `bucket_create_exists`, `bucket_recreate_not_overriding` | Creating a bucket again is 409. They want 200. |
+| `bucket_list_prefix_unreadable` | With `encoding-type=url`, ListObjects encodes the prefix that it echoes. |
+| `object_write_with_chunked_transfer_encoding` | A body of unknown length gets 411. |
+| `object_set_get_unicode_metadata` | Metadata comes back as the bytes that were sent. The test wants UTF-8 turned into Latin-1. |
+| `object_read_unreadable` | Its key is valid UTF-8, so the answer is 404 and not 400. |
+| `get_object_torrent`, `delete_marker_nonversioned` | There are no torrents, and no `x-amz-delete-marker` header. |
+| `*_bad_authorization_*` (4), `object_create_bad_contentlength_none` | They expect an error, but boto3 puts back the header that they spoil. |
