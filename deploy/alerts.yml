@@ -1,4 +1,4 @@
-# Prometheus alert rules for Baton. docs/monitoring.md says what to do about each.
+# Prometheus alert rules for Baton. docs/operate/troubleshooting.md says what to do about each.
 # They take one job to be one cluster.
 groups:
   - name: baton
