@@ -14,8 +14,13 @@ func (o *op) send(r record.Record) error { return o.sendCommit(&wire.Commit{Reco
 func (o *op) sendCommit(c *wire.Commit) error {
 	window := o.window
 	c.Under, c.Key, c.Record.Stamp = o.under(), o.key, window.Num
-	return o.broadcast(wire.Request{Commit: c}).
+	began := o.Runtime.Elapsed()
+	err := o.broadcast(wire.Request{Commit: c}).
 		quorum(func(id config.ServerID, reply *wire.Reply) bool { return window.Counts(id, reply.Since) })
+	if err == nil {
+		o.commits.Observe(o.Runtime.Elapsed() - began)
+	}
+	return err
 }
 
 // recommit commits a record that a query has shown.

@@ -36,6 +36,8 @@ type Options struct {
 type Coordinator struct {
 	Options
 	guard Guard
+	// commits is how long a commit takes. The wait for a rival grows with it.
+	commits *env.Usual
 }
 
 // Guard says why a request may not use a bucket, or returns nil. It gets nil for a bucket that does not exist.
@@ -43,11 +45,11 @@ type Guard func(*config.Config, *config.Bucket) error
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
-	return &Coordinator{o, func(*config.Config, *config.Bucket) error { return nil }}
+	return &Coordinator{o, func(*config.Config, *config.Bucket) error { return nil }, new(env.Usual)}
 }
 
 // Guarded returns a Coordinator whose requests must get past a guard on every pass.
-func (c *Coordinator) Guarded(g Guard) *Coordinator { return &Coordinator{c.Options, g} }
+func (c *Coordinator) Guarded(g Guard) *Coordinator { return &Coordinator{c.Options, g, c.commits} }
 
 // Config returns this server's copy of the config.
 func (c *Coordinator) Config() *config.Config { return c.Feed.Current() }
@@ -74,8 +76,10 @@ type op struct {
 	window *config.Window
 	opened record.WindowNum // the latest window known to have opened
 	floor  record.WindowNum
-	// pinned is set once a record may have been sent. The floor then stays the one under which its version was chosen.
-	pinned bool
+	// pinned is set once a record may have been sent. The floor then rises no higher than ownWindow, in which its version
+	// was chosen. Up to there nothing is forgotten that concerns the write: only lower versions, and blobs of older eras.
+	pinned    bool
+	ownWindow record.WindowNum
 	// closing lets the request run under a closed window.
 	closing bool
 
@@ -118,6 +122,7 @@ func (o *op) route() error {
 		if !o.pinned {
 			o.floor = o.chain.Floor()
 		}
+		o.floor = max(o.floor, min(o.chain.Floor(), o.ownWindow))
 		if !o.window.Closed || o.closing || o.outlastClosing() {
 			return nil
 		}

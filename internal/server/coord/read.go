@@ -23,7 +23,7 @@ func (r *reader) pass() (record.Record, error) {
 	}
 	winner, confirmed := t.winner, t.confirmed(r.window)
 	if r.displace || t.contested() {
-		if !r.displace && r.giveWay(r.Runtime, t.promise) {
+		if !r.displace && r.giveWay(r.Coordinator, t.promise) {
 			return record.Record{}, errAgain
 		}
 		ballot := r.choose(r.newWriteID(), 0)

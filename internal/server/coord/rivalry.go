@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	// firstYield is how long a request waits for a round under way. It doubles with each new round that the request sees,
-	// so that a round has the time it needs however slow the disks are.
-	firstYield = 20 * time.Millisecond
+	// firstYield is how long a request waits for a round under way. It doubles with each new round that the request sees.
+	// yieldCommits times the usual commit comes on top, so that a round has the time it needs however slow the disks are.
+	firstYield   = 20 * time.Millisecond
+	yieldCommits = 2
 	// leastPoll is about how long a key is quiet between two rounds that follow each other at once.
-	leastPoll = time.Millisecond
+	leastPoll   = time.Millisecond
+	longestPoll = 50 * time.Millisecond
 )
 
 // rivalry is a request's patience with other requests' rounds on its key. Readers and conditional writers both leave
@@ -25,15 +27,16 @@ type rivalry struct {
 
 // giveWay waits a moment for the round that made a promise. It reports false instead if that promise has stood
 // for so long that the request must run a round itself.
-func (r *rivalry) giveWay(rt env.Runtime, promise record.Version) bool {
+func (r *rivalry) giveWay(c *Coordinator, promise record.Version) bool {
+	rt := c.Runtime
 	now := rt.Elapsed()
 	if promise != r.promise {
 		r.promise, r.since, r.yield = promise, now, min(max(2*r.yield, firstYield), env.MaxBackoff)
 	}
 	stood := now - r.since
-	if stood >= r.yield {
+	if stood >= r.yield+yieldCommits*c.commits.Time() {
 		return false
 	}
-	env.Sleep(rt, env.Jitter(rt, leastPoll+stood/2))
+	env.Sleep(rt, env.Jitter(rt, leastPoll+min(stood/2, longestPoll)))
 	return true
 }

@@ -34,7 +34,7 @@ func (w *writer) beforeRounds() error {
 	switch {
 	case !t.confirmed(w.window):
 		underWay := !t.promise.IsZero() && !t.winner.Version.Above(t.promise) && !w.chose(t.promise)
-		if underWay && w.giveWay(w.Runtime, t.promise) {
+		if underWay && w.giveWay(w.Coordinator, t.promise) {
 			return errAgain
 		}
 	case !w.Value.Version.Above(t.winner.Version): // so nothing that the write has sent can still win
@@ -64,8 +64,12 @@ func (w *writer) round() error {
 	outcome := w.judge(&winner)
 	switch {
 	case errors.Is(outcome, errPropose):
-		return w.propose(ballot, successionOf(&winner))
+		if err = w.propose(ballot, successionOf(&winner)); err != nil {
+			w.withdraw(ballot)
+		}
+		return err
 	case errors.Is(outcome, errOvertaken):
+		w.withdraw(ballot)
 		return outcome
 	}
 	// The outcome rests on the winner, so that is committed first.
@@ -84,9 +88,14 @@ func (o *op) prepare(ballot record.Version) (record.Record, error) {
 		err = errBelowPromise
 	}
 	if err != nil {
-		o.tell(o.window.Owners[:], wire.Request{Withdraw: &wire.Withdraw{Route: o.chain.ID, Ballot: ballot}})
+		o.withdraw(ballot)
 	}
 	return t.winner, err
+}
+
+// withdraw gives up a ballot's turn, so that no other round waits for its commit.
+func (o *op) withdraw(ballot record.Version) {
+	o.tell(o.window.Owners[:], wire.Request{Withdraw: &wire.Withdraw{Route: o.chain.ID, Ballot: ballot}})
 }
 
 // successionOf returns the origins of a value and of those known to have come before it, latest first.

@@ -3,11 +3,16 @@ package coord
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
+
+// staleAfter is how long a write may wait for its bytes and still go by its query. After that it may have lost its turn,
+// or the floor may have risen. A record that is then refused leaves the outcome in doubt, and another query does not.
+const staleAfter = 100 * time.Millisecond
 
 // exposure is how far a write's value has got. Only commit and settle advance it.
 //
@@ -65,6 +70,9 @@ func (o *op) put(req Write) (Written, error) {
 	if err == nil {
 		err = w.run(w.pass)
 	}
+	if errors.Is(err, errBelowMark) && w.exposure == inDoubt {
+		err = w.lookBack()
+	}
 	switch {
 	case errors.Is(err, errReplaced):
 		w.Value.Origin, err = record.Version{}, nil
@@ -74,6 +82,18 @@ func (o *op) put(req Write) (Written, error) {
 		err = ErrReservationExpired
 	}
 	return Written{Key: w.key, Record: w.Value, Sent: w.hasSent(), Replaced: w.replaced}, err
+}
+
+// lookBack ends a write that the marks refuse, and that may not be sent again. It has succeeded all the same
+// if a read shows so. A read cannot show that it has failed, since its value may have been deleted and forgotten.
+func (w *writer) lookBack() error {
+	winner, err := (&reader{op: w.newOp(ByID(w.key))}).resolve()
+	if err == nil && !w.first.Above(winner.Origin) {
+		if outcome := w.judge(&winner); outcome == nil || errors.Is(outcome, errReplaced) {
+			return outcome
+		}
+	}
+	return errBelowMark
 }
 
 func (w *writer) hasSent() bool { return w.exposure == inDoubt || w.exposure == settled }
@@ -109,6 +129,7 @@ func (w *writer) adoptReservation() error {
 	}
 	w.exposure, w.id, w.first = reserved, r.Version.Write, r.Version
 	w.key.Bucket, w.opened, w.floor, w.pinned = r.Bucket, r.Version.Window, r.Floor, true
+	w.ownWindow = r.Version.Window
 	version := r.Version
 	version.Attempt = w.attempt
 	w.originate(version)
@@ -187,10 +208,14 @@ func (w *writer) originate(v record.Version) {
 func (w *writer) commit() (err error) {
 	if w.Bytes != nil && !w.hasSent() {
 		// Later sends carry the floor of this one, so the sweep's marks refuse them in time.
+		began := w.Runtime.Elapsed()
 		if w.Value.Blobs, err = w.Bytes.Await(w.key, w.window.OpenEra); err != nil {
 			return err
 		}
 		w.progressed()
+		if w.Runtime.Elapsed()-began > staleAfter {
+			return errAgain
+		}
 	}
 	// Two owners have heard of the version by now. So however long this server is paused after the check,
 	// any write that begins once the client has gone counts past this one.
@@ -198,7 +223,7 @@ func (w *writer) commit() (err error) {
 		return ErrAbandoned
 	}
 	if w.exposure == unsent {
-		w.first = w.Value.Version
+		w.first, w.ownWindow = w.Value.Version, w.Value.Version.Window
 	}
 	w.exposure, w.pinned = inDoubt, true
 	return w.send(w.Value)

@@ -118,6 +118,8 @@ func (o *Owner) enter(u wire.Under, write func(*admission) *records.Batch) (admi
 	a := o.admit(u, serve)
 	if a.Status == wire.OK && write != nil {
 		if b := write(&a); b != nil {
+			began := o.Runtime.Elapsed()
+			defer func() { o.syncs.Observe(o.Runtime.Elapsed() - began) }()
 			a.synced = o.Store.Submit(*b)
 		}
 	}

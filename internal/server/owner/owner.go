@@ -46,6 +46,8 @@ type Owner struct {
 	unreported btree.Set[config.RouteID]
 
 	holds holds
+	// syncs is how long queries and commits wait for what they write.
+	syncs env.Usual
 }
 
 // Open loads the routes' states. A floor that has risen meanwhile is applied before the next decision on its route.

@@ -17,8 +17,10 @@ import (
 const (
 	// maxProposals bounds the proposals that a route remembers one by one.
 	maxProposals = 256
-	// turnWait is the longest that a round waits for the lower proposals on its key.
-	turnWait = 250 * time.Millisecond
+	// A round waits for a lower proposal on its key for turnWait and turnSyncs syncs. The write ahead needs two,
+	// for its promise and its commit, and other owners may be slower than this one.
+	turnWait  = 250 * time.Millisecond
+	turnSyncs = 4
 )
 
 // proposal is a version that a coordinator has announced, and has not committed here yet.
@@ -133,11 +135,12 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	return highest
 }
 
-// promise syncs a round's promise, once the lower proposals on its key have been committed or turnWait has passed.
+// promise syncs a round's promise, once the lower proposals on its key have been committed or have had their turn.
 // A promise would get those commits refused, and a write that only some owners took may never learn its outcome.
 // No answer's safety depends on the wait.
 func (o *Owner) promise(q *wire.Query) (admission, error) {
-	deadline := o.Runtime.Elapsed() + turnWait
+	turn := turnWait + turnSyncs*o.syncs.Time()
+	deadline := o.Runtime.Elapsed() + turn
 	for {
 		var ahead *env.Latch
 		a, err := o.enter(q.Under, func(a *admission) *records.Batch {
@@ -151,7 +154,9 @@ func (o *Owner) promise(q *wire.Query) (admission, error) {
 		if ahead == nil || err != nil {
 			return a, err
 		}
-		ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0))
+		if ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0)) {
+			deadline = o.Runtime.Elapsed() + turn // the next one's turn begins only now
+		}
 		ahead.Open() // if it has stalled, no other round waits for it again
 	}
 }
