@@ -43,6 +43,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up and have room.")(float64(s.Routes.Short))
 	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
 	gauge("baton_cluster_routes_refusing", "Routes without a quorum.")(float64(s.Routes.Refusing))
+	gauge("baton_cluster_routes_migrating", "Routes that may still have bytes in format 1.")(float64(s.Routes.Migrating))
 	gauge("baton_cluster_groups", "Groups, in which the files' bytes live.")(float64(s.Groups.Total))
 	gauge("baton_cluster_groups_writable", "Open groups with two holders that are up and have room.")(float64(s.Groups.Writable))
 	gauge("baton_cluster_groups_incomplete", "Groups whose latest epoch is not complete.")(float64(s.Groups.Incomplete))
@@ -68,7 +69,13 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	missing := gauge("baton_cluster_server_missing_pieces", "The pieces that a server knows of and has yet to fetch.", "server", "zone")
 	failed := gauge("baton_cluster_server_failed_disks", "A server's disks that are out of use.", "server", "zone")
 	room := gauge("baton_cluster_server_room_ratio", "The share of a server's fullest working disk that pieces may still take.", "server", "zone")
+	oldBytes := gauge("baton_cluster_server_format1_bytes", "What a server has yet to migrate from format 1.", "server", "zone")
+	oldStuck := gauge("baton_cluster_server_format1_stuck_files", "The files that it has failed to migrate in its last pass.", "server", "zone")
 	for _, v := range s.Servers {
+		if v.Old != nil {
+			oldBytes(float64(v.Old.Bytes), v.Name, v.Zone)
+			oldStuck(float64(v.Old.Stuck), v.Name, v.Zone)
+		}
 		pieceBytes(float64(v.PieceBytes), v.Name, v.Zone)
 		missing(float64(v.MissingPieces), v.Name, v.Zone)
 		failed(float64(v.FailedDisks()), v.Name, v.Zone)

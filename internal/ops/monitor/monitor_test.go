@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/s3"
 )
 
@@ -69,4 +70,21 @@ func BenchmarkObserve(b *testing.B) {
 			r.Observe(s3.Answer{Kind: s3.KindGet, Status: http.StatusOK, Wait: time.Millisecond, Sent: 4096})
 		}
 	})
+}
+
+func TestAMigrationHasMetrics(t *testing.T) {
+	status := &admin.Status{Servers: []admin.Server{{Name: "s1", Old: &admin.OldBytes{Bytes: 700, Stuck: 2}}}}
+	status.Routes.Migrating = 3
+	m := quiet()
+	m.WatchCluster(func() *admin.Status { return status })
+	metrics := m.get("/metrics", "127.0.0.1:5").Body.String()
+	for _, want := range []string{
+		"baton_cluster_routes_migrating 3",
+		`baton_cluster_server_format1_bytes{server="s1",zone=""} 700`,
+		`baton_cluster_server_format1_stuck_files{server="s1",zone=""} 2`,
+	} {
+		if !strings.Contains(metrics, want) {
+			t.Errorf("the metrics lack %s", want)
+		}
+	}
 }

@@ -37,6 +37,7 @@ const (
 	bucket      = "old"
 	grace       = time.Second
 	segmentSize = 64 << 10
+	reserve     = 256 << 10
 )
 
 // cluster is the production code in a simulated world, on the disks and the config of format 1.
@@ -49,7 +50,8 @@ type cluster struct {
 	config *config.Config
 	ledger *memledger.Ledger
 	// outside is the process of the operator, and prepares the disks.
-	outside *world.Process
+	outside    *world.Process
+	renewEvery time.Duration
 }
 
 type node struct {
@@ -67,7 +69,7 @@ type node struct {
 func newCluster(t *testing.T, seed uint64) *cluster {
 	w := world.New(seed)
 	t.Cleanup(w.Close)
-	c := &cluster{World: w, t: t, net: world.NewNetwork(w), config: &config.Config{}, outside: w.NewProcess("operator")}
+	c := &cluster{World: w, t: t, net: world.NewNetwork(w), config: &config.Config{}, outside: w.NewProcess("operator"), renewEvery: 3 * time.Second}
 	for i := range servers {
 		n := &node{name: fmt.Sprint("s", i+1), disk: disk.NewMem(w.Rand)}
 		n.disk.SetCapacity(1 << 30)
@@ -159,7 +161,7 @@ func (c *cluster) openStore(n *node, p *world.Process) (*records.Store, error) {
 	files, index := n.disk.Mount(p)
 	return records.Open(records.Options{
 		Runtime: p, Disk: files, Index: index, Log: c.log(n.name), Fatal: c.Fail,
-		Tuning: records.Tuning{SegmentSize: segmentSize, Reserve: 256 << 10, Checkpoint: 2 * time.Second},
+		Tuning: records.Tuning{SegmentSize: segmentSize, Reserve: reserve, Checkpoint: 2 * time.Second},
 	})
 }
 
@@ -214,7 +216,7 @@ func (c *cluster) upgrade(last []config.Delta, down ...*node) {
 		c.do(c.outside, func() error { return c.ledger.Member(c.outside).Append(config.Version(i+1), d.Encode()) })
 	}
 	p := c.NewProcess("c1")
-	settings := config.Settings{LookBack: time.Second, RenewEvery: 3 * time.Second, Grace: grace, ReplaceAfter: time.Hour, UploadExpiry: time.Hour}
+	settings := config.Settings{LookBack: time.Second, RenewEvery: c.renewEvery, Grace: grace, ReplaceAfter: time.Hour, UploadExpiry: time.Hour}
 	c.net.Listen(p, control.Start(control.Options{Runtime: p, Ledger: c.ledger.Member(p), Log: c.log("c1"), Settings: settings}).Handle)
 	for _, n := range c.nodes {
 		if !slices.Contains(down, n) {
@@ -231,9 +233,11 @@ func (c *cluster) boot(n *node) {
 	n.process = p
 	p.Go(func() {
 		store, errRecords := c.openStore(n, p)
+		tuning := pieces.Small()
+		tuning.Reserve = reserve * 3 / 2 // as on a real disk, pieces are refused first
 		held, errPieces := pieces.Open(pieces.Options{
 			Runtime: p, Disks: []pieces.Disk{pieces.Memory(n.name, p, n.disk.Folder(1))},
-			Log: c.log(n.name), EraseWithin: func() time.Duration { return time.Hour }, Tuning: pieces.Small(),
+			Log: c.log(n.name), EraseWithin: func() time.Duration { return time.Hour }, Tuning: tuning,
 		})
 		if err := errors.Join(errRecords, errPieces); err != nil {
 			c.Fail(err)

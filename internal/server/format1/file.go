@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
 )
 
 const callTimeout = 5 * time.Second
@@ -49,9 +50,17 @@ func (f *file) retire(migrate bool) (dead bool, err error) {
 	case len(winner.OldBlobs) > 0:
 		winner, err = f.migrate(&winner)
 	case f.route.Upgrade != nil && winner.Version.Window <= f.route.Upgrade.Window:
-		winner, _, err = f.Coord.Migrate(f.key, record.Version{}, nil)
+		winner, _, err = f.Coord.Amend(f.key, coord.Amendment{After: f.lastOldWindow()})
 	}
 	return err == nil && len(winner.OldBlobs) == 0, err
+}
+
+// lastOldWindow returns the last window in which format 1 may have chosen a version.
+func (f *file) lastOldWindow() record.WindowNum {
+	if f.route.Upgrade == nil {
+		return 0
+	}
+	return f.route.Upgrade.Window
 }
 
 // migrate returns the key's confirmed record, which need not be the migrated one.
@@ -64,7 +73,14 @@ func (f *file) migrate(old *record.Record) (record.Record, error) {
 		}
 		return record.Record{}, err
 	}
-	winner, sent, err := f.Coord.Migrate(f.key, old.Origin, upload)
+	attach := func(winner *record.Record, blobs []record.Blob) bool {
+		copied := winner.Origin == old.Origin && len(winner.OldBlobs) > 0
+		if copied {
+			winner.Blobs, winner.OldBlobs = blobs, nil
+		}
+		return copied
+	}
+	winner, sent, err := f.Coord.Amend(f.key, coord.Amendment{After: f.lastOldWindow(), Bytes: upload, Attach: attach})
 	upload.End(sent)
 	return winner, err
 }

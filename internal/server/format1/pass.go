@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
@@ -28,8 +30,9 @@ const (
 // pass is one walk over the keys of which this server has old chunks.
 type pass struct {
 	*Holder
-	// sweepOnly leaves live files alone.
+	// sweepOnly leaves live files alone. So does a pass that has found no room, since it is the deleted files that make some.
 	sweepOnly bool
+	noRoom    atomic.Bool
 	// ownShareDone has the routes through which an earlier pass has been. In the others, a server takes only its share of the keys.
 	ownShareDone map[config.RouteID]bool
 
@@ -47,7 +50,7 @@ func (h *Holder) migrateAll() {
 		began := h.Runtime.Elapsed()
 		p := &pass{Holder: h, ownShareDone: ownShareDone, routes: map[config.RouteID]error{}}
 		found, err := p.run()
-		if err == nil && !found {
+		if err == nil {
 			err = h.Store.FlushOld()
 		}
 		if err != nil {
@@ -141,7 +144,7 @@ func (p *pass) visit(k record.Key) {
 		}
 	case p.takes(k, cfg, route):
 		f := &file{Holder: p.Holder, key: k, route: route, holders: cfg.OldHolders(route), rested: p.Runtime.Elapsed()}
-		dead, err := f.retire(!p.sweepOnly)
+		dead, err := f.retire(!p.sweepOnly && !p.noRoom.Load())
 		if dead {
 			p.drop(k, f.holders)
 		}
@@ -189,7 +192,10 @@ func (p *pass) note(k record.Key, cfg *config.Config, route *config.Route, dead 
 		return
 	}
 	damaged := errors.Is(err, errNoChunk) || errors.Is(err, errETag)
-	if !damaged {
+	switch {
+	case errors.Is(err, blob.ErrFull):
+		p.noRoom.Store(true)
+	case !damaged:
 		p.routes[route.ID] = err
 	}
 	if errors.Is(err, coord.ErrNotRenewed) {

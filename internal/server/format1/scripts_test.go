@@ -2,6 +2,8 @@ package format1_test
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -219,4 +222,67 @@ func TestMigratingNeedsLittleSpareDisk(t *testing.T) {
 	if peak > before+before/4 {
 		t.Fail()
 	}
+}
+
+// The route has moved, so the migrator's commit reaches no owner, not even itself. It lives on to hear that the commit has failed.
+func TestAMigrationWhoseCommitTimesOutDropsNothing(t *testing.T) {
+	c := newCluster(t, 1)
+	_, data := c.oldFile("k", blobSize)
+	c.renewEvery = time.Hour // or a rising floor would end the round before its commit had timed out
+	migrator, commits := "", 0
+	c.net.Meddle = func(p *world.Packet) {
+		switch req := p.Request; {
+		case req.Commit != nil && len(req.Commit.Record.Blobs) > 0:
+			p.Lost = true
+			commits++
+		case req.PutCopy != nil && p.Reply == nil:
+			// Another migrator would hold a copy of its own, and could save the file by committing that.
+			migrator = cmp.Or(migrator, p.From)
+			p.Reset = p.From != migrator
+		}
+	}
+	c.upgrade([]config.Delta{{Fix: []config.Fix{{Route: 1, Owners: config.Owners{4, 5, 6}}}}})
+	c.until("committing", func() bool { return commits > 0 })
+	c.Run(3 * coord.Patience)
+	c.expect("k", data)
+	c.net.Meddle = nil
+	c.awaitMigration()
+	c.expect("k", data)
+}
+
+// The deleted files come after one that finds no room, in the order in which the servers walk their keys.
+func TestDeletesFreeAFullClusterAndLetItMigrate(t *testing.T) {
+	const files, size = 100, 50 << 10
+	c := newCluster(t, 1)
+	name := func(i int) string { return fmt.Sprintf("%02d", i) }
+	_, first := c.oldFile(name(0), size)
+	for i := 1; i < files; i++ {
+		c.oldFile(name(i), size)
+	}
+	lift := c.holdUpMigration()
+	c.upgrade(nil)
+	c.awaitServing(c.nodes...)
+	for _, n := range c.nodes {
+		n.disk.SetCapacity(n.disk.FolderSize() + n.disk.Folder(1).FolderSize() + reserve + 64<<10)
+	}
+	c.Run(3 * time.Second)
+	lift()
+	c.Run(time.Minute)
+	if troubles := strings.Join(c.status().MigrationTroubles(), "\n"); !strings.Contains(troubles, "no group has room") {
+		t.Fatalf("the test needs the migration to be stuck for room: %s", troubles)
+	}
+	for i := files * 3 / 4; i < files; i++ {
+		c.do(c.nodes[0].process, func() error {
+			_, err := write(c.nodes[0].objects, name(i), nil)
+			return err
+		})
+	}
+	c.Run(time.Minute)
+	for _, n := range c.nodes[:3] {
+		if n.hasOld(name(files - 1)) {
+			t.Fatalf("%s keeps the bytes of a deleted file", n.name)
+		}
+	}
+	c.awaitMigration()
+	c.expect(name(0), first)
 }

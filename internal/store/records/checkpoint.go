@@ -76,7 +76,8 @@ func (s *Store) checkpoint() error {
 	}
 	s.applyMu.Lock()
 	s.unflushed = unflushed{}
-	applied := s.state.Applied
+	applied, dropped := s.state.Applied, s.dropped
+	s.dropped = droppedChunks{}
 	s.applyMu.Unlock()
 	if err := s.index.Flush(); err != nil {
 		return s.fail(err)
@@ -89,6 +90,7 @@ func (s *Store) checkpoint() error {
 			return s.fail(err)
 		}
 	}
+	s.punch(dropped.places...)
 	s.space.measure()
 	s.space.copied.Store(0)
 	return nil

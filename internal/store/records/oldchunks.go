@@ -167,48 +167,61 @@ func (s *Store) OldBytes() (sum int64) {
 	return sum
 }
 
-// DropOld drops all of a key's chunks. A crash may bring their rows back, though not their bytes.
+// DropOld drops all of a key's chunks. A crash may bring them back.
 //
-// It gives their space back at once. Keys are migrated in no order of segment, so waiting for compaction would take
-// a quarter more disk, and would write each chunk several times.
+// Their space comes back with the next checkpoint, which it brings on once there is a segment's worth. Keys are migrated in
+// no order of segment, so waiting for compaction would take a quarter more disk, and would write each chunk several times.
 func (s *Store) DropOld(k record.Key) error {
-	var holes []place
+	var due bool
 	err := s.update(func(t *txn) {
 		prefix := chunks.key(k)
 		t.check(scanRows(t.rows.Range(prefix, prefixEnd(prefix)), func(key []byte, at *place) bool {
 			t.delete(key)
 			t.repoint(k, *at, place{})
-			// A replay would take a hole for damage.
+			// A segment that is still being written is left to compaction.
 			if at.Len > 0 && at.Pos.Segment() < s.flushed[at.Lane].Segment() {
-				holes = append(holes, *at)
+				t.planHole(*at)
 			}
 			return true
 		}))
+		due = s.dropped.bytes >= s.tuning.SegmentSize
 	})
-	for i := 0; i < len(holes) && err == nil; i++ {
-		err = s.punch(holes[i])
-	}
-	return err
-}
-
-func (s *Store) punch(at place) error {
-	id, from := at.segment(), at.Pos.Offset()
-	err := s.files.use(id, func(f disk.File) error { return f.Punch(from, int64(at.Len)) })
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // the segment has gone meanwhile
-	} else if err != nil {
+	if err != nil || !due {
 		return err
 	}
-	wholePages := (from+int64(at.Len))/disk.PageSize - (from+disk.PageSize-1)/disk.PageSize
-	freed := max(wholePages, 0) * disk.PageSize
-	return s.update(func(t *txn) {
-		if r, known := s.segments.Get(id); known {
-			r.Size -= freed
-			s.space.logBytes.Add(-freed)
-			t.setSegment(id, r)
-		}
-	})
+	return s.checkpoint()
 }
 
-// FlushOld makes the drops so far durable, and unlinks the segments that they have emptied.
+// droppedChunks have lost their rows, and still take their space. It is punched out only once the index is flushed:
+// a row that a crash brought back would point at a hole, which reads as damage.
+type droppedChunks struct {
+	places []place
+	bytes  int64
+}
+
+// planHole counts the space as free at once, or compaction would set about recovering it.
+func (t *txn) planHole(at place) {
+	s, from := t.s, at.Pos.Offset()
+	wholePages := (from+int64(at.Len))/disk.PageSize - (from+disk.PageSize-1)/disk.PageSize
+	freed := max(wholePages, 0) * disk.PageSize
+	if r, known := s.segments.Get(at.segment()); known {
+		r.Size -= freed
+		s.space.logBytes.Add(-freed)
+		t.setSegment(at.segment(), r)
+	}
+	s.dropped.places = append(s.dropped.places, at)
+	s.dropped.bytes += int64(at.Len)
+}
+
+func (s *Store) punch(holes ...place) {
+	for _, at := range holes {
+		err := s.files.use(at.segment(), func(f disk.File) error { return f.Punch(at.Pos.Offset(), int64(at.Len)) })
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a segment may have gone meanwhile
+			s.log.Warn("the space of migrated bytes comes back only with their whole segment", "error", err)
+			return
+		}
+	}
+}
+
+// FlushOld makes the drops so far durable, and gives back their space.
 func (s *Store) FlushOld() error { return s.checkpoint() }

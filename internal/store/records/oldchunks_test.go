@@ -55,11 +55,11 @@ func TestDroppedOldChunksGiveTheirSpaceBackWithoutCompaction(t *testing.T) {
 	before, written := r.diskUse(), int64(0)
 	r.SetEraseDeadline(2 * time.Second) // the eraser must not fill the holes
 	for i, n := range r.world.Perm(len(all)) {
-		r.must(r.DropOld(all[n].Key))
+		r.must(r.do(func() error { return r.DropOld(all[n].Key) }))
+		r.idle(time.Second)
 		if freed := before - r.diskUse(); freed < int64(i+1)*size*9/10-allocatedAhead {
 			t.Fatalf("%d chunks of %d bytes have freed %d", i+1, size, freed)
 		}
-		r.idle(time.Second)
 		written = max(written, r.movedBytes())
 	}
 	names, err := r.disk.List()
@@ -93,13 +93,31 @@ func TestOldChunksSurviveACrashAtEverySyncWhileOthersAreDropped(t *testing.T) {
 		for len(left) > 0 {
 			dropped := left[0]
 			left = left[1:]
-			r.must(r.DropOld(dropped.Key))
+			r.must(r.do(func() error { return r.DropOld(dropped.Key) }))
 			r.idle(r.world.UpTo(4 * time.Second))
 		}
 		if r.state.Applied[movedLane].Segment() < 2 {
 			t.Fatal("compaction has moved too little for this test")
 		}
 	})
+}
+
+func TestACrashNeverLeavesADroppedOldChunkLookingDamaged(t *testing.T) {
+	r, all := upgraded(t, 1, 20, 64<<10)
+	r.tuning.Checkpoint = time.Hour
+	r.must(r.boot())
+	for _, dropped := range all {
+		r.must(r.do(func() error { return r.DropOld(dropped.Key) }))
+		r.idle(time.Millisecond)
+		f := r.fork()
+		f.must(f.boot())
+		for _, c := range all {
+			if _, err := f.ReadOldChunk(c.Key, c.Blob, c.Index); err != nil && !errors.Is(err, ErrAbsent) {
+				t.Fatalf("the chunk of %v: %v", c.Key, err)
+			}
+		}
+		f.end()
+	}
 }
 
 func TestARottenOldChunkKeepsItsKeyListed(t *testing.T) {

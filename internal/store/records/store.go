@@ -120,6 +120,7 @@ type Store struct {
 	flushed   [laneCount]seglog.Pos // no replay reads a lane before here
 	segments  btree.Map[segmentID, segmentRow]
 	unflushed unflushed
+	dropped   droppedChunks
 	recent    recentChanges
 	scratch   scratch
 
