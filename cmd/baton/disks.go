@@ -1,29 +1,51 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/host"
+	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
 
-// checkDirs comes before anything is written to a directory.
-func (f *serverFlags) checkDirs() error {
-	if err := pieces.CheckDirs(f.name, f.dirs, records.Folder); err != nil {
-		return fmt.Errorf("--dir: %w", err)
+// openRecords first checks that the directories are this server's. Nothing is written to one whose label says otherwise.
+func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.Logger) (*records.Store, error) {
+	if err := pieces.CheckDirs(f.dirs, records.Folder); err != nil {
+		return nil, fmt.Errorf("--dir: %w", err)
 	}
-	return nil
+	folders := []identity.Folder{peekFolder(filepath.Join(f.dirs[0], records.Folder))}
+	for _, dir := range f.dirs {
+		folders = append(folders, peekFolder(pieces.FolderIn(dir)))
+	}
+	if err := self.Check(folders); err != nil {
+		return nil, err
+	}
+	st, err := host.OpenStore(rt, f.dirs[0], f.plan, log)
+	if err != nil {
+		return nil, err
+	}
+	if err := server.CheckStored(self, st, folders); err != nil {
+		return nil, errors.Join(err, st.Close())
+	}
+	return st, nil
+}
+
+func peekFolder(path string) identity.Folder {
+	return identity.Folder{Path: path, Content: pieces.PeekFile(path, identity.FileName)}
 }
 
 // openPieces leaves out a disk that does not work, and fails if none does.
 func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *server.Erasure) (*pieces.Store, error) {
 	return pieces.Open(pieces.Options{
 		Runtime: rt, Log: log, EraseWithin: erasure.Within,
-		Disks:  pieces.Directories{Paths: f.dirs, Owner: f.name, IndexCache: f.plan.PieceIndexCache}.Disks(),
+		Disks:  pieces.Directories{Paths: f.dirs, IndexCache: f.plan.PieceIndexCache}.Disks(),
 		Tuning: pieces.Tuning{QueueBytes: max(f.plan.PieceQueue/int64(len(f.dirs)), 4*record.MaxBlobSize)},
 	})
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,6 +24,7 @@ import (
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/host"
+	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/secret"
@@ -149,10 +151,12 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 
 	rt := env.Real(f.clockOffset)
-	if err := f.checkDirs(); err != nil {
-		return err
-	}
-	st, err := host.OpenStore(rt, f.dirs[0], f.plan, log)
+	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
+	network := peerLimits.NewClient(key.TLS())
+	defer network.Close()
+	self := identity.Self{Name: f.name, Secret: binary.BigEndian.Uint64(key.Key("cluster id"))}
+	self.Ask(rt, network, f.controls)
+	st, err := f.openRecords(rt, self, log)
 	if err != nil {
 		return err
 	}
@@ -169,17 +173,15 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.UnreadyWhile(f.watchdog.Stalled)
 	requests := watch.Requests()
 
-	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
-	network := peerLimits.NewClient(key.TLS())
-	defer network.Close()
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
-		Domains: domains,
-		Pieces:  held, RepairBytes: f.plan.Repair, Diskless: exitWith(log),
+		Domains: domains, SecretDigest: self.Secret,
+		Pieces: held, RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		Unsupported: exitWith(log),
 	})
 	erasure.Follow(node)
+	watch.RefusesWhile(node.Deposed)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
 	defer peerLimits.Serve(netutil.LimitListener(peerListener, f.connections.Peers), key.TLS(), node.Handle).Close()
 	defer node.Stop()
@@ -222,8 +224,8 @@ func (f *serverFlags) serveS3(
 		ReservationKey: key.Key("reservations"), Now: node.Objects().Peers.ClusterTime, Log: log,
 		Multipart: node.Objects(),
 		Spool:     spooled, Memory: &f.plan,
-		Observe: requests.Observe, Stopping: &f.leave.stopping,
-		Unfit: func() bool { return node.Objects().Peers.CutOff() || f.watchdog.Stalled() },
+		Observe: requests.Observe, Stopping: &f.leave.stopping, Refusal: node.Deposed,
+		Unfit: func() bool { return node.Objects().Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil },
 	})
 	listener = s3.LimitConnections(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)

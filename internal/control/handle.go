@@ -36,7 +36,7 @@ func (m *Member) Handle(req *wire.Request) *wire.Reply {
 	case req.Latest != nil:
 		return m.read(func(c *config.Config) *wire.Reply {
 			now := t.time.read()
-			return &wire.Reply{Version: c.Version, Time: &now}
+			return &wire.Reply{Version: c.Version, Time: &now, Cluster: c.Cluster}
 		})
 	case req.Register != nil:
 		return t.requests.submit(func(d *draft) *wire.Reply { return d.register(req.Register) })

@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ func (d *draft) register(req *wire.Register) *wire.Reply {
 		return nil
 	}
 	switch s := d.config.ServerNamed(boot.Name); {
+	case s != nil && req.Previous == s.Boot && s.Address != boot.Address && d.health[s.ID] != place.Down:
+		// Only a process at the same address shows, by holding the port, that the earlier one has ended.
+		return notReady(fmt.Sprintf("a process at %s is still reporting as %s: stop it, or give this one another name", s.Address, s.Name))
 	case s == nil && req.Previous == 0, s != nil && req.Previous == s.Boot:
 		d.delta.Boots = append(d.delta.Boots, boot)
 		// A drained server that comes back with another disk is a new machine under an old name.

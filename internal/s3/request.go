@@ -73,6 +73,10 @@ func (q *request) serve() (err error) {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next response.
 		q.w.WriteHeader(http.StatusContinue)
 	}
+	if q.Refusal != nil && q.Refusal() != nil {
+		q.set("Connection", "close") // so that a balancer takes the next attempt elsewhere
+		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "This process has been replaced. Nothing has changed; try another server."}
+	}
 	if q.query, err = sigv4.ParseQuery(q.r.URL.RawQuery); err != nil {
 		return err
 	}

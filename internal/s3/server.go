@@ -60,9 +60,11 @@ type Options struct {
 	Stopping *atomic.Bool
 	// Unfit, if set, fails the readiness check while it reports true.
 	Unfit func() bool
+	// Refusal, if set, has every request refused while it returns a reason.
+	Refusal func() error
 }
 
-// The limits on what one request may hold. docs/s3.md states them.
+// The limits on what one request may hold. docs/reference/s3.md states them.
 const (
 	maxHeaderBytes   = 32 << 10
 	maxKeyBytes      = 1024

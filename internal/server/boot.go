@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -28,19 +29,20 @@ const (
 var ErrStopped = errors.New("the server was stopped")
 
 // register is rule 8's boot. It returns this server as the config that registered it has it.
-func (s *Server) register() (*config.Server, error) {
+// stored is the config that the records held at the start.
+func (s *Server) register(stored *config.Config) (*config.Server, error) {
 	// The epoch in the head is new with every start, so it tells this boot's registration from any other.
 	boot := config.Boot{Name: s.Name, Zone: s.Zone, Weight: s.Weight, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
 	boot.Build, boot.Formats = s.Build, format.Spoken()
 	boot.Domains = s.Domains
 	complained := s.Runtime.Elapsed()
 	for {
-		self, err := s.tryToRegister(boot)
+		self, err := s.tryToRegister(stored, boot)
 		if err == nil {
 			s.Log.Info("booted", "server", self.Name, "config", self.Boot, "disk_intact", self.Lost != self.Boot)
 			return self, nil
 		}
-		if errors.Is(err, format.ErrUnsupported) {
+		if errors.Is(err, format.ErrUnsupported) || errors.Is(err, identity.ErrStranger) {
 			return nil, err
 		}
 		if now := s.Runtime.Elapsed(); now-complained >= complainEvery {
@@ -53,12 +55,9 @@ func (s *Server) register() (*config.Server, error) {
 	}
 }
 
-func (s *Server) tryToRegister(boot config.Boot) (*config.Server, error) {
-	cfg, err := s.askController(&wire.Request{Latest: &wire.Latest{}})
+func (s *Server) tryToRegister(stored *config.Config, boot config.Boot) (*config.Server, error) {
+	cfg, err := s.join(stored)
 	if err != nil {
-		return nil, err
-	}
-	if err := format.Check("the cluster", cfg.Format); err != nil {
 		return nil, err
 	}
 	registration := &wire.Register{Boot: boot}
@@ -73,7 +72,11 @@ func (s *Server) tryToRegister(boot config.Boot) (*config.Server, error) {
 	} else {
 		registration.Boot.Intact = true
 	}
-	if cfg, err = s.askController(&wire.Request{Register: registration}); err != nil {
+	reply, err := s.askController(&wire.Request{Register: registration})
+	if err != nil {
+		return nil, err
+	}
+	if cfg, err = s.configOf(reply); err != nil {
 		return nil, err
 	}
 	if self := cfg.ServerNamed(s.Name); self != nil && self.Log == boot.Log {
@@ -82,8 +85,27 @@ func (s *Server) tryToRegister(boot config.Boot) (*config.Server, error) {
 	return nil, errors.New("another process has registered under this server's name")
 }
 
-// askController returns a config that shows what the controller did.
-func (s *Server) askController(req *wire.Request) (*config.Config, error) {
+// join returns the controller's config, once this program and these directories are known to be fit for its cluster.
+func (s *Server) join(stored *config.Config) (*config.Config, error) {
+	latest, err := s.askController(&wire.Request{Latest: &wire.Latest{}})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkHistory(stored, latest); err != nil {
+		return nil, err
+	}
+	cfg, err := s.configOf(latest)
+	if err != nil {
+		return nil, err
+	}
+	if err := format.Check("the cluster", cfg.Format); err != nil {
+		return nil, err
+	}
+	return cfg, s.takeFolders(cfg)
+}
+
+// askController returns an answer of status OK.
+func (s *Server) askController(req *wire.Request) (*wire.Reply, error) {
 	asked := s.Runtime.Elapsed()
 	reply, err := s.control.Call(req, controlAttempt, controlAttempt)
 	if err != nil {
@@ -93,6 +115,11 @@ func (s *Server) askController(req *wire.Request) (*config.Config, error) {
 	if reply.Status != wire.OK {
 		return nil, fmt.Errorf("the controller answered: %v %s", reply.Status, reply.Problem)
 	}
+	return reply, nil
+}
+
+// configOf returns a config that shows what the controller did.
+func (s *Server) configOf(reply *wire.Reply) (*config.Config, error) {
 	cfg, ok := s.follower.catchUp(reply.Version, controlAttempt)
 	if !ok {
 		return nil, fmt.Errorf("config %d has not arrived", reply.Version)

@@ -46,6 +46,8 @@ type Options struct {
 	Weight     float64  // its share of the data, relative to the other servers'
 	Build      string   // names the program, for operators
 	Controls   []string // the control members' addresses
+	// SecretDigest stands for the cluster in the labels of its directories, until it has an id.
+	SecretDigest uint64
 
 	// Unsupported ends the process. It is called if the cluster has a format that this program does not speak.
 	Unsupported func(error)
@@ -89,6 +91,9 @@ type running struct {
 	old      *format1.Holder
 	reclaim  *reclaim.Reclaimer
 	changed  *handover.Changes
+
+	registered record.Position // where the log stood at this boot
+	stopping   atomic.Bool     // set once it is deposed
 }
 
 // New returns a server that has not booted.
@@ -106,14 +111,15 @@ func (s *Server) Boot() error {
 	if s.loadErr != nil {
 		return s.loadErr
 	}
+	stored := s.follower.feed.Current()
 	s.follower.start()
-	self, err := s.register()
+	self, err := s.register(stored)
 	if err != nil {
 		return err
 	}
 	s.learnTime(self.ID)
 	feed, reporter := s.follower.feed, s.tasks.NewSignal()
-	r := &running{changed: handover.NewChanges(s.tasks)}
+	r := &running{changed: handover.NewChanges(s.tasks), registered: self.Log}
 	r.peers = peers.New(peers.Options{
 		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
 		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
@@ -156,6 +162,7 @@ func (s *Server) Boot() error {
 	r.holder.Start()
 	r.old.Start()
 	r.reclaim.Start()
+	s.tasks.Go(s.keepLabelled)
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil
 }
@@ -163,7 +170,7 @@ func (s *Server) Boot() error {
 // configChanged is told of each new config, with the routes that changed, or nil if any may have.
 func (s *Server) configChanged(routes []config.RouteID) {
 	r := s.running.Load()
-	if r == nil {
+	if r == nil || s.stopIfDeposed(r) {
 		return
 	}
 	r.holder.ConfigChanged()
@@ -204,7 +211,7 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 		return wire.Fail(err)
 	}
 	r.peers.Observe(req.From)
-	reply := r.dispatch(req)
+	reply := s.unlessDeposed(func() *wire.Reply { return r.dispatch(req) })
 	reply.From = r.peers.Sender()
 	return reply
 }

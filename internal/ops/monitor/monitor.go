@@ -27,6 +27,7 @@ type Monitor struct {
 	Ready atomic.Bool
 
 	stalled  atomic.Pointer[func() bool]
+	refusal  atomic.Pointer[func() error]
 	registry *prometheus.Registry
 	server   *http.Server
 }
@@ -44,7 +45,9 @@ func New(role, build string, log *slog.Logger) *Monitor {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	mux.HandleFunc("GET /-/live", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
-		if !m.ready() {
+		if err := m.refused(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else if !m.ready() {
 			http.Error(w, "starting, stopping, or waiting for a stalled disk", http.StatusServiceUnavailable)
 		}
 	})
@@ -61,9 +64,19 @@ func New(role, build string, log *slog.Logger) *Monitor {
 // UnreadyWhile fails the readiness check for as long as stalled reports true.
 func (m *Monitor) UnreadyWhile(stalled func() bool) { m.stalled.Store(&stalled) }
 
+// RefusesWhile fails the readiness check for as long as reason returns one, and shows it.
+func (m *Monitor) RefusesWhile(reason func() error) { m.refusal.Store(&reason) }
+
+func (m *Monitor) refused() error {
+	if reason := m.refusal.Load(); reason != nil {
+		return (*reason)()
+	}
+	return nil
+}
+
 func (m *Monitor) ready() bool {
 	stalled := m.stalled.Load()
-	return m.Ready.Load() && (stalled == nil || !(*stalled)())
+	return m.Ready.Load() && m.refused() == nil && (stalled == nil || !(*stalled)())
 }
 
 // Listen serves address until Close.

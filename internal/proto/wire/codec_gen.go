@@ -4950,8 +4950,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -5033,29 +5033,33 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Arrivals == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Key == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Has == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Lags == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5319,6 +5323,15 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Cluster"
+			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+			o, err = z.Cluster.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Cluster")
+				return
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -5331,7 +5344,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -5344,7 +5357,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -5352,7 +5365,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0006])
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -5364,7 +5377,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
@@ -5372,7 +5385,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Presence[za0008]))
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -5895,6 +5908,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Cluster":
+			bts, err = z.Cluster.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cluster")
+				return
+			}
 		case "Arrivals":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -6109,7 +6128,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += 1 + 4 + z.Time.Now.Msgsize() + 11 + msgp.Uint64Size
 	}
-	s += 9
+	s += 8 + z.Cluster.Msgsize() + 9
 	if z.Arrivals == nil {
 		s += msgp.NilSize
 	} else {

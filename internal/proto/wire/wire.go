@@ -153,18 +153,19 @@ type Reply struct {
 	Version  config.Version   `msg:",omitempty"`
 	Changed  record.Seq       `msg:",omitempty"`
 
-	Scan    *ScanReply    `msg:",omitempty"`
-	List    *ListReply    `msg:",omitempty"`
-	Watch   *WatchReply   `msg:",omitempty"`
-	Witness *Sender       `msg:",omitempty"`
-	Report  *ReportReply  `msg:",omitempty"`
-	Locate  *LocateReply  `msg:",omitempty"`
-	Held    []Held        `msg:",omitempty"`
-	Usage   []BucketUsage `msg:",omitempty"`
-	Claimed *Claim        `msg:",omitempty"`
-	Inspect *InspectReply `msg:",omitempty"`
-	Cover   *CoverReply   `msg:",omitempty"`
-	Time    *ClusterTime  `msg:",omitempty"` // answers AskTime, Report and Latest
+	Scan    *ScanReply       `msg:",omitempty"`
+	List    *ListReply       `msg:",omitempty"`
+	Watch   *WatchReply      `msg:",omitempty"`
+	Witness *Sender          `msg:",omitempty"`
+	Report  *ReportReply     `msg:",omitempty"`
+	Locate  *LocateReply     `msg:",omitempty"`
+	Held    []Held           `msg:",omitempty"`
+	Usage   []BucketUsage    `msg:",omitempty"`
+	Claimed *Claim           `msg:",omitempty"`
+	Inspect *InspectReply    `msg:",omitempty"`
+	Cover   *CoverReply      `msg:",omitempty"`
+	Time    *ClusterTime     `msg:",omitempty"` // answers AskTime, Report and Latest
+	Cluster config.ClusterID `msg:",omitzero"`  // answers Latest
 
 	Arrivals *Arrivals   `msg:",omitempty"`
 	Key      *record.Key `msg:",omitempty"` // of a fetched piece

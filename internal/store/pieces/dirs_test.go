@@ -127,7 +127,7 @@ func TestADiskThatDidNotMountIsNotRefilled(t *testing.T) {
 	}
 	must(t, os.Symlink(device, second)) // which looks like a mount
 	must(t, failure())
-	must(t, CheckDirs("", []string{second, first}, "store"))
+	must(t, CheckDirs([]string{second, first}, "store"))
 
 	must(t, errors.Join(os.Remove(second), os.Mkdir(second, 0o700)))
 	for range 2 {
@@ -135,7 +135,7 @@ func TestADiskThatDidNotMountIsNotRefilled(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := CheckDirs("", []string{second, first}, "store"); err == nil || !strings.Contains(err.Error(), "is not mounted") {
+	if err := CheckDirs([]string{second, first}, "store"); err == nil || !strings.Contains(err.Error(), "is not mounted") {
 		t.Fatalf("as the first directory: %v", err)
 	}
 	must(t, os.Mkdir(filepath.Join(second, piecesDir), 0o700))
@@ -145,7 +145,7 @@ func TestADiskThatDidNotMountIsNotRefilled(t *testing.T) {
 func TestOnlyTheFirstDirectoryIsRefilledUnasked(t *testing.T) {
 	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	must(t, openReal(t, Small(), time.Hour, dirs...).Close())
-	must(t, errors.Join(os.RemoveAll(dirs[0]), os.RemoveAll(dirs[1]), CheckDirs("", dirs, "store")))
+	must(t, errors.Join(os.RemoveAll(dirs[0]), os.RemoveAll(dirs[1]), CheckDirs(dirs, "store")))
 	for range 2 {
 		s := openReal(t, Small(), time.Hour, dirs...)
 		disks := s.Disks()
@@ -159,17 +159,16 @@ func TestOnlyTheFirstDirectoryIsRefilledUnasked(t *testing.T) {
 func TestListsOfDirectoriesThatCouldDoHarmAreRefused(t *testing.T) {
 	a, b, c, link := t.TempDir(), t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "link")
 	s, err := Open(Options{
-		Runtime: env.Real(0), Disks: Directories{Paths: []string{a, b, c}, Owner: "s1"}.Disks(), Tuning: Small(),
+		Runtime: env.Real(0), Disks: Directories{Paths: []string{a, b, c}}.Disks(), Tuning: Small(),
 		Log: slog.New(slog.DiscardHandler), EraseWithin: func() time.Duration { return time.Hour },
 	})
 	must(t, err)
 	must(t, errors.Join(s.Close(), os.Mkdir(filepath.Join(a, "store"), 0o700), os.Symlink(b, link)))
-	must(t, CheckDirs("s1", []string{a, c, b}, "store"))
+	must(t, CheckDirs([]string{a, c, b}, "store"))
 	for want, err := range map[string]error{
-		"must come first":           CheckDirs("s1", []string{b, a, c}, "store"),
-		"are the same directory":    CheckDirs("s1", []string{a, b, link}, "store"),
-		"new and " + a + "/./new":   CheckDirs("s1", []string{a + "/new", a + "/./new"}, "store"),
-		`pieces of the server "s1"`: CheckDirs("s2", []string{t.TempDir(), c}, "store"),
+		"must come first":         CheckDirs([]string{b, a, c}, "store"),
+		"are the same directory":  CheckDirs([]string{a, b, link}, "store"),
+		"new and " + a + "/./new": CheckDirs([]string{a + "/new", a + "/./new"}, "store"),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

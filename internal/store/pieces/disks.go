@@ -56,8 +56,6 @@ const (
 // Directories are real disks. The store keeps to a folder "pieces" in each, which it locks.
 type Directories struct {
 	Paths []string
-	// Owner, if set, is the server's name. It is noted on each disk, for CheckDirs.
-	Owner string
 	// IndexCache is shared out among the disks: 128 MiB if it is zero.
 	IndexCache int64
 }
@@ -92,7 +90,7 @@ func (d *realDisk) openFiles() (_ disk.FS, err error) {
 	if d.files, err = disk.OpenDir(filepath.Join(d.dir, piecesDir)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.rememberMounts(), d.rememberOwner()); err != nil {
+	if err := d.rememberMounts(); err != nil {
 		return nil, errors.Join(err, d.files.Close())
 	}
 	return d.files, nil

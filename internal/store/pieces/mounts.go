@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +15,6 @@ import (
 // A disk that did not mount leaves an empty directory. So each disk remembers which others there are, and where they were mounted.
 const (
 	mountsName = "mounts.json"
-	ownerName  = "owner"
 	// otherDiskTimeout keeps a disk that hangs from holding up the start of another.
 	otherDiskTimeout = 2 * time.Second
 )
@@ -50,7 +48,7 @@ func (known mounts) checkPresent(dir string, first bool) error {
 
 // CheckDirs refuses a list of directories with which a server must not start. It writes nothing.
 // records is the folder that only the first may have. A disk that hangs passes, and fails when it is opened.
-func CheckDirs(owner string, dirs []string, records string) error {
+func CheckDirs(dirs []string, records string) error {
 	seen := map[string]string{}
 	for i, dir := range dirs {
 		resolved := cmp.Or(promptly(func() string { return resolve(dir) }), absolute(dir))
@@ -64,28 +62,16 @@ func CheckDirs(owner string, dirs []string, records string) error {
 		if promptly(func() bool { return exists(filepath.Join(dir, records)) }) {
 			return fmt.Errorf("%s holds a server's records, so it must come first", dir)
 		}
-		// This server would drop the other's pieces, as it does those of any group in which it has no slot.
-		if other := promptly(func() string { return readOwner(dir) }); other != "" && other != owner {
-			return fmt.Errorf("%s holds the pieces of the server %q: to discard them, empty %s", dir, other, filepath.Join(dir, piecesDir))
-		}
 	}
 	return knownMounts(dirs).checkPresent(dirs[0], true)
 }
 
-func (d *realDisk) rememberOwner() error {
-	if d.all.Owner == "" || readOwner(d.dir) == d.all.Owner {
-		return nil
-	}
-	return createFile(d.files, ownerName, []byte(d.all.Owner+"\n"))
-}
-
-// readOwner returns nothing if the file is missing, or was torn by a crash.
-func readOwner(dir string) string {
-	content, _ := os.ReadFile(filepath.Join(dir, piecesDir, ownerName))
-	if name, whole := strings.CutSuffix(string(content), "\n"); whole {
-		return name
-	}
-	return ""
+// PeekFile returns a small file of a folder that is not open. It returns nil if the file is missing, or its disk fails or hangs.
+func PeekFile(folder, name string) []byte {
+	return promptly(func() []byte {
+		content, _ := os.ReadFile(filepath.Join(folder, name))
+		return content
+	})
 }
 
 func (d *realDisk) rememberMounts() error {
