@@ -31,6 +31,9 @@ func (c *Client) currentChoices(cfg *config.Config) *choices {
 	fresh := &choices{version: cfg.Version, excused: cfg.Excused()}
 	var closed []*config.Group
 	for g := range cfg.Groups() {
+		if g.Sealed {
+			continue
+		}
 		if g.Closed {
 			closed = append(closed, g)
 			continue

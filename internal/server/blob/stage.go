@@ -193,6 +193,8 @@ func (s *staging) reconsider() error {
 	}
 	present, rested := cfg.Group(s.group.ID), s.Runtime.Elapsed() >= s.restUntil
 	switch {
+	case present == nil || present.Sealed:
+		s.restart(cfg, best)
 	case s.count(underWay)+s.count(acknowledged) == config.Copies:
 	case !rested && s.rounds > hastyMoves && s.fullSince == 0:
 	case fit.unfit < s.judge(present).unfit:
@@ -213,7 +215,11 @@ func (c *Client) release(blobs []record.Blob) {
 	var members []config.ServerID
 	drops := map[config.ServerID]*wire.Drop{}
 	for _, b := range blobs {
-		for _, id := range cfg.Group(b.ID.Group()).Members() {
+		g := cfg.Group(b.ID.Group())
+		if g == nil {
+			continue // its former holders drop all that they have of a deleted group
+		}
+		for _, id := range g.Members() {
 			if drops[id] == nil {
 				members, drops[id] = append(members, id), new(wire.Drop)
 			}

@@ -63,7 +63,7 @@ func (h *Holder) tell(a *audience) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, id := range groups {
-		if h.Peers.Feed.Current().Group(id).HasHolder(a.server) {
+		if g := h.Peers.Feed.Current().Group(id); g != nil && g.HasHolder(a.server) {
 			a.untold[id] = true
 		}
 	}
