@@ -13,9 +13,11 @@ import (
 
 const (
 	// A group is closed once a slot takes 1/slotsPerServer of a holder's space, or 1/slotsPerDisk of its smallest disk.
-	// It may open again at half that.
 	slotsPerServer = 64
 	slotsPerDisk   = 8
+	// reopenBelow is the share of that limit under which it is opened again, rather than a new group made.
+	// Deletes thin all groups out alike, so a low share would leave many closed groups with room that nobody uses.
+	reopenBelow = 0.875
 	// joinsSettleAfter is how long the servers must stay the same before groups are opened for them.
 	joinsSettleAfter = time.Second
 	// avoidAfter is how long a server may be down before groups are opened without it, if every open group has it.
@@ -39,6 +41,12 @@ func (d *draft) newGroupDraft() *groupDraft {
 	return &groupDraft{d, d.term.holdings.all(d.config), space, d.copysets().BySize(sizes)}
 }
 
+// group returns one that the config has.
+func (d *groupDraft) group(id record.GroupID) group {
+	i, _ := slices.BinarySearchFunc(d.groups, id, func(g group, id record.GroupID) int { return cmp.Compare(g.ID, id) })
+	return d.groups[i]
+}
+
 // maintainGroups takes the decisions on groups that nobody has ordered.
 func (d *draft) maintainGroups() {
 	t := d.term
@@ -55,6 +63,7 @@ func (d *draft) maintainGroups() {
 		return
 	}
 	t.groupsMaintained = d.elapsed
+	t.holdings.forgetDeleted(d.config)
 	groups := d.newGroupDraft()
 	groups.noteMembers()
 	if !groups.measured() {
@@ -97,6 +106,8 @@ func (d *groupDraft) openGroups() {
 	for _, g := range d.groups {
 		holders := place.Sorted(g.copyHolders())
 		switch {
+		case g.Sealed && g.isEmpty():
+			// It is about to be deleted.
 		case slices.ContainsFunc(g.Holders, d.leaving):
 			d.setClosed(g, true)
 		case !mix.AllUsable(holders):
@@ -192,7 +203,7 @@ func (d *groupDraft) stateOf(g group) place.GroupState {
 	switch {
 	case !g.Closed:
 		return place.Open
-	case g.bytes <= d.sizeLimit(g)/2:
+	case float64(g.bytes) <= reopenBelow*float64(d.sizeLimit(g)):
 		return place.Reusable
 	}
 	return place.Filled

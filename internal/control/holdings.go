@@ -19,6 +19,7 @@ type holding struct {
 	boot   config.Version
 	wire.GroupProgress
 	progressed time.Duration // when it last gained a piece, or began to miss one
+	emptied    time.Duration // since when it has shown no piece, if it shows none
 }
 
 // holdings has what the groups' members have reported in this term.
@@ -47,18 +48,21 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 			continue // its counts would stay until the group next changed
 		}
 		var kept []holding
-		progressed := now
+		progressed, emptied := now, now
 		for _, old := range h.byGroup[g.ID] {
 			if old.server == from.Server {
 				news.Finished, news.Lost = max(news.Finished, old.Finished), max(news.Lost, old.Lost)
 				if old.Missing > 0 && news.Pieces <= old.Pieces {
 					progressed = old.progressed
 				}
+				if old.Pieces == 0 {
+					emptied = old.emptied
+				}
 			} else if g.HasMember(old.server) {
 				kept = append(kept, old)
 			}
 		}
-		h.byGroup[g.ID] = append(kept, holding{from.Server, from.Boot, news, progressed})
+		h.byGroup[g.ID] = append(kept, holding{from.Server, from.Boot, news, progressed, emptied})
 		h.news[g.ID] = struct{}{}
 	}
 }
@@ -69,6 +73,13 @@ func (h *holdings) collect(into groupSet) {
 	defer h.mu.Unlock()
 	maps.Copy(into, h.news)
 	clear(h.news)
+}
+
+// forgetDeleted drops the reports on groups that are gone.
+func (h *holdings) forgetDeleted(c *config.Config) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.byGroup, func(id record.GroupID, _ []holding) bool { return c.GroupDeleted(id) })
 }
 
 // group is a group with what its members have reported.
@@ -92,7 +103,7 @@ func (h *holdings) of(g *config.Group) group {
 
 // all returns the config's groups in order of id.
 func (h *holdings) all(c *config.Config) []group {
-	groups := make([]group, 0, c.LastGroup)
+	var groups []group
 	for g := range c.Groups() {
 		groups = append(groups, h.of(g))
 	}

@@ -44,7 +44,7 @@ func (c *cluster) fill(share float64, random *rand.Rand) {
 		}
 		for g := range c.config().Groups() {
 			more := random.Int64N(gib)
-			if !g.Closed && countFunc(g.Holders, func(id config.ServerID) bool { return used[id]+more > livedInCapacity }) == 0 {
+			if !g.Closed && countFunc(g.Holders, func(id config.ServerID) bool { return used[id]+more > livedInCapacity-gib }) == 0 {
 				c.stored[g.ID] += more
 				for _, id := range g.Holders {
 					used[id] += more

@@ -171,7 +171,7 @@ func TestAnOvertakenWindowSettlesButNeverCompletes(t *testing.T) {
 
 func TestPeriodicRenewals(t *testing.T) {
 	const every, buckets = time.Minute, 3 * renewalBatch
-	withCluster(t, 6, Options{Settings: config.Settings{RenewEvery: every}}, func(c *cluster) {
+	withCluster(t, 6, Options{Settings: config.Settings{RenewEvery: every, Grace: time.Hour}}, func(c *cluster) {
 		c.create(buckets)
 		created := c.config().Version
 		time.Sleep(every - 2*fixAhead)

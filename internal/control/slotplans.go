@@ -68,7 +68,7 @@ func (m *slotMover) runPlans() groupSet {
 
 // runHandover reports whether the handover has yet to begin. One that no longer makes sense is passed over.
 func (m *slotMover) runHandover(h config.GroupHandover) (waits bool) {
-	g := m.groups[h.Group-1]
+	g := m.group(h.Group)
 	old := g.copyHolders()
 	next := afterHandover(old, h)
 	unfit := func(id config.ServerID) bool {
