@@ -105,7 +105,7 @@ func (d *downloader) watchFetch(p *world.Packet) {
 		return
 	}
 	download, id := d.active[n.process], fetchID{p.Request.GetCopy.Blob, p.To}
-	if download.offset > 0 && !d.config.Group(id.blob.Group()).HasMember(n.id) {
+	if download.offset > 0 && !slices.Contains(d.membersOf(id.blob), n.id) {
 		download.resumed = download.resumed || download.asked[id]
 		download.asked[id] = true
 	}
@@ -193,13 +193,13 @@ func (d *downloader) resetFetches(lasting time.Duration) {
 
 // drainHolders returns once a blob has left all the servers that hold it now.
 func (d *downloader) drainHolders(blob record.BlobID) {
-	holders := d.config.Group(blob.Group()).Holders
+	holders := d.membersOf(blob)
 	for _, id := range holders {
 		d.drain(d.node(id), 0)
 	}
 	d.await("draining a blob's holders", settleLimit, func() bool {
 		return !slices.ContainsFunc(holders, func(id config.ServerID) bool {
-			return d.config.Group(blob.Group()).HasMember(id) || d.hasPiece(d.node(id), blob)
+			return slices.Contains(d.membersOf(blob), id) || d.hasPiece(d.node(id), blob)
 		})
 	})
 }

@@ -89,6 +89,14 @@ func (c copies) survive(destroyed *node) bool {
 	})
 }
 
+// membersOf returns the servers that a read would ask for a blob. A deleted group has none.
+func (s *sim) membersOf(id record.BlobID) []config.ServerID {
+	if g := s.config.Group(id.Group()); g != nil {
+		return g.Members()
+	}
+	return nil
+}
+
 // copiesOf counts a part's record like a blob, since nothing else names the part's bytes.
 func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
 	for at, part := range s.partsOf(k, file) {
@@ -101,7 +109,7 @@ func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
 		}
 		for _, b := range part.Blobs {
 			var holders []*node
-			for _, id := range s.config.Group(b.ID.Group()).Members() {
+			for _, id := range s.membersOf(b.ID) {
 				if n := s.node(id); !s.clearedToStop(n) && s.hasPiece(n, b.ID) {
 					holders = append(holders, n)
 				}
@@ -164,7 +172,7 @@ func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 	var offset int64
 	for _, b := range r.Blobs {
 		found, excused := 0, 0
-		for _, id := range s.config.Group(b.ID.Group()).Members() {
+		for _, id := range s.membersOf(b.ID) {
 			n := s.node(id)
 			ok := false
 			s.inSyncedPieces(n, func(st *pieces.Store) { ok = readable(st, b, c.content, offset) })
@@ -189,7 +197,11 @@ func (s *sim) threePieces(k record.Key, file *record.Record) error {
 			return errors.New("an owner lacks a part")
 		}
 		for _, b := range part.Blobs {
-			for _, id := range s.config.Group(b.ID.Group()).Holders {
+			g := s.config.Group(b.ID.Group())
+			if g == nil {
+				return fmt.Errorf("the group of blob %v has been deleted", blobText(b.ID))
+			}
+			for _, id := range g.Holders {
 				n, ok := s.node(id), false
 				if st := n.pieces; st != nil {
 					n.process.Do(time.Minute, func() { ok = readable(st, b, content, offset) })
