@@ -44,6 +44,12 @@ func showStatus(w io.Writer, s *admin.Status) {
 	if troubles := s.Troubles(); r.Short+s.Awaited.GroupsComplete > 0 && len(troubles) > 0 {
 		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
 	}
+	if s.Lost > 0 {
+		fmt.Fprintf(w, "Lost:\t%s; `baton audit` names them, and each counts until it is deleted or written again\n", plural(int(s.Lost), "file"))
+	}
+	if s.Garbage > 0 {
+		fmt.Fprintf(w, "Garbage:\tabout %s on all disks, of deleted and replaced files that are waiting out grace\n", byteCount(s.Garbage))
+	}
 	if r.Full > 0 {
 		fmt.Fprintf(w, "Out of space:\t%s refusing new files; delete files or add servers\n", routeCount(r.Full))
 	}

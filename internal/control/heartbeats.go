@@ -23,6 +23,7 @@ type heartbeat struct {
 	oldestEra record.Era
 	hasNotes  bool
 	old       *wire.OldBytes
+	files     wire.FileReport
 	traffic   *wire.Traffic
 	offset    time.Duration // of its wall clock from the cluster's time
 }
@@ -57,7 +58,7 @@ func (r *heartbeats) hear(from wire.Sender, report *wire.Report) {
 		at = r.latest[from.Server].at
 	}
 	r.latest[from.Server] = heartbeat{
-		from, at, report.Usage, report.Disks, report.OldestEra, report.HasNotes, report.Old, report.Traffic, time.Duration(report.Clock - report.Time.Now),
+		from, at, report.Usage, report.Disks, report.OldestEra, report.HasNotes, report.Old, report.Files, report.Traffic, time.Duration(report.Clock - report.Time.Now),
 	}
 }
 

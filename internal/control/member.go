@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/format"
@@ -41,6 +42,8 @@ type Options struct {
 	Log          *slog.Logger
 	// Unsupported ends the process. It is called if the cluster has a format that this program does not speak.
 	Unsupported func(error)
+	// Operator, if set, lets the controller run an audit when a server asks for one.
+	Operator *admin.Client
 }
 
 // Member is one member of the control plane.
@@ -53,6 +56,7 @@ type Member struct {
 	wake       env.Signal
 	term       atomic.Pointer[term] // nil unless it is the controller
 
+	audited    atomic.Int64 // the config.Time at which the last audit began that it has seen through
 	compacting atomic.Bool
 	// Only the task that follows the ledger touches these, and only it calls Apply.
 	uncompacted struct{ deltas, bytes int }
@@ -69,6 +73,9 @@ func Start(opts Options) *Member {
 	}
 	m.wake = m.tasks.NewSignal()
 	m.tasks.Go(m.run)
+	if opts.Operator != nil {
+		m.rt.Go(m.auditWhenWanted) // Stop does not wait for its calls
+	}
 	return m
 }
 

@@ -87,6 +87,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		s.Plans = append(s.Plans, admin.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
 	t.countGroups(s, c, needed)
+	m.countFiles(s, c)
 	countLeavers(s, c, needed)
 	// Shorter names first puts s2 before s10.
 	slices.SortFunc(s.Servers, func(a, b admin.Server) int {

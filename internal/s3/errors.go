@@ -57,6 +57,10 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusForbidden, "QuotaExceeded", "Nothing was stored, because " + err.Error() + "."}
 	case errors.Is(err, object.ErrNoSuchKey):
 		return &apiError{http.StatusNotFound, "NoSuchKey", "The key does not exist."}
+	case errors.Is(err, object.ErrLost):
+		q.log().Error("a file is lost", "bucket", q.bucket, "key", q.key)
+		return &apiError{http.StatusInternalServerError, "DataLost",
+			"The file exists, but no server has some of its bytes, so trying again will not help. Write it again from another source, or delete it."}
 	case errors.Is(err, object.ErrNoSuchUpload):
 		return &apiError{http.StatusNotFound, "NoSuchUpload", "The upload does not exist. It may have been completed or aborted, or have expired."}
 	case errors.Is(err, coord.ErrNoSuchBucket):

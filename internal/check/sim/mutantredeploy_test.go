@@ -22,7 +22,7 @@ func downloadMutants() []mutant {
 		{"download-keeps-its-holders", liveness, 200, []edit{
 			{"server/blob/fetch.go", "\tCache bool\n", "Cache bool\npinned *config.Config\n"},
 			{"server/blob/fetch.go", "\tg := cfg.Group(", "if e.pinned != nil { cfg = e.pinned }\ng := cfg.Group("},
-			{"server/blob/download.go", "\td := &download{", "for i := range extents { extents[i].pinned = c.Feed.Current() }\nd := &download{"},
+			{"server/blob/download.go", "\td := &Download{", "for i := range extents { extents[i].pinned = c.Feed.Current() }\nd := &Download{"},
 		}},
 	}
 }

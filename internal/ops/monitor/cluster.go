@@ -52,6 +52,8 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	stuck := gauge("baton_cluster_groups_stuck", "Groups that the controller cannot heal by itself.", "cause")
 	stuck(float64(s.Groups.TwoFaults), "two_faults")
 	stuck(float64(s.Groups.NoSuccessor), "no_successor")
+	gauge("baton_cluster_files_lost", "Files that were found lost, and have not been deleted or replaced since.")(float64(s.Lost))
+	gauge("baton_cluster_garbage_bytes", "About what deleted and replaced files take on all disks while they wait out grace.")(float64(s.Garbage))
 	gauge("baton_cluster_floor_age_seconds", "The age of the oldest floor. Nothing newer has been swept there.")(s.FloorAge.Seconds())
 	gauge("baton_cluster_erasing_late", "1 while deleted files may outlast erase-within.")(oneIf(s.Erasing.Late()))
 	gauge("baton_cluster_mass_outage", "1 while so many servers are down that none is replaced.")(oneIf(s.MassOutage))

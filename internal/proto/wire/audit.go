@@ -2,10 +2,14 @@ package wire
 
 import (
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
 //msgp:vartuple RouteLoss
+
+// AuditFormat is the first in which servers answer these requests, and records keep their Lost mark.
+const AuditFormat format.Level = 3
 
 // Census asks a member which of some blobs it has (rule D6). The answer is in Presence, in the same order.
 type Census struct {
@@ -35,20 +39,33 @@ type Audit struct {
 	// ID names the page. It is random.
 	ID     uint64
 	Bucket record.BucketID
-	// Spans select the routes whose first hash lies in one of them, so a split meanwhile loses no file.
+	// Spans select the routes whose first hash lies in one of them, so a split meanwhile loses no file. They are in order.
 	Spans []record.Span
-	From  string
-	Read  bool
+	// Config is the version that the spans were taken from.
+	Config config.Version
+	From   string
+	Read   bool
+	// Down are the servers that are not worth waiting for.
+	Down []config.ServerID
 }
 
 // AuditPage answers an Audit.
 type AuditPage struct {
 	Checked int
-	// Short files had a blob with fewer than three copies. No copy of some blob of an Undecided one could be reached.
-	Short, Lost, Undecided []string
+	// Short files had a blob with fewer than three copies. No copy of some blob of an Unreachable one could be reached.
+	Short, Lost, Unreachable []string
 	// Next is the From of the next page, unless this is the Last.
 	Next string
 	Last bool
+}
+
+// FileReport is what a server's report says of files as a whole.
+type FileReport struct {
+	Lost []RouteLoss `msg:",omitempty"`
+	// Garbage is the size of the blobs that it has noted as replaced.
+	Garbage int64 `msg:",omitempty"`
+	// WantsAudit, if not zero, asks for an audit that begins at this cluster time or later. ReportReply.Audited says when one has.
+	WantsAudit config.Time `msg:",omitempty"`
 }
 
 // RouteLoss counts the files of a route that one owner's records mark as lost.

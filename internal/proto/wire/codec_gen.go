@@ -343,9 +343,9 @@ func (z AskTime) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Audit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 7
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x87, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "Bucket"
 	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
@@ -364,12 +364,29 @@ func (z *Audit) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Config"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67)
+	o, err = z.Config.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Config")
+		return
+	}
 	// string "From"
 	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
 	o = msgp.AppendString(o, z.From)
 	// string "Read"
 	o = append(o, 0xa4, 0x52, 0x65, 0x61, 0x64)
 	o = msgp.AppendBool(o, z.Read)
+	// string "Down"
+	o = append(o, 0xa4, 0x44, 0x6f, 0x77, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Down)))
+	for za0002 := range z.Down {
+		o, err = z.Down[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Down", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -430,6 +447,12 @@ func (z *Audit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Config":
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
 		case "From":
 			z.From, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -441,6 +464,29 @@ func (z *Audit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Read")
 				return
+			}
+		case "Down":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Down")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Down) >= int(zb0003) {
+				z.Down = (z.Down)[:zb0003]
+			} else {
+				z.Down = make([]config.ServerID, zb0003)
+			}
+			for za0002 := range z.Down {
+				bts, err = z.Down[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Down", za0002)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -460,7 +506,10 @@ func (z *Audit) Msgsize() (s int) {
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.From) + 5 + msgp.BoolSize
+	s += 7 + z.Config.Msgsize() + 5 + msgp.StringPrefixSize + len(z.From) + 5 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Down {
+		s += z.Down[za0002].Msgsize()
+	}
 	return
 }
 
@@ -483,11 +532,11 @@ func (z *AuditPage) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Lost {
 		o = msgp.AppendString(o, z.Lost[za0002])
 	}
-	// string "Undecided"
-	o = append(o, 0xa9, 0x55, 0x6e, 0x64, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Undecided)))
-	for za0003 := range z.Undecided {
-		o = msgp.AppendString(o, z.Undecided[za0003])
+	// string "Unreachable"
+	o = append(o, 0xab, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
+	for za0003 := range z.Unreachable {
+		o = msgp.AppendString(o, z.Unreachable[za0003])
 	}
 	// string "Next"
 	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
@@ -572,26 +621,26 @@ func (z *AuditPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Undecided":
+		case "Unreachable":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Undecided")
+				err = msgp.WrapError(err, "Unreachable")
 				return
 			}
 			if zb0004 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Undecided) >= int(zb0004) {
-				z.Undecided = (z.Undecided)[:zb0004]
+			if cap(z.Unreachable) >= int(zb0004) {
+				z.Unreachable = (z.Unreachable)[:zb0004]
 			} else {
-				z.Undecided = make([]string, zb0004)
+				z.Unreachable = make([]string, zb0004)
 			}
-			for za0003 := range z.Undecided {
-				z.Undecided[za0003], bts, err = msgp.ReadStringBytes(bts)
+			for za0003 := range z.Unreachable {
+				z.Unreachable[za0003], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Undecided", za0003)
+					err = msgp.WrapError(err, "Unreachable", za0003)
 					return
 				}
 			}
@@ -629,9 +678,9 @@ func (z *AuditPage) Msgsize() (s int) {
 	for za0002 := range z.Lost {
 		s += msgp.StringPrefixSize + len(z.Lost[za0002])
 	}
-	s += 10 + msgp.ArrayHeaderSize
-	for za0003 := range z.Undecided {
-		s += msgp.StringPrefixSize + len(z.Undecided[za0003])
+	s += 12 + msgp.ArrayHeaderSize
+	for za0003 := range z.Unreachable {
+		s += msgp.StringPrefixSize + len(z.Unreachable[za0003])
 	}
 	s += 5 + msgp.StringPrefixSize + len(z.Next) + 5 + msgp.BoolSize
 	return
@@ -2520,6 +2569,162 @@ func (z *FileHold) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileHold) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.First.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FileReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Lost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Garbage == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Lost"
+			o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+			for za0001 := range z.Lost {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Lost[za0001].Route.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0001, "Route")
+					return
+				}
+				o = msgp.AppendInt64(o, z.Lost[za0001].Files)
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Garbage"
+			o = append(o, 0xa7, 0x47, 0x61, 0x72, 0x62, 0x61, 0x67, 0x65)
+			o = msgp.AppendInt64(o, z.Garbage)
+		}
+		// string "WantsAudit"
+		o = append(o, 0xaa, 0x57, 0x61, 0x6e, 0x74, 0x73, 0x41, 0x75, 0x64, 0x69, 0x74)
+		o, err = z.WantsAudit.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WantsAudit")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FileReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Lost":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lost) >= int(zb0002) {
+				z.Lost = (z.Lost)[:zb0002]
+			} else {
+				z.Lost = make([]RouteLoss, zb0002)
+			}
+			for za0001 := range z.Lost {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					bts, err = z.Lost[za0001].Route.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost", za0001, "Route")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.Lost[za0001].Files, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lost", za0001, "Files")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Garbage":
+			z.Garbage, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Garbage")
+				return
+			}
+		case "WantsAudit":
+			bts, err = z.WantsAudit.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WantsAudit")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FileReport) Msgsize() (s int) {
+	s = 1 + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Lost {
+		s += 1 + z.Lost[za0001].Route.Msgsize() + msgp.Int64Size
+	}
+	s += 8 + msgp.Int64Size + 11 + z.WantsAudit.Msgsize()
 	return
 }
 
@@ -6157,8 +6362,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -6333,6 +6538,13 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 					}
 				}
 			}
+		}
+		// string "Files"
+		o = append(o, 0xa5, 0x46, 0x69, 0x6c, 0x65, 0x73)
+		o, err = z.Files.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
 		}
 	}
 	return
@@ -6673,6 +6885,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Files":
+			bts, err = z.Files.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Files")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6715,6 +6933,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Old.Problem) + 6 + msgp.IntSize
 	}
+	s += 6 + z.Files.Msgsize()
 	return
 }
 
@@ -6722,8 +6941,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Unfit == nil {
 		zb0001Len--
@@ -6731,11 +6950,11 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Roomy == false {
 		zb0001Len--
-		zb0001Mask |= 0x4
+		zb0001Mask |= 0x8
 	}
 	if z.Releasing == false {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6757,12 +6976,19 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		// string "Audited"
+		o = append(o, 0xa7, 0x41, 0x75, 0x64, 0x69, 0x74, 0x65, 0x64)
+		o, err = z.Audited.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Audited")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "Roomy"
 			o = append(o, 0xa5, 0x52, 0x6f, 0x6f, 0x6d, 0x79)
 			o = msgp.AppendBool(o, z.Roomy)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "Releasing"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Releasing)
@@ -6822,6 +7048,12 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Audited":
+			bts, err = z.Audited.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Audited")
+				return
+			}
 		case "Roomy":
 			z.Roomy, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -6852,7 +7084,7 @@ func (z *ReportReply) Msgsize() (s int) {
 	for za0001 := range z.Unfit {
 		s += z.Unfit[za0001].Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 10 + msgp.BoolSize
+	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 

@@ -51,7 +51,8 @@ type Report struct {
 	// HasNotes says that the server is being drained, and has yet to give away its notes on replaced blobs.
 	HasNotes bool `msg:",omitempty"`
 	// Old is nil if the server holds no bytes in format 1.
-	Old *OldBytes `msg:",omitempty"`
+	Old   *OldBytes `msg:",omitempty"`
+	Files FileReport
 }
 
 // RouteLoad is what one server holds and serves of a route.
@@ -98,6 +99,8 @@ type ReportReply struct {
 	Term uint64
 	// Unfit are the servers that are down, or have no room for pieces. It is only advice.
 	Unfit []config.ServerID `msg:",omitempty"`
+	// Audited is when the last audit began that this controller has seen through, in the cluster's time.
+	Audited config.Time `msg:",omitempty"`
 	// Roomy says that every disk has room to spare, so garbage may wait out grace.
 	Roomy bool `msg:",omitempty"`
 	// Releasing says that some server has such garbage, so a write that finds no room should wait.

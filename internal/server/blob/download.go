@@ -1,17 +1,28 @@
 package blob
 
 import (
+	"errors"
 	"io"
 
+	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
 )
 
 // readAhead is how many extents are on their way while one is being written.
 const readAhead = HeldBlobs - 1
 
-// download streams extents.
-type download struct {
+// AbsentError is the failure to read an extent that every server says it lacks.
+type AbsentError struct{ Extent Extent }
+
+func (e *AbsentError) Error() string { return e.Unwrap().Error() }
+func (e *AbsentError) Unwrap() error { return peers.ErrAbsent }
+
+// Download streams extents.
+type Download struct {
 	*Client
+	// Verdict, if set, is told of each failure in the middle of the stream. It may return an error that ends it at once.
+	Verdict func(failure error) error
+
 	// left are the extents that are not yet in hand. The first of them have been asked for.
 	left   []Extent
 	asked  []Pending
@@ -20,14 +31,14 @@ type download struct {
 
 // Open returns one or more extents as a stream, with the first of them fetched. With oneBlob, it asks for no others yet.
 // If it fails, the file may have been replaced, which only its record can tell.
-func (c *Client) Open(extents []Extent, oneBlob bool) (io.WriterTo, error) {
-	d := &download{Client: c, left: extents}
+func (c *Client) Open(extents []Extent, oneBlob bool) (*Download, error) {
+	d := &Download{Client: c, left: extents}
 	d.askAhead(!oneBlob)
 	return d, d.receive()
 }
 
 // askAhead asks for the next extent, and with more for those after it too.
-func (d *download) askAhead(more bool) {
+func (d *Download) askAhead(more bool) {
 	wanted := 1
 	if more {
 		wanted = readAhead
@@ -38,8 +49,11 @@ func (d *download) askAhead(more bool) {
 }
 
 // receive takes the next extent in hand.
-func (d *download) receive() (err error) {
-	if d.inHand, err = d.asked[0](); err != nil {
+func (d *Download) receive() (err error) {
+	d.inHand, err = d.asked[0]()
+	if errors.Is(err, peers.ErrAbsent) {
+		return &AbsentError{d.left[0]}
+	} else if err != nil {
 		return err
 	}
 	d.asked[0] = nil
@@ -48,7 +62,7 @@ func (d *download) receive() (err error) {
 }
 
 // insist is receive in the middle of a stream, which cannot turn to a newer file. Each try goes by the newest config.
-func (d *download) insist() error {
+func (d *Download) insist() error {
 	var backoff env.Backoff
 	for giveUp := d.Runtime.Elapsed() + patience; ; d.asked[0] = d.fetch(d.left[0]) {
 		began := d.Runtime.Elapsed()
@@ -56,12 +70,17 @@ func (d *download) insist() error {
 		if err == nil || d.Runtime.Elapsed() >= giveUp {
 			return err
 		}
+		if d.Verdict != nil {
+			if final := d.Verdict(err); final != nil {
+				return final
+			}
+		}
 		backoff.Wait(d.Runtime, d.Runtime.Elapsed()-began)
 	}
 }
 
 // WriteTo follows the blobs from holder to holder.
-func (d *download) WriteTo(w io.Writer) (written int64, err error) {
+func (d *Download) WriteTo(w io.Writer) (written int64, err error) {
 	for client := pacedWriter(w); ; {
 		if client.KeepingUp() {
 			d.askAhead(true)

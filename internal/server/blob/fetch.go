@@ -15,8 +15,9 @@ type Extent struct {
 	From, To int64
 	// Cache says that the blob is worth keeping in memory.
 	Cache bool
-	// Fetch, when set, starts to read bytes that are in no group.
+	// Fetch and Count are set for bytes that are in no group. The one starts to read them, and the other finds their copies.
 	Fetch func() Pending
+	Count func(*Census) Count
 }
 
 // Pending waits for bytes that have been asked for.
@@ -48,6 +49,9 @@ func (c *Client) fetch(e Extent) Pending {
 	// A blob is made under a config that has its group, and its era is that config's version.
 	cfg, _ := c.Feed.Await(config.Version(e.Blob.ID.Era()), configWait)
 	g := cfg.Group(e.Blob.ID.Group())
+	if cfg.GroupDeleted(e.Blob.ID.Group()) {
+		return func() ([]byte, error) { return nil, peers.ErrAbsent }
+	}
 	if g == nil {
 		return func() ([]byte, error) {
 			return nil, fmt.Errorf("%w: group %d is not known yet", peers.ErrNoHolder, e.Blob.ID.Group())

@@ -1,6 +1,8 @@
 package coord
 
 import (
+	"sort"
+
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
@@ -9,13 +11,28 @@ import (
 type Selection struct {
 	Prefix, Delimiter, From string
 	Limit                   int
+	// Spans, if there are any, limit it to the routes whose first hash lies in one of them. They are in order.
+	Spans []record.Span
 	// Abandoned, when set, reports whether the client has stopped waiting.
 	Abandoned func() bool
+
+	blobs bool
 }
 
 // List returns a page of Limit files, or fewer if it is the last. Each is as a read would have returned it.
 func (c *Coordinator) List(bucket string, s Selection) (Page, error) {
 	return c.newOp(Named(bucket, "")).list(s)
+}
+
+// ListBlobs is List for an audit. The records have their blobs, though not the parts of their manifests.
+func (c *Coordinator) ListBlobs(bucket record.BucketID, s Selection) (Page, error) {
+	s.blobs = true
+	return c.newOp(ByID(record.Key{Bucket: bucket})).list(s)
+}
+
+func (s *Selection) leavesOut(r config.RouteRef) bool {
+	i := sort.Search(len(s.Spans), func(i int) bool { return s.Spans[i].To >= r.From })
+	return len(s.Spans) > 0 && (i == len(s.Spans) || s.Spans[i].From > r.From)
 }
 
 // lister fills one page, in as many surveys as that takes. Its From moves on as it goes.

@@ -17,6 +17,7 @@ import (
 type survey struct {
 	list    wire.List        // all that the requests share
 	routes  []*surveyedRoute // in order of hash
+	share   float64          // of the bucket's hashes that they have
 	servers map[config.ServerID]*surveyedServer
 }
 
@@ -86,7 +87,11 @@ func (l *lister) plan() (s *survey, servers []config.ServerID, err error) {
 	}
 	s = &survey{servers: map[config.ServerID]*surveyedServer{}}
 	s.list = wire.List{Prefix: l.Prefix, From: l.From, Delimiter: l.Delimiter, Limit: l.Limit - len(l.page.Files), Tombstones: l.plainLeft > 0}
+	s.list.Blobs = l.blobs
 	for _, ref := range refs {
+		if l.leavesOut(ref) {
+			continue
+		}
 		o := l.routes[ref.ID]
 		if o == nil {
 			o = l.newOp(ByID(l.key))
@@ -100,7 +105,7 @@ func (l *lister) plan() (s *survey, servers []config.ServerID, err error) {
 			return nil, nil, err
 		}
 		r := &surveyedRoute{op: o, windows: o.chain.Consulted(o.window.Num)}
-		s.routes = append(s.routes, r)
+		s.routes, s.share = append(s.routes, r), s.share+o.chain.Span.Share()
 		for _, id := range config.OwnersOf(r.windows) {
 			if s.servers[id] == nil {
 				s.servers[id], servers = &surveyedServer{}, append(servers, id)
@@ -136,10 +141,7 @@ func (s *survey) request(id config.ServerID) wire.Request {
 		list.Routes = append(list.Routes, r.under())
 		share += r.chain.Span.Share()
 	}
-	if len(s.routes) == 1 {
-		share = 1 // of the names that are listed
-	}
-	list.Files = min(list.Limit, int(1.25*float64(list.Limit)*share)+8)
+	list.Files = min(list.Limit, int(1.25*float64(list.Limit)*share/s.share)+8)
 	return wire.Request{List: &list}
 }
 

@@ -83,8 +83,8 @@ func (h *Holder) Fetch(f *wire.FetchOld) *wire.Reply {
 	}
 	data, err := h.Store.ReadOldChunk(f.Key, f.Blob, f.Index)
 	switch {
-	case errors.Is(err, records.ErrAbsent):
-		return &wire.Reply{Status: wire.Absent}
+	case errors.Is(err, records.ErrAbsent), errors.Is(err, records.ErrCorrupt):
+		return &wire.Reply{Status: wire.Absent, Problem: err.Error()}
 	case err != nil:
 		return wire.Fail(err)
 	case f.From < 0 || f.From > f.To || f.To > int64(len(data)):

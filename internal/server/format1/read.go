@@ -49,9 +49,13 @@ func (o *oldRange) check(reply *wire.Reply) error {
 // AppendExtents is blob.AppendExtents for a record that has OldBlobs.
 func (r Reader) AppendExtents(extents []blob.Extent, k record.Key, file *record.Record, offset, length int64) []blob.Extent {
 	origin, ranges := file.Origin, rangesOf(k, file, offset, length)
+	old := &oldFile{Reader: r, key: k, blobs: file.OldBlobs}
 	for _, wanted := range ranges {
 		wanted.Hold = len(ranges) > 1 || record.IsPart(k.Name)
-		extents = append(extents, blob.Extent{Fetch: func() blob.Pending { return r.fetch(wanted, origin) }})
+		extents = append(extents, blob.Extent{
+			Fetch: func() blob.Pending { return r.fetch(wanted, origin) },
+			Count: func(census *blob.Census) blob.Count { return old.count(census, wanted.FetchOld) },
+		})
 	}
 	return extents
 }

@@ -10,7 +10,8 @@ import (
 
 // openHeld is open for a download, which cannot turn to a newer file once it has begun. So it holds the file's blobs
 // against being released. A file of one blob needs no hold: all of it is in hand before anything is sent.
-func (s *Service) openHeld(k record.Key, r *record.Record, offset, length int64, oneBlob bool) (io.WriterTo, error) {
+func (s *Service) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (io.WriterTo, error) {
+	k, r := file.Key, &file.Record
 	held := heldBody{holds: s.holds}
 	switch {
 	case r.Manifest != nil:
@@ -18,12 +19,12 @@ func (s *Service) openHeld(k record.Key, r *record.Record, offset, length int64,
 	case len(r.Blobs) > 1:
 		held.file = wire.FileHold{Key: k, First: r.Blobs[0].ID}
 	default:
-		return s.open(k, r, offset, length, oneBlob)
+		return s.open(file, offset, length, oneBlob)
 	}
 	release := s.holds.Hold(held.file)
 	defer release()
 	var err error
-	held.body, err = s.open(k, r, offset, length, oneBlob)
+	held.body, err = s.open(file, offset, length, oneBlob)
 	return held, err
 }
 

@@ -18,7 +18,7 @@ import (
 var errPartGone = errors.New("a part of the file is gone")
 
 // Read returns a file. The first of its bytes are in hand by then.
-// Bytes that cannot be had prove nothing (rule B3), so it then reads the record again.
+// Bytes that cannot be had prove nothing (rule B3), so it then reads the record again, unless they are lost (rule D6).
 func (s *Service) Read(req Read) (*File, error) {
 	var backoff env.Backoff
 	for giveUp := s.Runtime.Elapsed() + coord.Patience; ; {
@@ -48,29 +48,47 @@ func (s *Service) readOnce(req Read) (*File, error) {
 	}
 	if offset, length := req.Range(&file.Record); length > 0 {
 		oneBlob := req.OneChunk != nil && req.OneChunk()
-		if file.Body, err = s.openHeld(found.Key, &file.Record, offset, length, oneBlob); err != nil {
-			return nil, err
+		if file.Body, err = s.openHeld(&found, offset, length, oneBlob); err != nil {
+			return nil, s.verdict(&found, err)
 		}
 	}
 	return file, nil
 }
 
 // open returns a range of a file's bytes, whether they are its own or its parts'.
-func (s *Service) open(k record.Key, r *record.Record, offset, length int64, oneBlob bool) (io.WriterTo, error) {
+func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (io.WriterTo, error) {
+	r := &file.Record
 	switch {
 	case offset < 0 || length > r.Size-offset:
 		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
 	case r.IsInline():
 		return bytes.NewReader(r.Inline[offset : offset+length]), nil
-	case r.Manifest == nil:
-		return s.blobs.Open(s.appendExtents(nil, k, r, offset, length), oneBlob)
 	}
-	m := &multipart{s, k.Bucket, record.Upload{File: k.Name, ID: r.Manifest.Upload}}
-	extents, err := m.extents(r.Manifest.Parts, offset, length)
+	extents, err := s.extentsOf(file, offset, length)
+	if err == nil && r.Lost {
+		err = s.askOnce(file, extents, length == r.Size)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return s.blobs.Open(extents, oneBlob)
+	download, err := s.blobs.Open(extents, oneBlob)
+	download.Verdict = func(failure error) error {
+		if err := s.verdict(file, failure); errors.Is(err, ErrLost) {
+			return err
+		}
+		return nil
+	}
+	return download, err
+}
+
+// extentsOf returns a range of a file that is not inline.
+func (s *Service) extentsOf(file *record.Entry, offset, length int64) ([]blob.Extent, error) {
+	k, r := file.Key, &file.Record
+	if r.Manifest == nil {
+		return s.appendExtents(nil, k, r, offset, length), nil
+	}
+	m := &multipart{s, k.Bucket, record.Upload{File: k.Name, ID: r.Manifest.Upload}}
+	return m.extents(r.Manifest.Parts, offset, length)
 }
 
 func (s *Service) appendExtents(extents []blob.Extent, k record.Key, r *record.Record, offset, length int64) []blob.Extent {

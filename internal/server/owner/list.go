@@ -127,7 +127,7 @@ func (l *listing) take(e *record.Entry) bool {
 	if m := e.Record.Manifest; m != nil {
 		e.Record.Manifest = &record.Manifest{Upload: m.Upload}
 	}
-	if !record.IsPart(e.Key.Name) {
+	if !l.Blobs && !record.IsPart(e.Key.Name) {
 		e.Record.Blobs = nil // only parts are read from a listing
 	}
 	l.blobs += len(e.Record.Blobs)

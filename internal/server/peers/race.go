@@ -16,6 +16,9 @@ const fetchTimeout = 2 * time.Second
 // ErrNoHolder means that no server handed the bytes over. That does not prove that none has them.
 var ErrNoHolder = errors.New("no server supplied the bytes")
 
+// ErrAbsent is the ErrNoHolder of a race in which every server said that it lacks the bytes. Even that proves nothing.
+var ErrAbsent = fmt.Errorf("%w: none has them", ErrNoHolder)
+
 // Race is a request for bytes that any of several servers may have.
 type Race struct {
 	peers   *Peers
@@ -50,7 +53,7 @@ func (r *Race) askNext() {
 
 // Wait returns once take has accepted an answer. It asks one more server whenever one fails or is slow.
 func (r *Race) Wait(take func(*wire.Reply) error) error {
-	problem := wire.ErrTimeout
+	problem, mayHave := wire.ErrTimeout, r.waiting+len(r.unasked)
 	for r.waiting > 0 {
 		patience := r.peers.fetches.after()
 		if len(r.unasked) == 0 {
@@ -65,10 +68,16 @@ func (r *Race) Wait(take func(*wire.Reply) error) error {
 			if problem == nil {
 				return nil
 			}
+			if a.Err == nil && a.Reply.Status == wire.Absent {
+				mayHave--
+			}
 		} else if len(r.unasked) == 0 {
 			break
 		}
 		r.askNext()
+	}
+	if mayHave == 0 {
+		return ErrAbsent
 	}
 	return fmt.Errorf("%w: %w", ErrNoHolder, problem)
 }

@@ -111,6 +111,11 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	} else if old.forgettableFrom() > 0 {
 		t.delete(tombstones.key(k))
 	}
+	if next.Record.Lost {
+		t.put(lostFiles.key(k), &missingRow{next.Seq})
+	} else if old.Record.Lost {
+		t.delete(lostFiles.key(k))
+	}
 	// Format 1 also noted the keys that lacked chunks.
 	if old.lostBody() != next.lostBody() || len(old.Record.OldBlobs) > 0 {
 		t.setMissing(k, next.lostBody(), now)

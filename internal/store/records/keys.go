@@ -30,6 +30,7 @@ const (
 	notes        table = 'u' // time, first blob id: record.Note
 	rangeDeletes table = 'v' // a number that grows: rangeDeleteRow
 	missingRows  table = 'w' // file key: missingRow
+	lostFiles    table = 'x' // file key: missingRow
 	sizes        table = 'z' // bucket: sizeRow
 )
 

@@ -3,7 +3,7 @@
 //
 // Each holder follows the order in which pieces arrived at every other member, with a cursor. One invariant makes that
 // a comparison: a piece that a member had at the cursor, and still has, is synced here, or is dead, or is in the piece
-// store's list of lost pieces. docs/repair.md has the design.
+// store's list of lost pieces. docs/internals/bytes.md has the design.
 package holder
 
 import (
@@ -135,6 +135,10 @@ func (h *Holder) Handle(req *wire.Request) *wire.Reply {
 		return h.arrived(req.From.Server, req.Arrived)
 	case req.HasPieces != nil:
 		return h.hasPieces(req.HasPieces)
+	case req.Census != nil:
+		return h.census(req.Census)
+	case req.Mend != nil:
+		return h.mendShort(req.Mend)
 	case req.CatchUp != nil:
 		return h.catchUp(req.CatchUp)
 	}

@@ -1,0 +1,300 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// mostNamed bounds the short and the unreachable files that an audit names. It names every lost one.
+	mostNamed = 1000
+	// pageTries bounds the servers that are asked for one page, and how often it is checked for files that cannot be reached.
+	pageTries = 3
+	// statusEvery is how often an audit learns which servers are down.
+	statusEvery = 5 * time.Second
+	// repairStall is how long repair may get nowhere before an audit stops waiting for it.
+	repairStall = 15 * time.Second
+)
+
+var errAuditAbandoned = errors.New("the audit was broken off")
+
+// Audit checks files against what the holders of their blobs have.
+type Audit struct {
+	Bucket string // or empty for all
+	Read   bool   // verify the bytes too
+	// Progress, if set, sees the counts after each page, and is told what the audit waits for, if anything. It must not block.
+	Progress func(sofar *Audited, waiting string)
+	// Abandoned, if set, reports whether to stop.
+	Abandoned func() bool
+}
+
+// File names a file.
+type File struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+}
+
+// Audited is what an audit has found. The lists are in order.
+type Audited struct {
+	Checked int    `json:"checked"`
+	Short   int    `json:"short"` // had a blob with fewer than three copies, and have been given to repair
+	Lost    []File `json:"lost"`
+	// Unreachable counts the files that could be neither found nor proved lost, since a server is down or a group is incomplete.
+	Unreachable      int    `json:"unreachable"`
+	ShortFiles       []File `json:"short_files"`
+	UnreachableFiles []File `json:"unreachable_files"`
+}
+
+// Err returns nil unless a file is lost, or may be.
+func (a *Audited) Err() error {
+	switch {
+	case len(a.Lost) > 0:
+		return fmt.Errorf("lost files: %d; write each again from another source, or delete it", len(a.Lost))
+	case a.Unreachable > 0:
+		return fmt.Errorf("files with no copy on a server that answers: %d; start the servers that are down, or salvage", a.Unreachable)
+	}
+	return nil
+}
+
+// auditShare is the routes of one bucket that one server checks.
+type auditShare struct {
+	bucket string
+	spans  []record.Span
+}
+
+// auditRun is one audit. Every server that is up works through its own shares, a page at a time, so the files' names
+// and blobs never pass through the operator's machine or the controller.
+type auditRun struct {
+	*Client
+	Audit
+	version config.Version // no older than the routes
+
+	mu       sync.Mutex
+	result   Audited
+	failure  error
+	servers  []Server
+	statusAt time.Duration
+	// stalled is set once repair has been waited for in vain.
+	stalled bool
+}
+
+// Audit returns once every file has been checked. Files that are written meanwhile may be left out.
+func (c *Client) Audit(order Audit) (*Audited, error) {
+	routes, err := c.Routes(order.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.Status()
+	if err != nil {
+		return nil, err
+	}
+	if status.Format < wire.AuditFormat {
+		return nil, fmt.Errorf("an audit needs format %d, and the cluster has format %d: upgrade every process first", wire.AuditFormat, status.Format)
+	}
+	r := &auditRun{Client: c, Audit: order, version: status.Version, servers: status.Servers, statusAt: c.rt.Elapsed()}
+	r.result = Audited{Lost: []File{}, ShortFiles: []File{}, UnreachableFiles: []File{}}
+	shares := shareOut(routes, status.Servers)
+	env.Each(c.rt, status.Servers, len(status.Servers), func(s Server) {
+		for _, share := range shares[s.Name] {
+			if err := r.checkShare(s.Name, share); err != nil {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				r.failure = cmp.Or(r.failure, fmt.Errorf("after %d files, bucket %q could not be checked: %w", r.result.Checked, share.bucket, err))
+				return
+			}
+		}
+	})
+	if r.failure != nil {
+		return nil, r.failure
+	}
+	for _, files := range [][]File{r.result.Lost, r.result.ShortFiles, r.result.UnreachableFiles} {
+		slices.SortFunc(files, func(a, b File) int { return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key)) })
+	}
+	return &r.result, nil
+}
+
+// shareOut gives each route to one of its owners, since a server reads a bucket's records once for all the routes that it is asked for.
+func shareOut(routes []Route, servers []Server) map[string][]auditShare {
+	shares, load := map[string][]auditShare{}, map[string]int{}
+	for _, s := range servers {
+		load[s.Name] = 0
+	}
+	for _, r := range routes {
+		name := servers[0].Name
+		for _, owner := range r.Windows[0].Owners {
+			if n, known := load[owner]; known && (n < load[name] || !slices.Contains(r.Windows[0].Owners, name)) {
+				name = owner
+			}
+		}
+		load[name]++
+		if own := shares[name]; len(own) == 0 || own[len(own)-1].bucket != r.Bucket {
+			shares[name] = append(own, auditShare{bucket: r.Bucket})
+		}
+		last := &shares[name][len(shares[name])-1]
+		last.spans = append(last.spans, record.Span{Bucket: r.BucketID, From: r.From, To: r.To})
+	}
+	return shares
+}
+
+func (r *auditRun) checkShare(server string, share auditShare) error {
+	q := wire.Audit{Bucket: share.spans[0].Bucket, Spans: share.spans, Config: r.version, Read: r.Read}
+	for {
+		page, err := r.decidedPage(server, q)
+		if err != nil {
+			return err
+		}
+		r.add(share.bucket, page)
+		if page.Last {
+			return nil
+		}
+		q.From = page.Next
+	}
+}
+
+// decidedPage checks a page again after repair has come further, if some of its files could be neither found nor proved lost.
+func (r *auditRun) decidedPage(server string, q wire.Audit) (*wire.AuditPage, error) {
+	page, err := r.page(server, q)
+	for try := 1; err == nil && len(page.Unreachable) > 0 && try < pageTries && r.awaitRepair(); try++ {
+		earlier := page
+		if page, err = r.page(server, q); err == nil {
+			repaired := slices.DeleteFunc(earlier.Short, func(name string) bool { return !page.Last && name >= page.Next })
+			page.Short = slices.Compact(slices.Sorted(slices.Values(append(page.Short, repaired...))))
+		}
+	}
+	return page, err
+}
+
+// page asks the server that has the share, and then others. Any server can check any page.
+func (r *auditRun) page(preferred string, q wire.Audit) (*wire.AuditPage, error) {
+	servers := r.currentServers()
+	for _, s := range servers {
+		if s.Health == Down {
+			q.Down = append(q.Down, s.ID)
+		}
+	}
+	first := max(slices.IndexFunc(servers, func(s Server) bool { return s.Name == preferred }), 0)
+	problem, refused := errors.New("no server is up"), 0
+	for _, s := range slices.Concat(servers[first:], servers[:first]) {
+		if s.Health == Down || refused == pageTries {
+			continue
+		}
+		q.ID = r.rt.Uint64()
+		reply, err := r.poll(s, q)
+		if errors.Is(err, errAuditAbandoned) {
+			return nil, err
+		}
+		if err == nil {
+			refused++
+		}
+		if err = refusal(reply, err); err == nil {
+			return reply.Audit, nil
+		}
+		problem = fmt.Errorf("through %s: %w", s.Name, err)
+	}
+	return nil, problem
+}
+
+// poll repeats a request for as long as the server says that it is at work. One that is only starting names a problem.
+func (r *auditRun) poll(s Server, q wire.Audit) (*wire.Reply, error) {
+	for !r.abandoned() {
+		reply, err := wire.Call(r.rt, r.net, s.Address, &wire.Request{To: s.ID, Audit: &q}, attempt)
+		if err != nil || reply.Status != wire.NotReady || reply.Problem != "" {
+			return reply, err
+		}
+	}
+	return nil, errAuditAbandoned
+}
+
+func (r *auditRun) abandoned() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failure != nil || r.Abandoned != nil && r.Abandoned()
+}
+
+// currentServers lets one task at a time fetch a new status. The others go on with the last.
+func (r *auditRun) currentServers() []Server {
+	r.mu.Lock()
+	servers, due := r.servers, r.rt.Elapsed()-r.statusAt >= statusEvery
+	if due {
+		r.statusAt = r.rt.Elapsed()
+	}
+	r.mu.Unlock()
+	if !due {
+		return servers
+	}
+	status, err := call[Status](r.Client, CommandStatus, struct{}{}, attempt)
+	if err != nil {
+		return servers
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.servers = status.Servers
+	return r.servers
+}
+
+// awaitRepair waits until every group is complete, which a verdict needs. It reports false once that has stopped coming nearer.
+func (r *auditRun) awaitRepair() bool {
+	var least [3]int64
+	for began, gained := r.rt.Elapsed(), time.Duration(-1); !r.abandoned(); env.Sleep(r.rt, time.Second) {
+		r.mu.Lock()
+		r.stalled = r.stalled || r.rt.Elapsed()-max(began, gained) >= repairStall
+		stalled := r.stalled
+		r.mu.Unlock()
+		if stalled {
+			break
+		}
+		s, err := call[Status](r.Client, CommandStatus, struct{}{}, attempt)
+		if err != nil {
+			continue
+		}
+		if s.Groups.Incomplete == 0 {
+			return true
+		}
+		left, first := [3]int64{int64(s.Groups.Incomplete)}, gained < 0
+		for _, server := range s.Servers {
+			left[1], left[2] = left[1]+int64(server.Unfinished), left[2]+server.MissingPieces
+		}
+		for i := range left {
+			if first || left[i] < least[i] {
+				least[i], gained = left[i], r.rt.Elapsed()
+			}
+		}
+		r.mu.Lock()
+		r.show(fmt.Sprintf("incomplete groups: %d %v", s.Groups.Incomplete, s.Troubles()))
+		r.mu.Unlock()
+	}
+	return false
+}
+
+func (r *auditRun) add(bucket string, page *wire.AuditPage) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	name := func(files []File, keys []string, most int) []File {
+		for _, key := range keys[:min(len(keys), most)] {
+			files = append(files, File{bucket, key})
+		}
+		return files
+	}
+	a := &r.result
+	a.Checked, a.Short, a.Unreachable = a.Checked+page.Checked, a.Short+len(page.Short), a.Unreachable+len(page.Unreachable)
+	a.Lost = name(a.Lost, page.Lost, len(page.Lost))
+	a.ShortFiles = name(a.ShortFiles, page.Short, mostNamed-len(a.ShortFiles))
+	a.UnreachableFiles = name(a.UnreachableFiles, page.Unreachable, mostNamed-len(a.UnreachableFiles))
+	r.show("")
+}
+
+// show needs mu.
+func (r *auditRun) show(waiting string) {
+	if r.Progress != nil {
+		r.Progress(&r.result, waiting)
+	}
+}

@@ -1,0 +1,102 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// A count is repeated after countEvery, or after countShare times as long as it took.
+	countEvery = time.Second
+	countShare = 100
+	pageRows   = 1024
+	// maxReplaced bounds the blobs in an answer to Replaced.
+	maxReplaced = 1 << 14
+)
+
+// Start begins to count in the background.
+func (a *Auditor) Start() {
+	for _, count := range []func() error{a.countLost, a.countGarbage} {
+		a.Tasks.Go(func() {
+			for pause := time.Duration(0); a.Tasks.Sleep(pause); {
+				began := a.Runtime.Elapsed()
+				if count() != nil {
+					return // the store has failed, which ends the server
+				}
+				pause = max(countEvery, countShare*(a.Runtime.Elapsed()-began))
+			}
+		})
+	}
+}
+
+// Lost returns the routes in which this server's records mark files as lost. It does not block.
+func (a *Auditor) Lost() []wire.RouteLoss { return *a.lost.Load() }
+
+// Garbage returns the size of the blobs that this server has noted as replaced. It does not block.
+// Three owners note a blob, and three holders store it, so the sum over all servers is about what the disks hold.
+func (a *Auditor) Garbage() int64 { return a.garbage.Load() }
+
+func (a *Auditor) countLost() error {
+	cfg, files := a.Feed.Current(), map[config.RouteID]int64{}
+	for from, seen := (record.Key{}), pageRows; seen == pageRows && !a.Tasks.Stopped(); {
+		seen = 0
+		if err := a.Store.LostFiles(from, func(k record.Key) bool {
+			if r := cfg.RouteOf(k); r != nil {
+				files[r.ID]++
+			}
+			from, seen = k.Next(), seen+1
+			return seen < pageRows
+		}); err != nil {
+			return err
+		}
+	}
+	var lost []wire.RouteLoss
+	for _, id := range slices.Sorted(maps.Keys(files)) {
+		lost = append(lost, wire.RouteLoss{Route: id, Files: files[id]})
+	}
+	a.lost.Store(&lost)
+	return nil
+}
+
+func (a *Auditor) countGarbage() error {
+	var bytes int64
+	err := a.eachNote(func(n *record.Note) { bytes += n.Bytes })
+	a.garbage.Store(bytes)
+	return err
+}
+
+// Replaced returns the blobs that this server's notes say a file or its parts used to have.
+func (a *Auditor) Replaced(file record.Key) (blobs []record.BlobID, err error) {
+	err = a.eachNote(func(n *record.Note) {
+		k := n.Key
+		if k.Bucket == file.Bucket && record.Internal(k.Name) {
+			upload, _ := record.ParseInternal(k.Name)
+			k.Name = upload.File
+		}
+		if k == file && len(blobs) < maxReplaced {
+			blobs = append(blobs, n.Blobs...)
+		}
+	})
+	return blobs, err
+}
+
+func (a *Auditor) eachNote(visit func(*record.Note)) error {
+	for after, seen := (records.NoteID{}), pageRows; seen == pageRows && !a.Tasks.Stopped(); {
+		seen = 0
+		if err := a.Store.Notes(after, env.Forever, func(n records.Note) bool {
+			visit(&n.Note)
+			after, seen = n.ID, seen+1
+			return seen < pageRows
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

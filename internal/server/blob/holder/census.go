@@ -1,0 +1,72 @@
+package holder
+
+import (
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/pace"
+)
+
+// census is the member's half of rule D6.
+func (h *Holder) census(q *wire.Census) *wire.Reply {
+	if len(q.Blobs) == 0 || len(q.Epochs) != len(q.Blobs) {
+		return wire.Fail(errors.New("a census needs blobs, and an epoch for each"))
+	}
+	if _, ok := h.Peers.Feed.Await(config.Version(slices.Max(q.Epochs)), configWait); !ok {
+		return replyTo(errBehind)
+	}
+	reply := &wire.Reply{Presence: make([]wire.Presence, len(q.Blobs))}
+	for i, id := range pace.Paced(h.Peers.Pacer, pace.Chore, q.Blobs) {
+		reply.Presence[i] = h.presence(id, q.Epochs[i], q.Read)
+	}
+	return reply
+}
+
+// presence says Lacking only under the epoch. Under a later one, the piece may have been handed on and dropped.
+func (h *Holder) presence(id record.BlobID, epoch config.Epoch, read bool) wire.Presence {
+	held := false
+	err := h.within(id.Group(), epoch, func(*config.Group) (err error) {
+		held, err = h.holds(id, read)
+		return err
+	})
+	switch {
+	case held:
+		return wire.Present
+	case err == nil:
+		return wire.Lacking
+	}
+	return wire.Unsure
+}
+
+// holds with read discards a piece that it finds damaged, as any read does.
+func (h *Holder) holds(id record.BlobID, read bool) (bool, error) {
+	if !read {
+		return h.Pieces.Has(id)
+	}
+	_, err := h.Pieces.Get(id)
+	if errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// mendShort fetches the pieces that an audit has found missing here, and that the cursors may have passed.
+// It leaves a group whose epoch this holder has yet to finish to the comparisons, which are fetching all that it lacks.
+func (h *Holder) mendShort(q *wire.Mend) *wire.Reply {
+	for _, id := range q.Blobs {
+		h.mu.Lock()
+		m := &mending{Holder: h, group: h.group(id.Group())}
+		if g := m.group; g != nil && g.finished == g.config.Epoch {
+			m.epoch, m.sources = g.config.Epoch, slices.Clone(g.sources)
+		}
+		h.mu.Unlock()
+		if !m.replace(id) && m.failure != nil {
+			return replyTo(m.failure)
+		}
+	}
+	return &wire.Reply{}
+}
