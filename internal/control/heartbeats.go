@@ -26,6 +26,7 @@ type heartbeat struct {
 	files     wire.FileReport
 	traffic   *wire.Traffic
 	offset    time.Duration // of its wall clock from the cluster's time
+	backups   []wire.Backup
 }
 
 // heartbeats holds the heartbeats. It outlives terms, because the disk check wants the furthest that anyone has seen.
@@ -59,6 +60,7 @@ func (r *heartbeats) hear(from wire.Sender, report *wire.Report) {
 	}
 	r.latest[from.Server] = heartbeat{
 		from, at, report.Usage, report.Disks, report.OldestEra, report.HasNotes, report.Old, report.Files, report.Traffic, time.Duration(report.Clock - report.Time.Now),
+		report.Backups,
 	}
 }
 

@@ -32,6 +32,8 @@ type LostRoute struct {
 	Survivor string    `json:"survivor,omitempty"`
 	// Everything means that no server is known to have what was written before Since either.
 	Everything bool `json:"everything"`
+	// RestoredFrom are the servers whose rolled-back disks are used in that case. Files deleted since those copies were made return.
+	RestoredFrom []string `json:"restored_from,omitempty"`
 }
 
 // LostGroup is a group with more than one fault. It loses the blobs that none of its Survivors has.

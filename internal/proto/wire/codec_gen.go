@@ -687,6 +687,76 @@ func (z *AuditPage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Backup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	o, err = z.Finished.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Finished")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Files)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Backup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Finished.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Backup) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + z.Finished.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z BucketAction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -6362,8 +6432,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -6380,6 +6450,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Old == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Backups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6545,6 +6619,26 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Files")
 			return
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Backups"
+			o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Backups)))
+			for za0006 := range z.Backups {
+				// array header, size 3
+				o = append(o, 0x93)
+				o, err = z.Backups[za0006].Route.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Backups", za0006, "Route")
+					return
+				}
+				o, err = z.Backups[za0006].Finished.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Backups", za0006, "Finished")
+					return
+				}
+				o = msgp.AppendInt64(o, z.Backups[za0006].Files)
+			}
 		}
 	}
 	return
@@ -6891,6 +6985,63 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Files")
 				return
 			}
+		case "Backups":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backups")
+				return
+			}
+			if zb0011 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Backups) >= int(zb0011) {
+				z.Backups = (z.Backups)[:zb0011]
+			} else {
+				z.Backups = make([]Backup, zb0011)
+			}
+			for za0006 := range z.Backups {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backups", za0006)
+					return
+				}
+				for zb0012 > 0 {
+					bts, err = z.Backups[za0006].Route.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backups", za0006, "Route")
+						return
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					bts, err = z.Backups[za0006].Finished.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backups", za0006, "Finished")
+						return
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					z.Backups[za0006].Files, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backups", za0006, "Files")
+						return
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					for ; zb0012 > 0; zb0012-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6933,7 +7084,10 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Old.Problem) + 6 + msgp.IntSize
 	}
-	s += 6 + z.Files.Msgsize()
+	s += 6 + z.Files.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Backups {
+		s += 1 + z.Backups[za0006].Route.Msgsize() + z.Backups[za0006].Finished.Msgsize() + msgp.Int64Size
+	}
 	return
 }
 

@@ -7,7 +7,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple RouteProgress RouteLoad
+//msgp:vartuple RouteProgress RouteLoad Backup
 
 // Watch asks for what follows the sender's config, waiting up to Wait for a change.
 // The answer is Conflict if the receiver's config does not extend the sender's.
@@ -53,6 +53,15 @@ type Report struct {
 	// Old is nil if the server holds no bytes in format 1.
 	Old   *OldBytes `msg:",omitempty"`
 	Files FileReport
+	// Backups are the routes of which it has records from before it failed the disk check.
+	Backups []Backup `msg:",omitempty"`
+}
+
+// Backup describes the records that a rolled-back disk has of a route.
+type Backup struct {
+	Route    config.RouteID
+	Finished record.WindowNum // the last window that the server had finished
+	Files    int64            // of the route's whole bucket
 }
 
 // RouteLoad is what one server holds and serves of a route.
