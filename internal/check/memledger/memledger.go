@@ -30,6 +30,8 @@ type Ledger struct {
 	Slow time.Duration
 	// Leaders are the names of the members that think that they lead.
 	Leaders []string
+	// Format is the newest level that all members speak.
+	Format format.Level
 	// Appended, if set, sees each delta at the moment when it takes effect.
 	Appended func(delta []byte)
 
@@ -42,7 +44,13 @@ type Ledger struct {
 
 // New returns an empty ledger.
 func New(w *world.World, leaders ...string) *Ledger {
-	return &Ledger{w: w, Leaders: leaders, grown: &env.Latch{}}
+	return &Ledger{w: w, Leaders: leaders, Format: format.Newest, grown: &env.Latch{}}
+}
+
+// BeginAt makes an empty ledger that of an older cluster, which stays at its level until Format is raised.
+func (l *Ledger) BeginAt(level format.Level) error {
+	l.Format = level
+	return l.append(1, (&config.Delta{Format: level}).Encode())
 }
 
 // Member returns the ledger as p sees it.
@@ -80,7 +88,7 @@ func (m member) hop() error {
 
 func (m member) Leads() bool { return slices.Contains(m.l.Leaders, m.p.Name) }
 
-func (member) CommonFormat() format.Level { return format.Newest }
+func (m member) CommonFormat() format.Level { return m.l.Format }
 
 func (m member) Append(v config.Version, delta []byte) error {
 	if err := m.hop(); err != nil {

@@ -33,6 +33,8 @@ const (
 	stopLedger
 	changeController
 	restartEverything
+	misconfigure
+	wakeOldProcess
 	numFaults
 )
 
@@ -160,6 +162,10 @@ func (s *sim) inject(f fault) {
 			s.elect(true)
 			mend = s.mend(func() { s.ledger.Leaders = s.ledger.Leaders[:1] })
 		}
+	case misconfigure:
+		s.misconfigure(n)
+	case wakeOldProcess:
+		s.wakeLater(n)
 	case restartEverything:
 		if s.Chance(0.3) {
 			s.restartEverything()

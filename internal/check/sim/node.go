@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
@@ -55,6 +56,8 @@ type node struct {
 	fences  map[record.Key]fence
 	// unplugged undoes the silence of a machine without power.
 	unplugged func()
+	// refused is set by a script that gives the server a stranger's disk.
+	refused func(error)
 }
 
 func (n *node) up() bool      { return !n.process.Dead() }
@@ -109,19 +112,23 @@ func (s *sim) boot(n *node) {
 	p := s.NewProcess(n.name)
 	n.process, p.Skew, n.seen = p, n.skew, map[config.ServerID]wire.Sender{}
 	p.Go(func() {
+		self, folders, err := s.introduce(n, p)
+		if err != nil {
+			s.exit(n, err)
+		}
 		s.openStore(n)
+		if err := server.CheckStored(self, n.store, folders); err != nil {
+			s.exit(n, err)
+		}
 		erasure := &server.Erasure{}
 		s.openPieces(n, erasure)
 		srv := server.New(server.Options{
 			Pieces: n.pieces, Diskless: func(err error) { s.exit(n, err) },
-			Runtime: p, Network: tap{s, n, s.net.From(p)}, Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage,
+			Runtime: p, Network: s.lineOf(n, p), Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage,
 			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Controls: s.memberNames(),
 		})
 		erasure.Follow(srv)
-		s.net.Listen(p, func(req *wire.Request) *wire.Reply {
-			n.see(req.From)
-			return s.guardFences(n, req, srv.Handle)
-		})
+		s.net.Listen(p, func(req *wire.Request) *wire.Reply { return s.guardFences(n, req, whileInPlace(n, p, srv.Handle)) })
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)
 		}
@@ -171,6 +178,10 @@ func (s *sim) openPieces(n *node, erasure *server.Erasure) {
 
 // exit is a server's own decision to stop. Only a failing disk excuses it, or one too full to open. It does not return.
 func (s *sim) exit(n *node, err error) {
+	if n.refused != nil && errors.Is(err, identity.ErrStranger) {
+		n.refused(err)
+		s.kill(n)
+	}
 	tooFull := n.pieces == nil && errors.Is(err, disk.ErrNoSpace)
 	failedSync := errors.Is(err, disk.ErrIO) || n.failing && errors.Is(err, pieces.ErrDiskFailed) && strings.Contains(err.Error(), disk.ErrIO.Error())
 	if !failedSync && !tooFull && (!n.rotten || !errors.Is(err, records.ErrCorrupt)) {

@@ -150,6 +150,7 @@ const (
 	Fence     Check = "fence"     // nothing from an earlier window lands on a server that has answered under a later one
 	Abandoned Check = "abandoned" // no new version is sent for a client that has gone
 	Restart   Check = "restart"   // an intact disk opens with all that it showed, and a lost one is noticed
+	Identity  Check = "identity"  // no server opens a disk that is another's
 	Drained   Check = "drained"   // no route needs a server whose drain has returned
 	Stopped   Check = "stopped"   // a redeploy stops only servers that are cleared, and that no request consults
 	Access    Check = "access"    // a key reaches its own buckets and no others, until it is revoked

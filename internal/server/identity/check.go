@@ -19,7 +19,7 @@ import (
 const askWait = 300 * time.Millisecond
 
 // ErrStranger is wrapped by every refusal of a folder.
-var ErrStranger = errors.New("a directory is not this server's")
+var ErrStranger = errors.New("refusing a directory")
 
 // Stranger returns the refusal of a folder.
 func Stranger(path, format string, args ...any) error {
@@ -72,7 +72,7 @@ func (s Self) Check(folders []Folder) error {
 		case l.Cluster.IsZero() && (isBornWithID(cluster) || l.Secret != s.Secret && l.Secret != records.Secret):
 			return Stranger(f.Path, "belongs to another cluster")
 		case disks[l.Disk] != "":
-			return fmt.Errorf("%s and %s are copies of one directory: give only the newer", disks[l.Disk], f.Path)
+			return fmt.Errorf("%w: %s is a copy of %s: give only the newer of the two", ErrStranger, f.Path, disks[l.Disk])
 		}
 		disks[l.Disk] = f.Path
 	}
