@@ -16,7 +16,7 @@ func salvageCommand() *cobra.Command {
 		Short: "Give up on servers, so that routes and groups which have lost two serve what is left",
 		Long: `Give up on servers, so that routes and groups which have lost two serve what is left.
 
-Name the servers that are gone for good. One that came back with an empty disk need not be named.
+Name the servers that are gone for good. One that is up, but has lost a disk, need not be named.
 Without --accept-data-loss it only says what may be lost. If a server can be started with its disk, do that instead.`,
 		Example: "  baton salvage s4 s5\n  baton salvage s4 s5 --accept-data-loss",
 	}
@@ -47,12 +47,12 @@ func showSalvaged(w io.Writer, s *admin.Salvaged) {
 	}
 	showLostGroups(w, s.Groups)
 	switch {
-	case !s.Done && len(s.Routes)+len(s.Servers) > 0:
+	case !s.Done && len(s.Routes)+len(s.Groups)+len(s.Servers) > 0:
 		fmt.Fprintln(w, "Nothing has changed. To go ahead, make sure that the lost servers are switched off, and add --accept-data-loss.")
 	case len(s.Servers) > 0:
 		fmt.Fprintf(w, "Given up for good: %s. Salvaged: %s and %s.\n", strings.Join(s.Servers, " "), routeCount(len(s.Routes)), plural(len(s.Groups), "group"))
-	case len(s.Routes) > 0:
-		fmt.Fprintf(w, "Salvaged: %s.\n", routeCount(len(s.Routes)))
+	case len(s.Routes)+len(s.Groups) > 0:
+		fmt.Fprintf(w, "Salvaged: %s and %s.\n", routeCount(len(s.Routes)), plural(len(s.Groups), "group"))
 	}
 }
 
@@ -68,5 +68,5 @@ func showLostGroups(w io.Writer, groups []admin.LostGroup) {
 		}
 		fmt.Fprintf(w, "%d\t%s\t%s\n", g.Group, byteCount(g.Bytes), stake)
 	}
-	fmt.Fprintln(w, "\nA file that has lost a blob is still listed, and reading it fails.")
+	fmt.Fprintln(w, "\nA file that has lost a blob is still listed, and reading it fails. If a lost disk turns up later, its blobs are taken back.")
 }

@@ -7,7 +7,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-// reviewGroups completes epochs (rule B7), and begins new ones for members that have lost a disk.
+// reviewGroups completes epochs (rule B7), and begins new ones when a fault comes or goes.
 // A group stays dirty until a review finds nothing to do, so a write that fails loses nothing.
 func (d *draft) reviewGroups() {
 	t := d.term
@@ -20,26 +20,24 @@ func (d *draft) reviewGroups() {
 		if _, claimed := d.claimedGroups[id]; claimed {
 			continue
 		}
-		g := t.holdings.of(d.config.Group(id))
-		switch lost := slices.IndexFunc(g.Members(), g.hasUnrecordedLoss); {
-		case lost >= 0:
-			d.delta.LostDisks = append(d.delta.LostDisks, config.GroupMember{Group: id, Server: g.Members()[lost]})
+		if d.config.Group(id) == nil {
+			delete(t.dirtyGroups, id)
+			continue
+		}
+		switch g := t.holdings.of(d.config.Group(id)); {
+		case d.reviewFaults(g):
 		case len(g.Former) > 0 && countFunc(g.Holders, d.resting) > 1:
 			// Both may be stopped, so the former holders must keep their pieces for now.
-		case !g.IsComplete() && g.countFinished() == len(g.Holders):
+		case d.mayComplete(g):
 			d.delta.CompleteGroups = append(d.delta.CompleteGroups, config.GroupEpoch{Group: id, Epoch: g.Epoch})
-		default:
+		case len(g.Faults()) == 0: // no report need follow a member's return or a salvage
 			delete(t.dirtyGroups, id)
 		}
 	}
 }
 
-// hasLostDisk reports whether a member answers nothing for the group until it has a new epoch.
-func (g group) hasLostDisk(id config.ServerID) bool { return g.on(id).Lost >= g.Epoch }
-
-// hasUnrecordedLoss reports whether the config has yet to show a member's lost disk. Only the config outlasts this controller.
-func (g group) hasUnrecordedLoss(id config.ServerID) bool {
-	return g.hasLostDisk(id) || g.on(id).Lost >= g.Complete && !slices.Contains(g.Wiped, id)
+func (d *draft) mayComplete(g group) bool {
+	return !g.IsComplete() && g.countFinished() == len(g.Holders) && !d.isBlocked(g)
 }
 
 // countFinished counts the holders that have finished the latest epoch.

@@ -30,9 +30,11 @@ func (t *term) countGroups(s *admin.Status, c *config.Config, needed []bool) {
 			needed[id] = true
 		}
 		whole := func(id config.ServerID) bool { return alive(id) && g.on(id).Missing == 0 }
+		// A lost disk takes the measure of what it held with it, so such a group is short even if it looks empty.
+		lostDisk := slices.ContainsFunc(g.Holders, g.isWiped)
 		lacking := func(id config.ServerID) bool {
 			leaves := c.Server(id).Leaves
-			return !writable(id) || !whole(id) || g.hasLostDisk(id) || leaves != 0 && leaves <= now || !measured && g.on(id).Group == 0
+			return !writable(id) || !whole(id) || g.isWiped(id) || leaves != 0 && leaves <= now || !measured && g.on(id).Group == 0
 		}
 		_, hasPlan := planned[g.ID]
 		_, isDue := due[g.ID]
@@ -43,7 +45,7 @@ func (t *term) countGroups(s *admin.Status, c *config.Config, needed []bool) {
 		counts.Writable += oneIf(!g.Closed && countFunc(g.Holders, writable) >= config.Quorum)
 		counts.Incomplete += oneIf(!g.IsComplete())
 		counts.Planned += oneIf(hasPlan)
-		counts.Short += oneIf(g.bytes > 0 && g.countWhole(whole) < config.Copies)
+		counts.Short += oneIf(lostDisk || g.bytes > 0 && g.countWhole(whole) < config.Copies)
 		counts.Unreadable += oneIf(!slices.ContainsFunc(g.Members(), alive))
 		counts.TwoFaults += oneIf(g.hasTwoFaults(alive))
 		s.Awaited.GroupsSettled += oneIf(hasPlan && !isDue)
@@ -70,12 +72,6 @@ func addHoldings(s *admin.Status, g group) {
 			held.MissingPieces += r.Missing
 		}
 	}
-}
-
-// hasTwoFaults reports whether a group waits for a member that the controller may not give up on (rule B7).
-func (g group) hasTwoFaults(alive func(config.ServerID) bool) bool {
-	awaited := slices.DeleteFunc(g.Members(), func(id config.ServerID) bool { return alive(id) || slices.Contains(g.GivenUp, id) })
-	return len(awaited) > 1 || len(awaited) == 1 && (len(g.wipedBut(awaited[0])) > 0 || countFunc(g.GivenUp, alive) < len(g.GivenUp))
 }
 
 func describeDisks(disks []wire.DiskState) []admin.Disk {

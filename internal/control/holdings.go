@@ -51,7 +51,10 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 		progressed, emptied := now, now
 		for _, old := range h.byGroup[g.ID] {
 			if old.server == from.Server {
-				news.Finished, news.Lost = max(news.Finished, old.Finished), max(news.Lost, old.Lost)
+				news.Finished = max(news.Finished, old.Finished)
+				if !news.Whole { // a server of format 2 forgets a loss
+					news.Lost = max(news.Lost, old.Lost)
+				}
 				if old.Missing > 0 && news.Pieces <= old.Pieces {
 					progressed = old.progressed
 				}
@@ -120,9 +123,9 @@ func (g group) on(id config.ServerID) holding {
 	return holding{}
 }
 
-// isEmpty reports whether every holder has said that it has nothing of the group.
+// isEmpty reports whether every holder has said that it has nothing of the group. After a lost disk that proves nothing (rule D2).
 func (g group) isEmpty() bool {
-	return !slices.ContainsFunc(g.Holders, func(id config.ServerID) bool {
+	return len(g.wipedBut(0)) == 0 && !slices.ContainsFunc(g.Holders, func(id config.ServerID) bool {
 		r := g.on(id)
 		return r.Group == 0 || r.Pieces+r.Missing > 0
 	})

@@ -59,6 +59,9 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 		for _, id := range s.lost {
 			d.giveUp(s.group, id)
 		}
+		if d.config.Format >= faultsFormat {
+			d.delta.SalvageGroups, d.claimedGroups[s.ID] = append(d.delta.SalvageGroups, s.ID), struct{}{}
+		}
 	}
 	d.delta.GiveUp, d.delta.Leave, d.delta.WriteOff = delta.GiveUp, delta.Leave, delta.WriteOff
 	for _, p := range items {
@@ -96,19 +99,22 @@ func (d *draft) writeOff(r *config.Route, kept func(config.ServerID) bool, delta
 	return lost
 }
 
-// salvagedGroup is a group that must do without more than one member.
+// salvagedGroup is a group that must complete on more than one fault.
 type salvagedGroup struct {
 	group
 	lost    []config.ServerID // the members to give up
 	holders config.Owners     // without them
 }
 
-// planSalvage returns the groups in which giving up on the servers is not the only fault.
-// The controller gives up on them in the other groups by itself.
+// planSalvage returns the groups that have two faults, or would have if the named servers were given up.
+// The controller gives up on those in the other groups by itself.
 func (m *slotMover) planSalvage(named []config.ServerID) (salvaged []salvagedGroup, err error) {
 	for _, g := range m.groups {
 		lost := slices.DeleteFunc(m.unheard(g), func(id config.ServerID) bool { return !slices.Contains(named, id) })
-		if len(lost) == 0 || len(lost)+len(g.GivenUp)+len(g.wipedBut(lost[0])) == 1 {
+		faulty := func(id config.ServerID) bool {
+			return slices.Contains(lost, id) || slices.Contains(g.GivenUp, id) || g.isWiped(id)
+		}
+		if countFunc(g.Members(), faulty) < 2 || len(lost) == 0 && (!m.isBlocked(g) || m.config.Format < faultsFormat) {
 			continue
 		}
 		item := groupItem(g, g.copyHolders())

@@ -122,42 +122,20 @@ func (m *slotMover) needsRepair(g group, id config.ServerID) bool {
 // Moving a slot is always safe: its old holder stays a member, and the epoch waits for it until it is given up.
 func (m *slotMover) repair(g group) {
 	needsRepair := func(id config.ServerID) bool { return m.needsRepair(g, id) }
-	gone, back := m.toGiveUp(g)
-	holders := g.copyHolders()
-	if back == 0 {
-		holders = m.evict(g, needsRepair, maxRepairMoves)
-	} else {
-		// The server that was given up counts again only if it is given a slot.
-		holders = m.sets.With(holders, back, gone)
-		m.handOver(g, holders)
-	}
-	if gone != 0 && !holders.Has(gone) {
+	holders := m.evict(g, needsRepair, maxRepairMoves)
+	if gone := m.toGiveUp(g); gone != 0 && !holders.Has(gone) {
 		m.giveUp(g, gone)
 	}
 }
 
 // toGiveUp returns the member that a group may do without, or 0. Two holders acknowledged each blob, so one of them is
 // still compared with, provided that no other member is given up or has lost its disk.
-// If another was given up and has come back whole, it is returned too, and must count again in the same change.
-func (m *slotMover) toGiveUp(g group) (gone, back config.ServerID) {
+func (m *slotMover) toGiveUp(g group) config.ServerID {
 	unheard := m.unheard(g)
-	if len(unheard) != 1 || !m.isGone(unheard[0]) || len(g.wipedBut(unheard[0])) > 0 {
-		return 0, 0
+	if len(unheard) != 1 || !m.isGone(unheard[0]) || len(g.GivenUp) > 0 || len(g.wipedBut(unheard[0])) > 0 {
+		return 0
 	}
-	switch {
-	case len(g.GivenUp) == 0:
-		return unheard[0], 0
-	case len(g.GivenUp) == 1 && m.health[g.GivenUp[0]] == place.Up:
-		return unheard[0], g.GivenUp[0]
-	}
-	return 0, 0
-}
-
-// wipedBut returns the other members that have lost a disk since the last complete epoch began.
-func (g group) wipedBut(but config.ServerID) []config.ServerID {
-	return slices.DeleteFunc(g.Members(), func(id config.ServerID) bool {
-		return id == but || !slices.Contains(g.Wiped, id) && g.on(id).Lost < g.Complete
-	})
+	return unheard[0]
 }
 
 func (d *draft) giveUp(g group, member config.ServerID) {

@@ -140,10 +140,14 @@ func (s *Server) Boot() error {
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
 		Displace: r.objects.Displace, Log: s.Log,
 	})
-	r.holder = holder.New(holder.Options{
+	r.holder, err = holder.Open(holder.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,
 		Progressed: reporter.Notify, Diskless: s.Diskless, Memory: s.RepairBytes, Page: s.ScanPage,
+		Inventory: storedInventory{s.Store},
 	})
+	if err != nil {
+		return err
+	}
 	r.old, err = format1.Open(format1.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Peers: r.peers, Coord: r.objects.Coordinator, Blobs: r.blobs, Log: s.Log,
 	})

@@ -4,7 +4,7 @@ package sim_test
 
 import "slices"
 
-// groupMutants break the controller's part of rule B7.
+// groupMutants break the controller's part of rules B7 and D2 to D4.
 func groupMutants() []scriptedMutant {
 	return []scriptedMutant{
 		{"complete-not-latest", "control", "TestFinishingAnEarlierEpochCompletesNothing", "wait for the latest epoch",
@@ -12,12 +12,26 @@ func groupMutants() []scriptedMutant {
 		{"complete-without-one", "control", "TestAnEpochCompletesOnlyWhenEveryHolderHasFinished", "wait for the last holder",
 			one("control/epochs.go", "g.countFinished() == len(g.Holders)", "g.countFinished() >= len(g.Holders)-1")},
 		{"give-up-two", "control", "TestAGroupGivesUpOnOneMemberAtMost", "two members are given up|wait for one of the two",
-			one("control/slots.go", "case len(g.GivenUp) == 0:", "case true:")},
+			one("control/slots.go", " || len(g.GivenUp) > 0", "")},
 		{"give-up-beside-a-lost-disk", "control", "TestAGroupThatHasLostADiskGivesUpOnNobodyUnasked", "still wait for s1",
 			one("control/slots.go", " || len(g.wipedBut(unheard[0])) > 0", "")},
-		{"given-up-for-ever", "control", "TestAServerThatIsGivenASlotAgainIsNoLongerGivenUp", "two members are given up|a holder is given up", slices.Concat(
+		{"given-up-for-ever", "proto/config", "TestAGroupKeepsItsFormerHoldersUntilItsLatestEpochCompletes", `Holders:\[4 1 3\].*GivenUp:\[1\]`, slices.Concat(
 			one("proto/config/group.go", "without(g.GivenUp, m.To)", "g.GivenUp"),
 			one("proto/config/group.go", `require(slices.Contains(g.Former, id), "only a former holder is given up")`, "nil"))},
+		{"complete-on-two-lost-disks", "control", "TestAGroupWithTwoLostDisksWaitsForOneOfThem", "wait with two faults",
+			one("control/epochs.go", " && !d.isBlocked(g)", "")},
+		{"given-up-is-no-fault", "control", "TestAGivenUpMemberBesideALostDiskIsWaitedForAndComparedWith", "wait with two faults",
+			one("proto/config/group.go", "!slices.Contains(g.GivenUp, id) && ", "")},
+		{"recall-without-an-epoch", "control", "TestAGivenUpMemberBesideALostDiskIsWaitedForAndComparedWith", "yet to compare with s1",
+			one("proto/config/group.go", "g.Epoch, g.GivenUp = Epoch(e.Version), without(", "g.GivenUp = without(")},
+		{"heal-without-an-epoch", "control", "TestAGroupWithTwoLostDisksWaitsForOneOfThem", "without comparing with the disk",
+			one("proto/config/group.go", "g.Epoch, g.Wiped = Epoch(e.Version), without(", "g.Wiped = without(")},
+		{"healed-by-an-earlier-boot", "control", "TestAServersWordThatItHasHealedEndsWithItsBoot", "faults once s1 has lost",
+			one("control/faults.go", " && r.boot == d.config.Server(id).Boot", "")},
+		{"salvage-waives-later-faults", "control", "TestSalvageReleasesAGroupWhoseServersAreAllUp", "after a third fault",
+			one("proto/config/group.go", "append(without(g.Wiped, m.Server), m.Server), false", "append(without(g.Wiped, m.Server), m.Server), g.Waived")},
+		{"lost-disks-look-empty", "control", "TestAGroupThatHasLostItsDisksIsNotTakenForEmpty", "taken for empty",
+			one("control/holdings.go", "len(g.wipedBut(0)) == 0 && ", "")},
 		{"destroy-early", "control", "TestADrainReturnsOnlyOnceItsServerIsNoMember", "may be destroyed",
 			one("control/groupstatus.go", "g.HasMember(plan.Server)", "g.HasHolder(plan.Server)")},
 	}

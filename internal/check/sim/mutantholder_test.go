@@ -9,13 +9,14 @@ func holderMutants() []scriptedMutant {
 	const dir = "server/blob/holder"
 	in := func(file, from, to string) []edit { return one(dir+"/"+file, from, to) }
 	const lateSync, lostDisk = "TestACopyThatIsSyncedAfterItsEpochIsNotAcknowledged", "TestALostDiskBeginsAnEpoch"
+	const lateDisk, salvaged = "TestADiskThatGoesWhileItsServerIsDownIsAFaultUntilItReturns", "TestAPieceOfASalvagedGroupStaysUntilEveryHolderHasIt"
 	return []scriptedMutant{
 		{"check-before-sync", dir, lateSync, "copies: ", in("answer.go", "_, err := h.under(id, epoch); err != nil", "false")},
 		{"ack-old-epoch", dir, lateSync, "copies: ", in("answer.go", "case g.Epoch > epoch:", "case false:")},
 		{"show-unknown-epoch", dir, "TestAMemberThatIsBehindAnswersNoComparison", "copies: ", in("answer.go", " || g.Epoch < epoch:", ":")},
 
 		{"no-epoch-at-boot", dir, lostDisk, "copies: ", one("proto/config/group.go", "if g.HasHolder(server) ||", "if false &&")},
-		{"lost-disk-keeps-its-epoch", dir, lostDisk, "copies: ", in("group.go", "case g.lost == 0:", "case false:")},
+		{"lost-disk-keeps-its-epoch", dir, lostDisk, "copies: ", in("loss.go", "if !h.isMember(cfg, id) {", "if true {")},
 		{"mix-epochs-after-a-boot", dir, "TestAWriterAddsUpNoAcknowledgementsAcrossEpochs", "copies: ",
 			one("server/blob/stage.go", "\t\ts.enter(present)\n", "s.group = present\ns.sendMissing()\n")},
 
@@ -39,6 +40,21 @@ func holderMutants() []scriptedMutant {
 			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder(")},
 		{"drain-late", dir, "TestASlotThatComesBackStartsAfterTheDrop", "copies: ",
 			in("group.go", "h.Pieces.DropGroup(id)", "h.Runtime.Go(func() { h.Tasks.Sleep(3 * time.Second); h.Pieces.DropGroup(id) })")},
+
+		{"loss-while-stopped-unnoticed", dir, lateDisk, "faults: ", in("loss.go", "h.stock.Wiped = wiped", "h.stock.Wiped, h.stock.Shelves = wiped, nil")},
+		{"first-piece-unlisted", dir, lateDisk, "faults: ", in("answer.go", "return h.awaitListed(p.ID.Group())", "return nil")},
+		{"healed-by-a-restart", dir, lateDisk, "faults: ", in("loss.go", "bool { return hasDisk(present, mark) })", "bool { return true })")},
+		{"healed-beside-another-fault", dir, lateDisk, "faults: ", in("loss.go", " && len(c.Faults()) == 1", "")},
+		{"older-disk-continues", dir, "TestADiskThatComesBackOlderOrWithoutItsStandInIsStillAFault", "faults: ",
+			one("store/pieces/shelves.go", "s.history.Continues(mark, s.Mark.Seq)", "s.history.Continues(record.Position{Epoch: mark.Epoch}, s.Mark.Seq)")},
+		{"lost-records-come-back", dir, "TestLostRecordsAreNotHealedByADiskThatReturns", "faults: ",
+			in("loss.go", "h.lose(cfg, c.ID, record.Position{}).Epoch--", "")},
+		{"answer-before-the-loss-is-known", dir, "TestAMemberAnswersNothingUntilTheConfigShowsItsLoss", "silence: ",
+			in("loss.go", " || !slices.Contains(c.Wiped, h.Peers.Self))", ")")},
+		{"drop-a-salvaged-group", dir, salvaged, "copies: ", in("group.go", "case !c.Salvaged:", "case true:")},
+		{"offer-to-one-holder", dir, salvaged, "copies: ", in("offer.go", "range c.Holders {", "range c.Holders[:1] {")},
+		{"drop-an-offered-piece-late", dir, "TestAnOfferedPieceIsNotDroppedOnceItsSlotHasComeBack", "copies: ",
+			in("offer.go", "now == nil || now.Epoch != c.Epoch", "now == nil")},
 
 		{"read-keeps-config", dir, "TestAReaderLearnsFromDrainedServersWhereABlobWent", "the download broke off",
 			one("server/peers/peers.go", "p.Behind(from.Config, from.Server)", "")},

@@ -108,6 +108,11 @@ func (s *sim) traceConfig(d *config.Delta, changed []config.RouteID) {
 	for _, b := range d.Boots {
 		s.Logf("config %d: %s boots (intact: %v)", s.config.Version, b.Name, b.Intact)
 	}
+	for g := range s.config.Groups() {
+		if g.Epoch == config.Epoch(s.config.Version) && len(g.Faults())+len(d.HealMembers)+len(d.RecallMembers) > 0 {
+			s.Logf("config %d: group %+v", s.config.Version, *g)
+		}
+	}
 	for _, id := range changed {
 		if r := s.config.Route(id); r == nil {
 			s.Logf("config %d: r%d is gone", s.config.Version, id)

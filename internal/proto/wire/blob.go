@@ -40,8 +40,9 @@ type GroupProgress struct {
 	Pieces, Bytes, Missing int64
 	// Serial orders the reports of one boot.
 	Serial uint64
-	// Healed says that it has made good every loss: its disks are back, or it has finished an epoch with no other fault (rule D3).
-	Healed bool
+	// Whole says that it has made good any loss: its disks are back, or it has finished an epoch with no other fault (rule D3).
+	// Format 2 never says so.
+	Whole bool
 	// Unmended counts the pieces that are damaged here, and of which no member has a sound copy. Missing includes them.
 	Unmended int64
 }

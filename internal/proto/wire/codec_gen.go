@@ -3110,7 +3110,7 @@ func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendInt64(o, z.Missing)
 	o = msgp.AppendUint64(o, z.Serial)
-	o = msgp.AppendBool(o, z.Healed)
+	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendInt64(o, z.Unmended)
 	return
 }
@@ -3180,9 +3180,9 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Healed, bts, err = msgp.ReadBoolBytes(bts)
+		z.Whole, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Healed")
+			err = msgp.WrapError(err, "Whole")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

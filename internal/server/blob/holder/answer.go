@@ -21,6 +21,8 @@ var (
 	errOldEpoch = errors.New("the group has a later epoch")
 	errNoSlot   = errors.New("this server has no slot in the group")
 	errExcused  = errors.New("this server is about to be restarted")
+	errSealed   = errors.New("the group is sealed")
+	errSilent   = errors.New("this server has lost a disk of the group, and waits for a new epoch")
 	errDropped  = errors.New("the blob has been dropped")
 )
 
@@ -32,7 +34,7 @@ func replyTo(err error) *wire.Reply {
 		return &wire.Reply{}
 	case errors.Is(err, errOldEpoch):
 		status = wire.Redirect
-	case errors.Is(err, errBehind), errors.Is(err, errExcused),
+	case errors.Is(err, errBehind), errors.Is(err, errExcused), errors.Is(err, errSilent),
 		errors.Is(err, pieces.ErrBusy), errors.Is(err, pieces.ErrDiskFailed), errors.Is(err, pieces.ErrClosed):
 		status = wire.NotReady
 	case errors.Is(err, pieces.ErrFull):
@@ -53,12 +55,17 @@ func (h *Holder) enter(id record.GroupID, epoch config.Epoch) (*config.Group, er
 func (h *Holder) under(id record.GroupID, epoch config.Epoch) (*config.Group, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	g := h.Peers.Feed.Current().Group(id)
+	cfg := h.Peers.Feed.Current()
+	g := cfg.Group(id)
 	switch {
+	case cfg.GroupDeleted(id):
+		return nil, errOldEpoch
 	case g == nil || g.Epoch < epoch:
 		return nil, errBehind
 	case g.Epoch > epoch:
 		return nil, errOldEpoch
+	case h.isSilent(g):
+		return nil, errSilent
 	}
 	return g, nil
 }
@@ -83,6 +90,9 @@ func (h *Holder) within(id record.GroupID, epoch config.Epoch, step func(*config
 // putCopy is the holder's half of rule B1.
 func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
 	reply := replyTo(h.within(put.Blob.Group(), put.Epoch, func(g *config.Group) error {
+		if g.Sealed {
+			return errSealed
+		}
 		if !g.HasHolder(h.Peers.Self) {
 			return errNoSlot
 		}
@@ -107,7 +117,7 @@ func (h *Holder) store(p pieces.Piece) error {
 		return err
 	}
 	h.noteArrival(p.ID.Group())
-	return nil
+	return h.awaitListed(p.ID.Group())
 }
 
 // lockPiece waits until nobody else is storing the piece, and keeps others from doing so until end is called.

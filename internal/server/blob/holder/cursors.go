@@ -45,7 +45,7 @@ func (h *Holder) storedCursor(id record.GroupID, member config.ServerID) record.
 // and leave cursors without their pieces.
 func (h *Holder) save(g *group) error {
 	h.mu.Lock()
-	if g.ended || g.lost != 0 {
+	if g.ended || g.silent {
 		h.mu.Unlock()
 		return errNotSaved
 	}
@@ -65,10 +65,12 @@ func (h *Holder) save(g *group) error {
 	return err
 }
 
-// maintain starts the groups' periodic work: saving cursors, and replacing pieces that were found damaged.
+// maintain starts the periodic work, such as saving cursors and replacing pieces that were found damaged.
 func (h *Holder) maintain() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.keepInventory()
+	h.offerSalvaged()
 	for _, g := range h.groups {
 		if len(g.sources) == 0 {
 			continue

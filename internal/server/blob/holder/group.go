@@ -15,11 +15,12 @@ import (
 type group struct {
 	id     record.GroupID
 	config *config.Group
-	// sources are the other members that are not given up. It has none unless this server is a holder with a working disk.
+	// sources are the other members that are not given up. It has none unless this server is a holder, and is not silent.
 	sources []*source
-	// finished is the last epoch that it has finished. lost, if not zero, is the epoch under which its disk was found failed.
-	finished, lost config.Epoch
-	ended          bool
+	// finished is the last epoch that it has finished.
+	finished config.Epoch
+	// silent says that the config has yet to show a loss. The value is replaced once it does.
+	silent, ended bool
 
 	// unsaved says that the cursors differ from those on the disk.
 	unsaved, saving bool
@@ -66,12 +67,17 @@ func (h *Holder) group(id record.GroupID) *group {
 
 // reconcile brings the groups into line with the disks and the config. The caller holds mu.
 func (h *Holder) reconcile() {
-	// The config is read second, so it is no older than any under which a failed disk has answered.
-	failed := h.Pieces.LostGroups()
+	// The config is read last, so it is no older than any under which a failed disk has answered.
+	refused, present := h.Pieces.LostGroups(), h.Pieces.Shelves()
 	cfg := h.Peers.Feed.Current()
+	h.takeLosses(cfg, refused, present)
+	for _, id := range refused {
+		if !h.isMember(cfg, id) || !h.isSilent(cfg.Group(id)) {
+			h.Pieces.Rehome(id)
+		}
+	}
 	h.dropSurplus(cfg)
-	renewed := h.takeLosses(cfg, failed)
-	if cfg == h.applied && !renewed {
+	if cfg == h.applied && !slices.ContainsFunc(h.groups, func(g *group) bool { return g.ended }) {
 		return
 	}
 	var groups []*group
@@ -79,9 +85,12 @@ func (h *Holder) reconcile() {
 		if !c.HasMember(h.Peers.Self) {
 			continue
 		}
-		g := h.group(c.ID)
+		g, silent := h.group(c.ID), h.isSilent(c)
+		if g != nil && g.silent != silent {
+			g.end()
+		}
 		if g == nil || g.ended {
-			g = &group{id: c.ID, savedAt: h.Runtime.Elapsed()}
+			g = &group{id: c.ID, silent: silent, savedAt: h.Runtime.Elapsed()}
 		}
 		h.configure(g, c)
 		groups = append(groups, g)
@@ -102,34 +111,29 @@ func (h *Holder) dropSurplus(cfg *config.Config) {
 		}
 	}
 	for _, id := range h.Pieces.Groups() {
-		// A group that the config does not have is no part of this cluster's history, so nothing shows that it is surplus.
-		if cfg.Group(id) != nil && !h.isMember(cfg, id) {
+		if reason := h.whySurplus(cfg, id); reason != "" {
+			info, _ := h.Pieces.Group(id) // only for the log
+			h.Log.Info("dropping a group", "group", id, "reason", reason, "pieces", info.Pieces, "bytes", info.Bytes, "config", cfg.Version)
 			h.Pieces.DropGroup(id)
 		}
 	}
 }
 
-// takeLosses stops the groups of failed disks. The store refuses every call for one until it is given a new home, which
-// waits for a new epoch. It reports whether any group has one now.
-func (h *Holder) takeLosses(cfg *config.Config, failed []record.GroupID) (renewed bool) {
-	for _, id := range failed {
-		g := h.group(id)
-		switch {
-		case !h.isMember(cfg, id):
-			h.Pieces.Rehome(id)
-		case g == nil || g.ended:
-			// The next call finds the group, which reconcile is about to add.
-		case g.lost == 0:
-			g.lost, g.finished = cfg.Group(id).Epoch, 0
-			g.keepSources(func(config.ServerID) bool { return false })
-			h.Progressed()
-		case cfg.Group(id).Epoch > g.lost:
-			g.end()
-			h.Pieces.Rehome(id)
-			renewed = true
-		}
+// whySurplus returns nothing for a group that must be kept.
+func (h *Holder) whySurplus(cfg *config.Config, id record.GroupID) (reason string) {
+	switch c := cfg.Group(id); {
+	case cfg.GroupDeleted(id):
+		return "the group was empty, and has been deleted"
+	case c == nil || h.isMember(cfg, id):
+		// A group that the config has never had is no part of this cluster's history, so nothing shows that it is surplus.
+		return ""
+	case !c.Salvaged:
+		return "its holders have completed an epoch in which this server has no slot"
 	}
-	return renewed
+	if info, err := h.Pieces.Group(id); err != nil || info.Pieces > 0 {
+		return "" // see offerSalvaged
+	}
+	return "the group was salvaged, and its holders now have all that this server had"
 }
 
 // configure follows the members that the config names. A new epoch needs a new answer from each of them.
@@ -140,13 +144,13 @@ func (h *Holder) configure(g *group, c *config.Group) {
 	}
 	g.config = c
 	follows := func(member config.ServerID) bool {
-		return g.lost == 0 && c.HasHolder(h.Peers.Self) && member != h.Peers.Self && c.HasMember(member) && !slices.Contains(c.GivenUp, member)
+		return !g.silent && c.HasHolder(h.Peers.Self) && member != h.Peers.Self && c.HasMember(member) && !slices.Contains(c.GivenUp, member)
 	}
 	g.keepSources(follows)
 	for _, member := range c.Members() {
 		if follows(member) && g.source(member) == nil {
 			s := &source{group: g, member: member, wake: h.Runtime.NewSignal()}
-			if before == nil {
+			if before == nil && h.stock.Losses[g.id] == nil { // after a loss, stored cursors may have passed what is gone
 				s.cursor = h.storedCursor(g.id, member)
 			}
 			g.sources = append(g.sources, s)
@@ -162,7 +166,7 @@ func (h *Holder) configure(g *group, c *config.Group) {
 
 // checkFinished is the holder's half of rule B7. The caller holds mu.
 func (h *Holder) checkFinished(g *group) {
-	if g.ended || g.lost != 0 || g.finished == g.config.Epoch || !g.config.HasHolder(h.Peers.Self) {
+	if g.ended || g.silent || g.finished == g.config.Epoch || !g.config.HasHolder(h.Peers.Self) {
 		return
 	}
 	if slices.ContainsFunc(g.sources, func(s *source) bool { return s.read < s.needed }) {
@@ -172,5 +176,6 @@ func (h *Holder) checkFinished(g *group) {
 		return
 	}
 	g.finished = g.config.Epoch
+	h.healIfAlone(g.config)
 	h.Progressed()
 }

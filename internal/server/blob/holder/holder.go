@@ -1,5 +1,6 @@
 // Package holder is a server's part in the groups that keep blobs. It stores, serves and drops pieces (rules B1, B3
 // and B4), fetches those that it lacks (B6), finishes epochs (B7), and drops groups that no longer need it (B9).
+// It tells the controller of every disk that it loses, and of every one that comes back (D2 to D4).
 //
 // Each holder follows the order in which pieces arrived at every other member, with a cursor. One invariant makes that
 // a comparison: a piece that a member had at the cursor, and still has, is synced here, or is dead, or is in the piece
@@ -36,11 +37,12 @@ const (
 
 // Options are the parts of a booted server that a Holder needs.
 type Options struct {
-	Runtime env.Runtime
-	Tasks   *env.Group
-	Peers   *peers.Peers
-	Pieces  *pieces.Store
-	Log     *slog.Logger
+	Runtime   env.Runtime
+	Tasks     *env.Group
+	Peers     *peers.Peers
+	Pieces    *pieces.Store
+	Inventory Keeper
+	Log       *slog.Logger
 	// Progressed is told of news that the controller waits for. It must not block.
 	Progressed func()
 	// Diskless is told, at every tick, that no disk works. Only a restart can bring one back.
@@ -67,19 +69,22 @@ type Holder struct {
 	// storing and fetching have a latch for each piece that is on its way. It opens when the attempt ends.
 	storing, fetching map[record.BlobID]*env.Latch
 	dropped           recentDrops
+	stock             stock
+	offering          bool // offerSalvaged has a task running
 	audiences         []*audience
 	reports           uint64
 }
 
-// New returns a holder that answers requests, and does no work of its own until Start.
-func New(o Options) *Holder {
+// Open returns a holder that answers requests, and does no work of its own until Start.
+func Open(o Options) (*Holder, error) {
 	o.Memory = cmp.Or(o.Memory, defaultMemory)
 	o.Page = min(cmp.Or(o.Page, maxPage), maxPage)
-	return &Holder{
+	h := &Holder{
 		Options: o, wake: o.Tasks.NewSignal(), fetches: newGate(o.Runtime, max(int(o.Memory/record.MaxBlobSize), 1)),
 		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
 		dropped: recentDrops{limit: int(o.Memory / memoryPerDrop)},
 	}
+	return h, h.loadInventory()
 }
 
 // Start begins the background work, which ends with Options.Tasks.

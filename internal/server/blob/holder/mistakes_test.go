@@ -154,13 +154,13 @@ func TestAPieceThatMovesBetweenAnswersIsFound(t *testing.T) {
 func TestACursorIsVoidOnceItsMemberHasGoneBack(t *testing.T) {
 	r, a, b, c := newRig(t)
 	r.fill(2, a, b, c)
-	backup := []*disk.Mem{a.disks[0].Synced(r.Rand), a.disks[1].Synced(r.Rand)}
+	backup, inventory := []*disk.Mem{a.disks[0].Synced(r.Rand), a.disks[1].Synced(r.Rand)}, a.inventory
 	r.fill(smallPage, a, b, c)
 	r.wait(aWhile)
 	lift := r.block(from(c, everything))
 	liftA := r.block(from(a, fetches))
 	r.kill(a)
-	a.disks = backup
+	a.disks, a.inventory = backup, inventory // so nobody notices
 	r.boot(a)
 	late := r.put(a, b)
 	d := r.servers[3]

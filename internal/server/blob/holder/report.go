@@ -30,7 +30,11 @@ func differs(a, b int64) bool { return max(a-b, b-a) > min(a, b)/noticeable }
 // progress needs mu.
 func (h *Holder) progress(g *group) wire.GroupProgress {
 	info, _ := h.Pieces.Group(g.id) // a failed disk holds nothing
-	p := wire.GroupProgress{Group: g.id, Finished: g.finished, Lost: g.lost, Pieces: info.Pieces, Bytes: info.Bytes}
+	p := wire.GroupProgress{Group: g.id, Finished: g.finished, Pieces: info.Pieces, Bytes: info.Bytes}
+	if l := h.stock.Losses[g.id]; l != nil {
+		p.Lost = l.Epoch
+	}
+	p.Whole = p.Lost == 0
 	for _, s := range g.sources {
 		p.Missing = max(p.Missing, info.Lost, s.missing)
 		// A comparison knows only its own page. While that lacks something, the totals say more.

@@ -47,6 +47,9 @@ type rig struct {
 	controlling bool
 	blocks      map[int]requests
 	serial      int
+	// late, if set, picks out answers that take a second to arrive, and delayed counts them.
+	late    func(*wire.Reply) bool
+	delayed int
 	// sent has every request between servers since forgetSent, and listed counts the ids in the answers to comparisons.
 	sent   []*world.Packet
 	listed int
@@ -58,12 +61,27 @@ type server struct {
 	id    config.ServerID
 	name  string
 	disks []*disk.Mem
+	// absent has the disks that it does not find when it starts.
+	absent map[*disk.Mem]bool
+	// inventory is kept with its records. wiped says that it has lost those since its last boot.
+	inventory keeper
+	wiped     bool
 	// stale keeps new configs from it.
 	stale bool
 
 	process *world.Process
 	holder  *Holder // nil while it is down
 	reports map[record.GroupID]wire.GroupProgress
+}
+
+// keeper is durable at once.
+type keeper struct{ value []byte }
+
+func (k *keeper) Load() ([]byte, error) { return k.value, nil }
+
+func (k *keeper) Save(value []byte) func() error {
+	k.value = value
+	return func() error { return nil }
 }
 
 // blob is what a writer has made, with the acknowledgements that it has had.
@@ -124,6 +142,9 @@ func seededRig(t *testing.T, seed uint64, tune ...func(*rig)) *rig {
 
 func (r *rig) meddle(p *world.Packet) {
 	if p.Reply != nil {
+		if r.late != nil && r.late(p.Reply) {
+			p.Delay, r.delayed = time.Second, r.delayed+1
+		}
 		if p.Reply.Arrivals != nil {
 			r.listed += len(p.Reply.Arrivals.Blobs)
 		}
@@ -207,15 +228,21 @@ func (r *rig) control() {
 		}
 	}
 	for g := range r.config.Groups() {
-		lost := func(id config.ServerID) bool { return r.server(id).reports[g.ID].Lost >= g.Epoch }
+		lost := func(id config.ServerID) bool {
+			epoch := r.server(id).reports[g.ID].Lost
+			return epoch >= g.Epoch || epoch >= g.Complete && !slices.Contains(g.Wiped, id)
+		}
+		healed := slices.IndexFunc(g.Wiped, func(id config.ServerID) bool { return r.server(id).reports[g.ID].Whole })
 		unfinished := func(id config.ServerID) bool { return r.server(id).reports[g.ID].Finished != g.Epoch }
 		switch {
 		case !r.controlling:
 		case slices.ContainsFunc(g.Members(), lost):
 			loser := g.Members()[slices.IndexFunc(g.Members(), lost)]
 			r.change(config.Delta{LostDisks: []config.GroupMember{{Group: g.ID, Server: loser}}})
-		case !g.IsComplete() && !slices.ContainsFunc(g.Holders, unfinished):
+		case !g.IsComplete() && !slices.ContainsFunc(g.Holders, unfinished) && (len(g.Faults()) < 2 || g.Waived):
 			r.change(config.Delta{CompleteGroups: []config.GroupEpoch{{Group: g.ID, Epoch: g.Epoch}}})
+		case healed >= 0:
+			r.change(config.Delta{HealMembers: []config.GroupMember{{Group: g.ID, Server: g.Wiped[healed]}}})
 		}
 	}
 }
@@ -277,6 +304,7 @@ func (r *rig) cutPower(s *server) {
 func (r *rig) wipe(s *server) {
 	r.kill(s)
 	s.disks = []*disk.Mem{disk.NewMem(r.Rand), disk.NewMem(r.Rand)}
+	s.absent, s.inventory, s.wiped = map[*disk.Mem]bool{}, keeper{}, s.process != nil
 }
 
 func (r *rig) boot(s *server) {
@@ -285,22 +313,28 @@ func (r *rig) boot(s *server) {
 	p, log := r.NewProcess(s.name), slog.New(slog.DiscardHandler)
 	o := pieces.Options{Runtime: p, Log: log, Tuning: pieces.Small(), EraseWithin: func() time.Duration { return time.Hour }}
 	for i, d := range s.disks {
-		o.Disks = append(o.Disks, pieces.Memory(fmt.Sprint(i), p, d))
+		if s.absent[d] {
+			o.Disks = append(o.Disks, pieces.Absent(fmt.Sprint(i)))
+		} else {
+			o.Disks = append(o.Disks, pieces.Memory(fmt.Sprint(i), p, d))
+		}
 	}
 	var store *pieces.Store
 	err := errors.New("the store takes too long to open")
 	p.Do(time.Minute, func() { store, err = pieces.Open(o) })
 	r.must(err)
 
-	r.change(config.Delta{Boots: []config.Boot{{Name: s.name, Address: s.name, Weight: 1, Intact: true}}})
+	r.change(config.Delta{Boots: []config.Boot{{Name: s.name, Address: s.name, Weight: 1, Intact: !s.wiped}}})
+	s.wiped = false
 	calls := peers.New(peers.Options{
 		Runtime: p, Network: r.net.From(p), Feed: feed.New(p, r.config), Self: s.id, Pacer: pace.New(p),
 		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
 	})
-	h := New(Options{
+	h, err := Open(Options{
 		Runtime: p, Tasks: env.NewGroup(p), Peers: calls, Pieces: store, Log: log, Page: smallPage, Memory: r.memory,
-		Progressed: func() {}, Diskless: func(error) { r.kill(s) },
+		Progressed: func() {}, Diskless: func(error) { r.kill(s) }, Inventory: &s.inventory,
 	})
+	r.must(err)
 	s.process, s.holder, s.reports = p, h, map[record.GroupID]wire.GroupProgress{}
 	r.net.Listen(p, func(req *wire.Request) *wire.Reply {
 		reply := h.Handle(req)

@@ -1,0 +1,185 @@
+package holder
+
+import (
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/disk"
+)
+
+// unplug restarts a server without the disk on which it has group 1. The function that it returns restarts it with that disk back.
+func (r *rig) unplug(s *server) (plugIn func()) {
+	d := r.diskOf(s)
+	s.absent[d] = true
+	r.boot(s)
+	return func() {
+		delete(s.absent, d)
+		r.boot(s)
+	}
+}
+
+func (r *rig) expectFaults(want ...*server) {
+	r.t.Helper()
+	r.wait(aWhile)
+	var ids []config.ServerID
+	for _, s := range want {
+		ids = append(ids, s.id)
+	}
+	if got := r.group().Faults(); !slices.Equal(slices.Sorted(slices.Values(got)), ids) {
+		r.t.Fatalf("faults: the group counts %v, want %v", got, ids)
+	}
+}
+
+// Both servers stop at the instant of their first acknowledgement.
+func TestADiskThatGoesWhileItsServerIsDownIsAFaultUntilItReturns(t *testing.T) {
+	r, a, b, _ := newRig(t)
+	r.put(a, b)
+	r.kill(r.servers[2])
+	first, second := r.unplug(a), r.unplug(b)
+	r.boot(r.servers[2])
+	r.expectFaults(a, b)
+	meanwhile := r.put(a, b)
+	r.boot(a)
+	r.expectFaults(a, b)
+	first()
+	r.expectFaults()
+	second()
+	r.finish()
+	if !r.has(a, meanwhile) {
+		t.Error("copies: what was written meanwhile has gone")
+	}
+}
+
+func TestADiskThatComesBackOlderOrWithoutItsStandInIsStillAFault(t *testing.T) {
+	for name, comeBack := range map[string]func(r *rig, a *server, home int, old *disk.Mem){
+		"older": func(_ *rig, a *server, home int, old *disk.Mem) { a.disks[home] = old },
+		"alone": func(r *rig, a *server, home int, _ *disk.Mem) {
+			r.put(a, r.servers[1])
+			clear(a.absent)
+			a.absent[a.disks[1-home]] = true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, a, b, c := newRig(t)
+			r.put(a, b, c)
+			home, old := slices.Index(a.disks, r.diskOf(a)), r.diskOf(a).Synced(r.Rand)
+			r.put(a, b, c)
+			r.wait(aWhile)
+			r.unplug(a)
+			r.unplug(b)
+			r.expectFaults(a, b)
+			comeBack(r, a, home, old)
+			r.boot(a)
+			r.expectFaults(a, b)
+		})
+	}
+}
+
+// A former holder's boot begins no epoch, and its report is late. Its empty answer must not let the holders finish.
+func TestAMemberAnswersNothingUntilTheConfigShowsItsLoss(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.put(a, b, c)
+	lift := r.block(comparisons)
+	r.move(r.servers[3])
+	r.wait(aWhile)
+	r.controlling = false
+	r.unplug(a)
+	lift()
+	r.boot(b) // an epoch that says nothing of the loss
+	r.wait(aWhile)
+	if reply := r.call(a, wire.Request{Compare: &wire.Compare{Group: 1, Epoch: r.group().Epoch}}); reply.Status != wire.NotReady {
+		t.Fatalf("silence: it answered %v", reply.Status)
+	}
+	r.controlling = true
+	r.finish()
+}
+
+func TestDisksThatAreLostOneAfterAnotherBlockNothing(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.fill(3, a, b, c)
+	lift := r.block(from(c, comparisons)) // so no epoch completes
+	r.wipe(a)
+	r.boot(a)
+	r.expectFaults()
+	r.unplug(b)
+	r.expectFaults()
+	lift()
+	r.finish()
+}
+
+func TestLostRecordsAreNotHealedByADiskThatReturns(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.fill(3, a, b, c)
+	r.wipe(a)
+	r.unplug(b)
+	r.boot(a)
+	r.expectFaults(a, b)
+	plugIn := r.unplug(a)
+	r.wait(aWhile)
+	plugIn()
+	r.expectFaults(a, b)
+}
+
+// The program that ran before kept no inventory.
+func TestADiskThatIsLateAtTheFirstStartOfThisProgramIsAFault(t *testing.T) {
+	r, a, b, _ := newRig(t)
+	r.put(a, b)
+	r.kill(r.servers[2])
+	a.inventory, b.inventory = keeper{}, keeper{}
+	plugIn := r.unplug(a)
+	r.unplug(b)
+	r.boot(r.servers[2])
+	r.expectFaults(a, b)
+	plugIn()
+	r.finish()
+}
+
+// salvagedWithout has the group complete without the only disks that have a blob, on servers that never had it.
+// The function that it returns brings one of those disks back.
+func (r *rig) salvagedWithout(a, b, c *server) (only *blob, plugIn func()) {
+	r.kill(c)
+	only = r.put(a, b)
+	plugIn = r.unplug(a)
+	r.unplug(b)
+	r.boot(c)
+	r.move(r.servers[3:6]...)
+	r.expectFaults(a, b)
+	r.change(config.Delta{SalvageGroups: []record.GroupID{1}})
+	r.awaitComplete()
+	return only, plugIn
+}
+
+func TestAPieceOfASalvagedGroupStaysUntilEveryHolderHasIt(t *testing.T) {
+	r, a, b, c := newRig(t)
+	only, plugIn := r.salvagedWithout(a, b, c)
+	lift := r.block(to(r.servers[5], everything))
+	plugIn()
+	r.wait(aWhile)
+	if !r.has(a, only) {
+		t.Fatal("copies: it was dropped before the last holder had it")
+	}
+	lift()
+	r.wait(aWhile)
+	r.checkCopies(config.Copies)
+	if groups := a.holder.Pieces.Groups(); len(groups) > 0 {
+		t.Errorf("it still has %v", groups)
+	}
+}
+
+// The slot comes back, and its holder finishes on the strength of the piece, while the last answer to the offer is on its way.
+func TestAnOfferedPieceIsNotDroppedOnceItsSlotHasComeBack(t *testing.T) {
+	r, a, b, c := newRig(t)
+	only, plugIn := r.salvagedWithout(a, b, c)
+	last := r.servers[5]
+	lift := r.block(from(a, to(last, everything)))
+	plugIn()
+	r.within(aWhile, "repair", func() bool { return r.has(last, only) })
+	r.late = func(reply *wire.Reply) bool { return reply.From.Server == last.id && reply.Has != nil }
+	lift()
+	r.within(aWhile, "the offer", func() bool { return r.delayed > 0 })
+	r.move(a)
+	r.finish()
+}

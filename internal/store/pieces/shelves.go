@@ -1,0 +1,33 @@
+package pieces
+
+import (
+	"maps"
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// Shelf is what one disk holds at some moment. A caller that keeps its Mark elsewhere can later tell whether it still has that disk.
+type Shelf struct {
+	// Mark is how far the disk's history has come.
+	Mark record.Position
+	// Groups are those of which it has a part, in order.
+	Groups  []record.GroupID
+	history record.Epochs
+}
+
+// Continues reports whether this is the disk that had come to mark, and is no older than it was then.
+func (s Shelf) Continues(mark record.Position) bool { return s.history.Continues(mark, s.Mark.Seq) }
+
+// Shelves describes the disks that work. It does not block.
+func (s *Store) Shelves() (shelves []Shelf) {
+	for _, v := range s.volumes {
+		v.mu.Lock()
+		if v.err == nil {
+			mark := record.Position{Epoch: v.epochs.Current(), Seq: v.state.Head}
+			shelves = append(shelves, Shelf{mark, slices.Sorted(maps.Keys(v.groups)), v.epochs})
+		}
+		v.mu.Unlock()
+	}
+	return shelves
+}
