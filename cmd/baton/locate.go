@@ -31,6 +31,7 @@ func showLocation(w io.Writer, l *admin.Location) {
 	fmt.Fprintf(w, "Key:\t%q in %s\nVersion:\t%s\n", l.Key, l.Bucket, l.Version)
 	if l.Deleted {
 		fmt.Fprintf(w, "Deleted:\ttombstone on %s\n", strings.Join(l.Record, " "))
+		showRemains(w, l)
 	} else {
 		fmt.Fprintf(w, "Size:\t%d bytes\nRecord on:\t%s\nBytes on:\t%s\nFewest copies:\t%d\n",
 			l.Size, strings.Join(l.Record, " "), strings.Join(l.Bytes, " "), l.Copies)
@@ -38,8 +39,19 @@ func showLocation(w io.Writer, l *admin.Location) {
 	if len(l.Unreachable) > 0 {
 		fmt.Fprintf(w, "No answer from:\t%s\n", strings.Join(l.Unreachable, " "))
 	}
-	if len(l.Blobs) > 1 || len(l.Blobs) == 1 && l.Blobs[0].ID != "" {
+	if !l.Deleted && (len(l.Blobs) > 1 || len(l.Blobs) == 1 && l.Blobs[0].ID != "") {
 		showBlobs(w, l.Blobs)
+	}
+}
+
+func showRemains(w io.Writer, l *admin.Location) {
+	if len(l.Blobs) > 0 {
+		fmt.Fprintf(w, "Bytes still on:\t%s, in %s\n", strings.Join(l.Bytes, " "), plural(len(l.Blobs), "blob"))
+	} else {
+		fmt.Fprintln(w, "Bytes:\tnone were found, which is no proof that they have been erased")
+	}
+	if !l.ErasedBy.IsZero() {
+		fmt.Fprintf(w, "Erased by:\t%s, unless status says that erasing is late\n", timeText(l.ErasedBy))
 	}
 }
 

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -28,8 +30,24 @@ type Location struct {
 	Unreachable []string `json:"unreachable"`
 	// Copies is the fewest that any of its bytes has on the servers that answered.
 	Copies int `json:"copies"`
-	// Blobs cover the file, in order.
+	// Blobs cover the file, in order. For a deleted file they are those that were found, with no offset or size.
 	Blobs []BlobLocation `json:"blobs"`
+	// ErasedBy is when a deleted file's bytes are due to be on no disk.
+	ErasedBy time.Time `json:"erased_by,omitzero"`
+}
+
+// MarshalJSON leaves out the copies of a deleted file if none was found. Finding none is no proof of erasure:
+// a piece that has been dropped stays on its disk until that space is punched or written again.
+func (l *Location) MarshalJSON() ([]byte, error) {
+	type fields Location
+	shown := struct {
+		*fields
+		Copies *int `json:"copies,omitempty"`
+	}{(*fields)(l), &l.Copies}
+	if l.Deleted && l.Copies == 0 {
+		shown.Copies = nil
+	}
+	return json.Marshal(shown)
 }
 
 // BlobLocation says which servers' disks hold a run of a file's bytes.
@@ -76,6 +94,11 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 	}}
 	l.Record = l.holdersOfRecord(file)
 	if !winner.Live {
+		if within, err := time.ParseDuration(status.Settings["erase-within"]); err == nil {
+			l.ErasedBy = time.Unix(0, winner.Origin.Date()).Add(within).UTC()
+		}
+		l.findReplaced(file.Key)
+		l.sumUp(status.Servers)
 		return l.Location, nil
 	}
 	parts, err := l.parts(file)
@@ -181,6 +204,27 @@ func (l *locator) findBlobs(parts []record.Entry) {
 			add(BlobLocation{ID: fmt.Sprintf("%x", b.ID[:]), Group: b.ID.Group(), Size: b.Size, Copies: []string{}})
 		}
 	}
+	l.findCopies(ids, places)
+}
+
+// findReplaced finds the blobs that a deleted file had, by the notes that its owners keep until those are dropped.
+func (l *locator) findReplaced(k record.Key) {
+	var ids []record.BlobID
+	places := map[record.BlobID]int{}
+	l.ask(wire.Request{Locate: &wire.Locate{Key: k, Replaced: true}}, func(_ string, reply *wire.Reply) {
+		for _, id := range reply.Locate.Replaced {
+			if _, known := places[id]; !known {
+				ids, places[id] = append(ids, id), len(l.Blobs)
+				l.Blobs = append(l.Blobs, BlobLocation{ID: fmt.Sprintf("%x", id[:]), Group: id.Group()})
+			}
+		}
+	})
+	l.findCopies(ids, places)
+	l.Blobs = slices.DeleteFunc(l.Blobs, func(b BlobLocation) bool { return len(b.Copies) == 0 })
+}
+
+// findCopies takes the place of each blob in Blobs.
+func (l *locator) findCopies(ids []record.BlobID, places map[record.BlobID]int) {
 	for page := range slices.Chunk(ids, blobsPerQuestion) {
 		l.ask(wire.Request{HasPieces: &wire.HasPieces{Blobs: page}}, func(server string, reply *wire.Reply) {
 			for i, has := range reply.Has {
@@ -195,9 +239,10 @@ func (l *locator) findBlobs(parts []record.Entry) {
 
 func (l *locator) sumUp(servers []Server) {
 	holds := map[string]bool{}
-	l.Copies = len(servers)
-	for _, b := range l.Blobs {
-		l.Copies = min(l.Copies, len(b.Copies))
+	for i, b := range l.Blobs {
+		if i == 0 || len(b.Copies) < l.Copies {
+			l.Copies = len(b.Copies)
+		}
 		for _, server := range b.Copies {
 			holds[server] = true
 		}
