@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/control/ledger"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/secret"
@@ -82,8 +83,12 @@ func (f *controlFlags) run(ctx context.Context) error {
 	})
 	rt := env.Real(0)
 	f.Log = log
+	network := rpc.NewClient(f.Secret.TLS())
+	defer network.Close()
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {
-		member := control.Start(control.Options{Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log)})
+		member := control.Start(control.Options{
+			Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log), Operator: admin.NewClient(rt, network, f.Members),
+		})
 		serving.Store(member)
 		watch.Ready.Store(true)
 		return member.Handle, func() {

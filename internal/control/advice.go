@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
 // advise sums up the heartbeats into what every server is told in answer to its reports.
 func (t *term) advise(health place.Healths) *wire.ReportReply {
-	advice := &wire.ReportReply{Term: t.id, Roomy: true}
+	advice := &wire.ReportReply{Term: t.id, Audited: config.Time(t.member.audited.Load()), Roomy: true}
 	for s := range t.config.Servers() {
 		b, _ := t.member.heartbeats.last(s)
 		if health[s.ID] == place.Down || spaceOf(b.disks).full() {

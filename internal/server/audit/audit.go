@@ -4,7 +4,6 @@ package audit
 
 import (
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +30,6 @@ type Options struct {
 	Feed    *feed.Feed
 	Store   *records.Store
 	Objects *object.Service
-	Log     *slog.Logger
 }
 
 // Auditor is safe for concurrent use.

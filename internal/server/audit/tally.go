@@ -72,9 +72,10 @@ func (a *Auditor) countGarbage() error {
 	return err
 }
 
-// Replaced returns the blobs that this server's notes say a file or its parts used to have.
-func (a *Auditor) Replaced(file record.Key) (blobs []record.BlobID, err error) {
-	err = a.eachNote(func(n *record.Note) {
+// Replaced answers with the blobs that this server's notes say a file or its parts used to have.
+func (a *Auditor) Replaced(file record.Key) *wire.Reply {
+	var blobs []record.BlobID
+	err := a.eachNote(func(n *record.Note) {
 		k := n.Key
 		if k.Bucket == file.Bucket && record.Internal(k.Name) {
 			upload, _ := record.ParseInternal(k.Name)
@@ -84,7 +85,10 @@ func (a *Auditor) Replaced(file record.Key) (blobs []record.BlobID, err error) {
 			blobs = append(blobs, n.Blobs...)
 		}
 	})
-	return blobs, err
+	if err != nil {
+		return wire.Fail(err)
+	}
+	return &wire.Reply{Locate: &wire.LocateReply{Replaced: blobs}}
 }
 
 func (a *Auditor) eachNote(visit func(*record.Note)) error {
