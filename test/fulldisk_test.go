@@ -195,13 +195,6 @@ func (c *cluster) expectCrumbs(server string) {
 	eachCrumb(c.t, func(i int) error { return u.expect(bucket, crumb(i), content(i, crumbSize)) })
 }
 
-func (c *cluster) fails(line, want string) {
-	c.t.Helper()
-	if _, err := c.typed(line); err == nil || !strings.Contains(err.Error(), want) {
-		c.t.Fatalf("baton %s: got %v, want an error with %q", line, err, want)
-	}
-}
-
 func TestAFullOwnerIsReportedAndServesWhenAnotherCrashes(t *testing.T) {
 	share(t)
 	const bucket = crumbBucket

@@ -32,6 +32,14 @@ func (c *cluster) prints(line, want string) {
 	}
 }
 
+// fails expects a command line to fail and to say something.
+func (c *cluster) fails(line, want string) {
+	c.t.Helper()
+	if _, err := c.typed(line); err == nil || !strings.Contains(err.Error(), want) {
+		c.t.Fatalf("baton %s: got %v, want an error with %q", line, err, want)
+	}
+}
+
 // scripted runs a command line with --json.
 func scripted[Result any](c *cluster, line string) Result {
 	c.t.Helper()

@@ -109,15 +109,7 @@ func waitCommand() *cobra.Command {
 		if *timeout < 0 {
 			return nil, errors.New("--timeout must not be negative")
 		}
-		shown, shownAt := 0, time.Now()
-		return client.Wait(cmd.Context(), *until, *timeout, func(s *admin.Status) {
-			routes, groups := s.Awaited.For(*until)
-			if left := routes + groups; left > 0 && left != shown && time.Since(shownAt) >= time.Second {
-				shown, shownAt = left, time.Now()
-				fmt.Fprintf(cmd.ErrOrStderr(), "waiting for %d of %s and %d of %s (%d with a plan pending)\n",
-					routes, routeCount(s.Routes.Total), groups, plural(s.Groups.Total, "group"), s.Routes.Planned+s.Groups.Planned)
-			}
-		})
+		return client.Wait(cmd.Context(), *until, *timeout, nil)
 	}
 	return operate(cmd, ask, func(w io.Writer, s *admin.Status) {
 		fmt.Fprintf(w, "Every route is %s (%s).\n", *until, routeCount(s.Routes.Total))

@@ -30,6 +30,8 @@ func operate[Result any](
 		}
 		defer c.network.Close()
 		client := c.operator().As(operatorName())
+		say := newsTo(cmd.ErrOrStderr())
+		client.Waiting = func(what string) { say("waiting: " + what) }
 
 		result, err := abandon.OnCancel(cmd.Context(), func() (Result, error) { return ask(client, args) })
 		if err != nil {

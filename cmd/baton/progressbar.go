@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -22,59 +23,57 @@ func percentBar() *progressbar.ProgressBar {
 		progressbar.OptionShowDescriptionAtLineEnd(), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
 }
 
-// planProgress draws a bar on a terminal. Elsewhere it writes a line when there is news, once a second at most.
+// newsTo returns a function that writes a line unless it is the last one again, once a second at most.
+// It writes nothing in its first second, so a short wait is silent.
+func newsTo(w io.Writer) func(line string) {
+	said, saidAt := "", time.Now()
+	return func(line string) {
+		if line != said && time.Since(saidAt) >= time.Second {
+			said, saidAt = line, time.Now()
+			fmt.Fprintln(w, line)
+		}
+	}
+}
+
+// planProgress draws a bar on a terminal. Elsewhere it writes a line when there is news.
 func planProgress() func(*admin.Progress) {
-	bar := percentBar()
+	bar, say := percentBar(), newsTo(os.Stderr)
 	var most int64
-	var said admin.Progress
-	var saidAt time.Time
 	return func(p *admin.Progress) {
 		left := p.BytesLeft + int64(p.RoutesLeft+p.GroupsLeft) // each counts as a byte, so that empty ones move the bar too
 		most = max(most, left, 1)
 		percent := int(100 * float64(most-left) / float64(most))
 		line := fmt.Sprintf("%s and %s left, %s", routeCount(p.RoutesLeft), plural(p.GroupsLeft, "group"), byteCount(p.BytesLeft))
-		if len(p.Down) > 0 {
-			line += fmt.Sprintf(" (down: %s)", strings.Join(p.Down, " "))
+		if len(p.Causes) > 0 {
+			line += " (" + strings.Join(p.Causes, "; ") + ")"
 		}
-		if len(p.Full) > 0 {
-			line += fmt.Sprintf(" (full: %s)", strings.Join(p.Full, " "))
+		if bar == nil {
+			say(fmt.Sprintf("%3d%% done; %s", percent, line))
+			return
 		}
-		for _, reason := range p.Reasons() {
-			line += " (" + reason + ")"
-		}
-		news := p.RoutesLeft != said.RoutesLeft || p.GroupsLeft != said.GroupsLeft || p.StuckGroups != said.StuckGroups ||
-			len(p.Down)+len(p.Full) != len(said.Down)+len(said.Full)
-		switch {
-		case bar != nil:
-			bar.Describe(line)
-			_ = bar.Set(percent) // a terminal that cannot be written to is no reason to stop
-		case news && time.Since(saidAt) >= time.Second:
-			said, saidAt = *p, time.Now()
-			fmt.Fprintf(os.Stderr, "%3d%% done; %s\n", percent, line)
-		}
+		bar.Describe(line)
+		_ = bar.Set(percent) // a terminal that cannot be written to is no reason to stop
 	}
 }
 
-// redeployProgress draws a bar on a terminal. Elsewhere it writes a line for each wait that lasts, and each restart.
+// redeployProgress draws a bar on a terminal. Elsewhere it writes a line when there is news, and for each restart.
 func redeployProgress() func(*admin.RedeployState) {
-	bar := percentBar()
-	var said, latest string
-	var since time.Time
+	bar, say := percentBar(), newsTo(os.Stderr)
+	var restart string
 	return func(s *admin.RedeployState) {
 		done := s.Count(config.Restarted, config.Skipped)
 		line := fmt.Sprintf("%d of %d servers done", done, len(s.Turns))
 		if s.Waiting != "" && !s.Ended {
 			line += "; waiting for " + s.Waiting
 		}
-		if line != latest {
-			latest, since = line, time.Now()
-		}
 		switch {
 		case bar != nil:
 			bar.Describe(line)
 			_ = bar.Set(100 * done / len(s.Turns)) // a terminal that cannot be written to is no reason to stop
-		case line != said && (s.Count(config.Stopping) > 0 || time.Since(since) >= time.Second):
-			said = line
+		case s.Count(config.Stopping) == 0:
+			say(line)
+		case line != restart:
+			restart = line
 			fmt.Fprintln(os.Stderr, line)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 )
 
-// endedPlansShown is how many of the latest plans status shows even though they are no longer pending.
+// endedPlansShown is how many of the latest plans status shows even though they are complete.
 const endedPlansShown = 5
 
 func statusCommand() *cobra.Command {
@@ -83,7 +83,7 @@ func showStatus(w io.Writer, s *admin.Status) {
 		fmt.Fprintln(w, "\nPLAN\tKIND\tROUTES\tSTART\tHAND-BACK\tSTATE")
 	}
 	for i, p := range s.Plans {
-		if p.Pending == 0 && i < len(s.Plans)-endedPlansShown {
+		if p.Complete && i < len(s.Plans)-endedPlansShown {
 			continue
 		}
 		end := "-"
@@ -157,8 +157,10 @@ func planState(p admin.Plan, now time.Time) string {
 		return fmt.Sprintf("overdue on %s", routeCount(p.Overdue))
 	case p.Cancelled:
 		return "cancelled"
+	case p.Complete:
+		return "complete"
 	case p.Pending == 0:
-		return "fixed"
+		return "handing over"
 	case !p.End.IsZero() && now.After(p.Start):
 		return "on loan"
 	}

@@ -33,6 +33,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		}
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
+	underWay := map[config.PlanID]bool{}
 	needed := make([]bool, c.ServerCount()+1)
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
@@ -57,6 +58,9 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 			countRisks(s, c, r)
 		}
 		for i := range r.Windows {
+			if i > 0 {
+				underWay[r.Windows[i].Plan] = true
+			}
 			for _, id := range r.Windows[i].Owners {
 				needed[id] = true
 			}
@@ -88,12 +92,26 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	}
 	t.countGroups(s, c, needed)
 	m.countFiles(s, c)
+	for i, p := range slices.Collect(c.Plans()) {
+		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)
+	}
 	countLeavers(s, c, needed)
 	// Shorter names first puts s2 before s10.
 	slices.SortFunc(s.Servers, func(a, b admin.Server) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	return s
+}
+
+// holdsUpPlan reports whether a plan waits for its server to be needed no more, or for a group to be complete.
+func holdsUpPlan(c *config.Config, p *config.Plan, needed []bool) bool {
+	if p.Server != 0 {
+		return c.Server(p.Server).Leaves != 0 && needed[p.Server]
+	}
+	return slices.ContainsFunc(p.Groups, func(h config.GroupHandover) bool {
+		g := c.Group(h.Group)
+		return g != nil && slices.ContainsFunc(g.Former, h.From.Has)
+	})
 }
 
 func describeHealth(h place.Healths, id config.ServerID) admin.Health {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,14 +19,7 @@ func Recover(ctx context.Context, net wire.Network, members, lost []string, prog
 		if i := slices.IndexFunc(answers, func(a answer[status]) bool { return a.value.Leads }); i >= 0 {
 			return answers[i].value.Rank.Version, nil
 		}
-		// The first member that answers is the one that founds, and so knows the reason.
-		var now string
-		if i := slices.IndexFunc(answers, func(a answer[status]) bool { return a.err == nil }); i >= 0 {
-			now = answers[i].value.Problem
-		} else {
-			now = "no control member answers: " + describe(answers)
-		}
-		if now != reason && now != "" {
+		if now := whyNoLeader(members, answers); now != reason {
 			reason = now
 			progress(reason)
 		}
@@ -33,4 +27,19 @@ func Recover(ctx context.Context, net wire.Network, members, lost []string, prog
 			return 0, fmt.Errorf("the control plane has not recovered: %s", reason)
 		}
 	}
+}
+
+// whyNoLeader takes the members' answers in order of address.
+func whyNoLeader(members []string, answers []answer[status]) string {
+	present := slices.DeleteFunc(slices.Clone(answers), func(a answer[status]) bool { return a.err != nil })
+	absent := slices.DeleteFunc(slices.Clone(answers), func(a answer[status]) bool { return a.err == nil })
+	switch {
+	case len(present) == 0:
+		return "no control member answers: " + describe(absent)
+	case len(present) < majority(members):
+		return fmt.Sprintf("only %d of %d control members answer, and %d must: start %s, with an empty directory if its disk is lost",
+			len(present), len(answers), majority(members), describe(absent))
+	}
+	// The first member that answers is the one that founds, and so knows the reason.
+	return cmp.Or(present[0].value.Problem, "the members are electing a leader")
 }

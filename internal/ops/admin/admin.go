@@ -187,6 +187,7 @@ type Plan struct {
 	Pending   int  `json:"pending"` // its windows that are not yet fixed, hand-backs included, and groups that have yet to move
 	Overdue   int  `json:"overdue"` // those of them whose start has passed
 	Cancelled bool `json:"cancelled"`
+	Complete  bool `json:"complete"` // nothing is pending, and every handover that it began is complete
 }
 
 // RouteCounts counts routes by the state of their last fixed window. Planned counts those with a plan pending.

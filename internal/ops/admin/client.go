@@ -25,6 +25,8 @@ type Client struct {
 	net   wire.Network
 	plane *wire.ControlPlane
 	by    string
+	// Waiting, if set, is told what a command is waiting for whenever it looks. It must not block.
+	Waiting func(what string)
 }
 
 // NewClient takes the control members' addresses, of which there is at least one.
@@ -102,7 +104,8 @@ func (c *Client) Routes(bucket string) ([]Route, error) {
 }
 
 // Wait returns once no plan is pending and every route's last window is Settled or Complete, as asked.
-// It outlasts a change of controller. progress, which may be nil, sees every status on the way.
+// Complete also takes every group, and no file that is lost. It outlasts a change of controller.
+// progress, which may be nil, sees every status on the way.
 func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, progress func(*Status)) (*Status, error) {
 	if until != Settled && until != Complete {
 		return nil, fmt.Errorf("--until must be settled or complete, not %q", until)
@@ -113,11 +116,11 @@ func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, p
 			if progress != nil {
 				progress(status)
 			}
-			if routes, groups := status.Awaited.For(until); routes+groups == 0 {
+			if err = status.holdUp(until); err == nil {
 				return status, nil
 			}
-			err = status.holdUp(until)
 		}
+		c.waiting(err.Error())
 		if c.rt.Elapsed()-began >= timeout {
 			return nil, fmt.Errorf("timed out after %v: %w", timeout, err)
 		}
@@ -125,14 +128,50 @@ func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, p
 	return nil, ctx.Err()
 }
 
-func (s *Status) holdUp(until State) error {
-	causes := append([]string{fmt.Sprint("with a plan pending: ", s.Routes.Planned+s.Groups.Planned)}, s.Troubles()...)
-	if s.Routes.Migrating > 0 {
-		causes = append(causes, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
-		causes = append(causes, s.MigrationTroubles()...)
+func (c *Client) waiting(what string) {
+	if c.Waiting != nil {
+		c.Waiting(what)
 	}
+}
+
+// holdUp returns nil if the cluster has reached a state.
+func (s *Status) holdUp(until State) error {
 	routes, groups := s.Awaited.For(until)
-	return fmt.Errorf("%d of %d routes and %d of %d groups are not %s (%s)", routes, s.Routes.Total, groups, s.Groups.Total, until, strings.Join(causes, "; "))
+	switch {
+	case routes+groups > 0:
+		return fmt.Errorf("%d of %d routes and %d of %d groups are not %s (%s)",
+			routes, s.Routes.Total, groups, s.Groups.Total, until, strings.Join(s.causes(), "; "))
+	case until == Complete && s.Lost > 0:
+		return fmt.Errorf("lost files, which `baton audit` names, have yet to be deleted or written again: %d", s.Lost)
+	}
+	return nil
+}
+
+// causes has a phrase for each thing that keeps routes and groups from being complete.
+func (s *Status) causes() (phrases []string) {
+	const plansNamed = 3
+	for _, p := range s.Plans {
+		switch {
+		case p.Pending == 0 || len(phrases) == plansNamed:
+		case p.Start.After(s.Time):
+			phrases = append(phrases, fmt.Sprintf("plan %s starts at %s", p.Plan, p.Start.UTC().Format(time.RFC3339)))
+		case p.Overdue > 0:
+			phrases = append(phrases, fmt.Sprintf("plan %s is overdue", p.Plan))
+		case p.End.After(s.Time):
+			phrases = append(phrases, fmt.Sprintf("plan %s hands back at %s", p.Plan, p.End.UTC().Format(time.RFC3339)))
+		default:
+			phrases = append(phrases, fmt.Sprintf("plan %s is under way", p.Plan))
+		}
+	}
+	phrases = append(phrases, s.Troubles()...)
+	if s.Routes.Migrating > 0 {
+		phrases = append(phrases, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
+		phrases = append(phrases, s.MigrationTroubles()...)
+	}
+	if len(phrases) == 0 {
+		return []string{"handovers and repair are under way"}
+	}
+	return phrases
 }
 
 // Troubles names the servers that keep routes and groups short of copies, with a phrase for each cause.

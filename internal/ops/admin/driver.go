@@ -144,6 +144,7 @@ func (d *driver) claim(ctx context.Context, action StepAction) (*RedeployState, 
 			return nil, fmt.Errorf("another redeploy is running (%s)", state.Rival.Operator)
 		}
 		before = state.Rival
+		d.waiting(fmt.Sprintf("another redeploy (%s) has yet to show whether it is still running", before.Operator))
 	}
 	return nil, ctx.Err()
 }

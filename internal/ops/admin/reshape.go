@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	CommandProgress  = "progress"
 	CommandSalvage   = "salvage"
 )
+
+// causesEvery is how often Follow asks what holds a plan up.
+const causesEvery = time.Second
 
 // Order is what the commands that make a plan have in common.
 type Order struct {
@@ -78,6 +82,8 @@ type Progress struct {
 	Down       []string `json:"down,omitempty"` // servers that may be holding it up
 	Full       []string `json:"full,omitempty"` // and so may these, whose disks are full
 	StuckGroups
+	// Causes is added by Follow. It has a phrase for each thing in the cluster that may be holding the plan up.
+	Causes []string `json:"-"`
 }
 
 func (c *Client) token(given uint64) uint64 {
@@ -114,30 +120,55 @@ func (c *Client) Rebalance(r Rebalance) (*Moved, error) {
 // Follow returns once all of a plan's handovers are complete, and fails if it is cancelled. It outlasts a change of
 // controller. show, which may be nil, sees the progress on the way.
 func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration, show func(*Progress)) (*Progress, error) {
-	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, followPoll) {
+	var causes []string
+	for began, asked := c.rt.Elapsed(), -causesEvery; ctx.Err() == nil; env.Sleep(c.rt, followPoll) {
 		p, err := call[Progress](c, CommandProgress, ProgressQuery{Plan: plan}, attempt)
 		switch {
 		case errors.As(err, new(Refusal)):
 			return nil, err
 		case err != nil:
+			c.waiting(err.Error())
 		case p.Cancelled:
 			return nil, fmt.Errorf("plan %s was cancelled", plan)
 		default:
+			done := p.RoutesLeft+p.GroupsLeft == 0 && !p.NotesLeft
+			if now := c.rt.Elapsed(); !done && now-asked >= causesEvery {
+				causes, asked = c.causes(), now
+			}
+			if !done {
+				p.Causes = slices.Concat(causes, p.ownCauses())
+			}
 			if show != nil {
 				show(p)
 			}
-			if p.RoutesLeft+p.GroupsLeft == 0 && !p.NotesLeft {
+			if done {
 				return p, nil
 			}
-			causes := append([]string{fmt.Sprint("servers down: ", p.Down), fmt.Sprint("disks full: ", p.Full)}, p.Reasons()...)
-			if p.NotesLeft {
-				causes = append(causes, "no other server has taken its notes on replaced files yet")
-			}
-			err = fmt.Errorf("plan %s goes on, with %d routes and %d groups left (%s)", plan, p.RoutesLeft, p.GroupsLeft, strings.Join(causes, "; "))
+			err = fmt.Errorf("plan %s goes on, with %d routes and %d groups left (%s)", plan, p.RoutesLeft, p.GroupsLeft, strings.Join(p.Causes, "; "))
 		}
 		if c.rt.Elapsed()-began >= timeout {
 			return nil, fmt.Errorf("timed out after %v: %w", timeout, err)
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// causes returns none if the controller does not answer.
+func (c *Client) causes() []string {
+	status, err := call[Status](c, CommandStatus, struct{}{}, attempt)
+	if err != nil {
+		return nil
+	}
+	return status.causes()
+}
+
+// ownCauses are those that a Status does not show.
+func (p *Progress) ownCauses() (phrases []string) {
+	if len(p.Full) > 0 {
+		phrases = append(phrases, fmt.Sprint("with a disk that is full: ", p.Full))
+	}
+	if p.NotesLeft {
+		phrases = append(phrases, "no other server has taken its notes on replaced files yet")
+	}
+	return phrases
 }
