@@ -42,12 +42,18 @@ func peekFolder(path string) identity.Folder {
 }
 
 // openPieces leaves out a disk that does not work, and fails if none does.
-func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *server.Erasure) (*pieces.Store, error) {
+func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *server.Erasure, st *records.Store) (*pieces.Store, error) {
 	return pieces.Open(pieces.Options{
-		Runtime: rt, Log: log, EraseWithin: erasure.Within,
+		Runtime: rt, Log: log, EraseWithin: erasure.Within, KeepFree: func() int64 { return roomForRecords(st) },
 		Disks:  pieces.Directories{Paths: f.dirs, IndexCache: f.plan.PieceIndexCache}.Disks(),
 		Tuning: pieces.Tuning{QueueBytes: max(f.plan.PieceQueue/int64(len(f.dirs)), 4*record.MaxBlobSize)},
 	})
+}
+
+// roomForRecords is what the records may need of the first disk: as much again as they take, for the routes that come with a move.
+func roomForRecords(st *records.Store) int64 {
+	used, _ := st.Usage()
+	return used
 }
 
 // allDisks is a server's space as the monitor shows it: that of its records and its pieces together.
@@ -57,20 +63,13 @@ type allDisks struct {
 }
 
 func (a allDisks) Usage() (used, free int64) {
-	used, free = a.records.Usage()
-	for i, d := range a.pieces.Disks() {
-		used += d.Used
-		if i > 0 { // the records have measured the first
-			free += d.Free
-		}
+	used, _ = a.records.Usage()
+	for _, d := range a.pieces.Disks() {
+		used, free = used+d.Used, free+d.Free
 	}
 	return used, free
 }
 
 func (a allDisks) Full() bool {
-	var most int64
-	for _, d := range a.pieces.Disks() {
-		most = max(most, d.Room)
-	}
-	return a.records.Full() || most < record.MaxBlobSize
+	return a.records.Full() || a.pieces.Room() < record.MaxBlobSize
 }

@@ -162,7 +162,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
 	erasure := &server.Erasure{}
-	held, err := f.openPieces(rt, log, erasure)
+	held, err := f.openPieces(rt, log, erasure, st)
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (t *txn) publish() {
 	v := t.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.state, v.epochs = t.state, t.epochs
+	v.state, v.epochs, v.space.retiring = t.state, t.epochs, t.state.Retiring
 	for g, row := range t.groups {
 		v.space.stored -= v.groups[g].Bytes
 		if row == nil {
@@ -95,7 +95,19 @@ func (t *txn) apply(o op) {
 	case opDropGroup:
 		t.dropGroup(o.ID.Group())
 	case opSetValue:
-		t.groupOrNew(o.ID.Group()).Value = o.Value
+		g := t.groupOrNew(o.ID.Group())
+		g.Value = o.Value
+		if o.Layout != nil {
+			g.Layout = *o.Layout
+		}
+	case opJoin:
+		t.groupOrNew(o.ID.Group())
+	case opFound:
+		if g := t.group(o.ID.Group()); g != nil {
+			t.clearLost(g, o.ID)
+		}
+	case opRetire, opStay:
+		t.state.Retiring = o.Kind == opRetire
 	case opReap:
 		t.reap()
 	case opScrubbed:

@@ -146,8 +146,8 @@ func (z *frame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *groupRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Born.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Born")
@@ -162,6 +162,24 @@ func (z *groupRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendInt64(o, z.Lost)
 	o = msgp.AppendBytes(o, z.Value)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Layout.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Layout.Parts)))
+	for za0001 := range z.Layout.Parts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Layout.Parts[za0001].Reached.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout", "Parts", za0001, "Reached")
+			return
+		}
+		o, err = z.Layout.Parts[za0001].Mask.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout", "Parts", za0001, "Mask")
+			return
+		}
+	}
 	return
 }
 
@@ -222,6 +240,79 @@ func (z *groupRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout")
+			return
+		}
+		for zb0002 > 0 {
+			z.Layout.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layout", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layout", "Parts")
+				return
+			}
+			if cap(z.Layout.Parts) >= int(zb0003) {
+				z.Layout.Parts = (z.Layout.Parts)[:zb0003]
+			} else {
+				z.Layout.Parts = make([]partRow, zb0003)
+			}
+			for za0001 := range z.Layout.Parts {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout", "Parts", za0001)
+					return
+				}
+				for zb0004 > 0 {
+					bts, err = z.Layout.Parts[za0001].Reached.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Layout", "Parts", za0001, "Reached")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					bts, err = z.Layout.Parts[za0001].Mask.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Layout", "Parts", za0001, "Mask")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -236,7 +327,10 @@ func (z *groupRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *groupRow) Msgsize() (s int) {
-	s = 1 + z.Born.Msgsize() + z.Head.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Value)
+	s = 1 + z.Born.Msgsize() + z.Head.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Value) + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Layout.Parts {
+		s += 1 + z.Layout.Parts[za0001].Reached.Msgsize() + z.Layout.Parts[za0001].Mask.Msgsize()
+	}
 	return
 }
 
@@ -426,11 +520,120 @@ func (z label) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *layout) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+	for za0001 := range z.Parts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Parts[za0001].Reached.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", za0001, "Reached")
+			return
+		}
+		o, err = z.Parts[za0001].Mask.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", za0001, "Mask")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if cap(z.Parts) >= int(zb0002) {
+			z.Parts = (z.Parts)[:zb0002]
+		} else {
+			z.Parts = make([]partRow, zb0002)
+		}
+		for za0001 := range z.Parts {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Parts[za0001].Reached.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0001, "Reached")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Parts[za0001].Mask.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0001, "Mask")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *layout) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Parts {
+		s += 1 + z.Parts[za0001].Reached.Msgsize() + z.Parts[za0001].Mask.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Row == nil {
 		zb0001Len--
@@ -443,6 +646,10 @@ func (z *op) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Files == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Layout == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -488,6 +695,32 @@ func (z *op) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendInt(o, z.Files)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			if z.Layout == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Layout.Version)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Layout.Parts)))
+				for za0001 := range z.Layout.Parts {
+					// array header, size 2
+					o = append(o, 0x92)
+					o, err = z.Layout.Parts[za0001].Reached.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Layout", "Parts", za0001, "Reached")
+						return
+					}
+					o, err = z.Layout.Parts[za0001].Mask.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Layout", "Parts", za0001, "Mask")
+						return
+					}
+				}
+			}
 		}
 	}
 	return
@@ -562,6 +795,88 @@ func (z *op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Files")
 				return
 			}
+		case "l":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Layout = nil
+			} else {
+				if z.Layout == nil {
+					z.Layout = new(layout)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout")
+					return
+				}
+				for zb0003 > 0 {
+					z.Layout.Version, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Layout", "Version")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Layout", "Parts")
+						return
+					}
+					if cap(z.Layout.Parts) >= int(zb0004) {
+						z.Layout.Parts = (z.Layout.Parts)[:zb0004]
+					} else {
+						z.Layout.Parts = make([]partRow, zb0004)
+					}
+					for za0001 := range z.Layout.Parts {
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Layout", "Parts", za0001)
+							return
+						}
+						for zb0005 > 0 {
+							bts, err = z.Layout.Parts[za0001].Reached.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Layout", "Parts", za0001, "Reached")
+								return
+							}
+							if zb0005--; zb0005 == 0 {
+								break
+							}
+							bts, err = z.Layout.Parts[za0001].Mask.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Layout", "Parts", za0001, "Mask")
+								return
+							}
+							if zb0005--; zb0005 == 0 {
+								break
+							}
+							for ; zb0005 > 0; zb0005-- {
+								bts, err = msgp.Skip(bts)
+								if err != nil {
+									err = msgp.WrapError(err)
+									return
+								}
+							}
+						}
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -582,7 +897,15 @@ func (z *op) Msgsize() (s int) {
 	} else {
 		s += z.Row.Msgsize()
 	}
-	s += 2 + msgp.BytesPrefixSize + len(z.Value) + 2 + z.Epoch.Msgsize() + 2 + msgp.IntSize
+	s += 2 + msgp.BytesPrefixSize + len(z.Value) + 2 + z.Epoch.Msgsize() + 2 + msgp.IntSize + 2
+	if z.Layout == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+		for za0001 := range z.Layout.Parts {
+			s += 1 + z.Layout.Parts[za0001].Reached.Msgsize() + z.Layout.Parts[za0001].Mask.Msgsize()
+		}
+	}
 	return
 }
 
@@ -639,6 +962,67 @@ func (z *page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z page) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *partRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Reached.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
+	o, err = z.Mask.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mask")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *partRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Reached.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Mask.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mask")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *partRow) Msgsize() (s int) {
+	s = 1 + z.Reached.Msgsize() + z.Mask.Msgsize()
 	return
 }
 
@@ -756,8 +1140,8 @@ func (z *pieceRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stateRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Salt)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.Head.MarshalMsg(o)
@@ -769,6 +1153,7 @@ func (z *stateRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Used))
 	o = msgp.AppendInt(o, z.Dropped)
 	o = msgp.AppendBytes(o, z.Scrubbed)
+	o = msgp.AppendBool(o, z.Retiring)
 	return
 }
 
@@ -841,6 +1226,14 @@ func (z *stateRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Retiring, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retiring")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -855,6 +1248,6 @@ func (z *stateRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *stateRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Head.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.BytesPrefixSize + len(z.Scrubbed)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Head.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.BytesPrefixSize + len(z.Scrubbed) + msgp.BoolSize
 	return
 }

@@ -226,7 +226,7 @@ func TestManyCallersOnRealDisks(t *testing.T) {
 				if _, readErr := s.Get(piece((g+1)%8, n, 1).ID); !errors.Is(readErr, ErrNotFound) {
 					err = errors.Join(err, readErr)
 				}
-				if err := errors.Join(err, m.compare(s, g), s.DiskOf(g).Err); err != nil {
+				if err := errors.Join(err, m.compare(s, g), s.Disks()[0].Err, s.Disks()[1].Err); err != nil {
 					t.Error(err)
 					return
 				}

@@ -20,6 +20,9 @@ func (v *volume) runEraser() error {
 		if err := errors.Join(v.measure(), v.punchWhile(func() bool { return v.space.hasExcess(v.state.Used) })); err != nil {
 			return err
 		}
+		if v.isVacant() {
+			return v.leave()
+		}
 		within := v.eraseWithin()
 		if v.beginPass(within / 2) {
 			if err := v.erase(v.space.warm); err != nil {
@@ -36,13 +39,14 @@ func (v *volume) beginPass(age time.Duration) bool {
 	defer v.mu.Unlock()
 	due := v.space.unerased && v.rt.Elapsed()-v.space.warmSince >= age
 	if due {
-		v.space.unerased = false
+		v.space.unerased, v.space.erasing, v.space.passSince = false, true, v.space.warmSince
 	}
 	return due
 }
 
 // erase punches every page that stays in a set throughout the pass, and syncs. The others have been overwritten.
 func (v *volume) erase(set *extentSet) error {
+	defer v.locked(func() { v.space.erasing = false })
 	for n := range v.data.files {
 		if err := v.eraseFile(set, n); err != nil {
 			return err

@@ -105,14 +105,16 @@ func (r *rig) withFaults() *faults {
 
 func (r *rig) firstPage(p Piece) (at page) {
 	r.must(func() error {
-		row, err := r.home(p.ID.Group()).find(p.ID)
+		row, err := r.groups[p.ID.Group()].home().find(p.ID)
 		at = row.Extents[0].Start
 		return err
 	})
 	return at
 }
 
-func (r *rig) lost(g record.GroupID, want ...record.BlobID) {
+// lost checks the lost pieces of group 1.
+func (r *rig) lost(want ...record.BlobID) {
+	const g = 1
 	r.t.Helper()
 	r.must(func() error {
 		ids, err := r.Lost(g, record.BlobID{}, 9)
@@ -150,14 +152,14 @@ func TestADamagedPieceIsDiscardedAndRememberedAsLost(t *testing.T) {
 	}
 	r.getFails(ErrCorrupt, read)
 	r.getFails(ErrNotFound, read)
-	r.lost(1, read.ID)
+	r.lost(read.ID)
 	r.world.Run(2 * scrubDelay)
 	r.mems[0].PowerLoss()
 	r.withFaults()
-	r.lost(1, read.ID, unreadable.ID, scrubbed.ID)
+	r.lost(read.ID, unreadable.ID, scrubbed.ID)
 	r.put(read)
 	r.must(func() error { return r.Drop(scrubbed.ID).Wait() })
-	r.lost(1, unreadable.ID)
+	r.lost(unreadable.ID)
 	r.holds(read, sound)
 }
 
@@ -229,13 +231,15 @@ func TestAFailedDiskCostsOnlyItsGroups(t *testing.T) {
 			r.Rehome(1)
 			r.put(fresh)
 			r.getFails(ErrNotFound, old)
-			if r.Continues(1, before) || r.Disks()[0].Err == nil || r.DiskOf(1).Name != "disk1" {
+			if info, _ := r.Group(1); r.Continues(1, before) || r.Disks()[0].Err == nil || info.Disk != "disk1" {
 				t.Fatalf("%+v", r.Disks())
 			}
 
 			r.world.Run(time.Second)
 			r.mems[0].SetSyncTime(time.Millisecond)
 			r.withFaults()
+			r.holds(old, other, fresh)
+			r.world.Run(3 * tick)
 			r.holds(old, other, fresh)
 			if groups := r.volumes[0].groupIDs(); len(groups) != 0 {
 				t.Fatalf("the disk that came back still has %v", groups)

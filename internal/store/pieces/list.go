@@ -2,6 +2,7 @@ package pieces
 
 import (
 	"maps"
+	"slices"
 
 	"baton.example/baton/internal/proto/record"
 )
@@ -20,29 +21,42 @@ type Arrivals struct {
 }
 
 // Since returns the pieces that arrived after a position, or from the start if that is zero.
-// A piece that was dropped or lost and then put again has arrived again.
+// A piece that was dropped or lost and then put again has arrived again, and so has one that moved to another disk.
 // It fails with ErrVoid unless the group provably has had every arrival here up to that position.
 func (s *Store) Since(g record.GroupID, after record.Position, limit int) (Arrivals, error) {
-	v := s.home(g)
-	switch {
-	case v != nil:
-		return serve(v, func() (Arrivals, error) { return v.since(g, after, pageLimit(limit)) })
-	case after != record.Position{}:
-		return Arrivals{}, ErrVoid
-	}
-	return Arrivals{}, nil
+	return wholly(s, g, func(all parts) (page Arrivals, err error) {
+		i, from := all.locate(g, after)
+		if i < 0 {
+			return page, ErrVoid
+		}
+		for ; i < len(all) && err == nil && len(page.IDs) == 0 && !page.More; i++ {
+			p, start := all[i], from
+			page, err = serve(p.volume, func() (Arrivals, error) { return p.since(g, start, pageLimit(limit)) })
+			page.Next, from = p.masked(page.Next), record.Position{}
+		}
+		page.More = page.More || i < len(all)
+		return page, err
+	})
 }
 
 // Continues reports whether Since would accept a position that is not zero. It does not block.
 func (s *Store) Continues(g record.GroupID, p record.Position) bool {
-	v := s.home(g)
-	if v == nil {
-		return false
+	all, lost := s.partsOf(g)
+	i, _ := all.locate(g, p)
+	return lost == nil && i >= 0 && p != record.Position{}
+}
+
+// locate returns the part that a position is in, or -1, and the position as that part knows it.
+func (all parts) locate(g record.GroupID, at record.Position) (int, record.Position) {
+	if at == (record.Position{}) {
+		return 0, at
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	row, held := v.shown(g)
-	return v.err == nil && held && row.continues(v.epochs, p)
+	for i, p := range all {
+		if own := p.masked(at); p.continues(g, own) {
+			return i, own
+		}
+	}
+	return -1, at
 }
 
 func (g groupRow) continues(epochs record.Epochs, p record.Position) bool {
@@ -59,11 +73,24 @@ type Entry struct {
 // List returns a group's pieces with ids above after, in order, and so by era. It reads only the index.
 // The zero id starts a listing, and an empty page ends it.
 func (s *Store) List(g record.GroupID, after record.BlobID, limit int) ([]Entry, error) {
-	v := s.home(g)
-	if v == nil {
-		return nil, nil
-	}
-	return v.list(g, after, pageLimit(limit))
+	list := func(v *volume) ([]Entry, error) { return v.list(g, after, pageLimit(limit)) }
+	return merged(s, g, pageLimit(limit), list, func(a, b Entry) int { return a.ID.Compare(b.ID) })
+}
+
+// merged joins a page of each part into one.
+func merged[T any](s *Store, g record.GroupID, limit int, list func(*volume) ([]T, error), compare func(a, b T) int) ([]T, error) {
+	return wholly(s, g, func(all parts) (page []T, _ error) {
+		for _, p := range all {
+			more, err := list(p.volume)
+			if err != nil {
+				return nil, err
+			}
+			page = append(page, more...)
+		}
+		slices.SortFunc(page, compare)
+		page = slices.CompactFunc(page, func(a, b T) bool { return compare(a, b) == 0 })
+		return page[:min(len(page), limit)], nil
+	})
 }
 
 // ListKeys is List with the keys. The index has no names, so it reads a page of the disk for each piece.
@@ -89,10 +116,11 @@ func (s *Store) ListKeys(g record.GroupID, after record.BlobID, limit int) (info
 // Lost is List for the pieces that were found damaged, and have not been put or dropped since.
 // A piece that was being put at a power loss may be among them.
 func (s *Store) Lost(g record.GroupID, after record.BlobID, limit int) ([]record.BlobID, error) {
-	v := s.home(g)
-	if v == nil {
-		return nil, nil
-	}
+	list := func(v *volume) ([]record.BlobID, error) { return v.lost(g, after, pageLimit(limit)) }
+	return merged(s, g, pageLimit(limit), list, record.BlobID.Compare)
+}
+
+func (v *volume) lost(g record.GroupID, after record.BlobID, limit int) ([]record.BlobID, error) {
 	return serve(v, func() (ids []record.BlobID, _ error) {
 		view := v.view(g)
 		from, to := view.idsAfter(lostTable, after)
@@ -100,7 +128,7 @@ func (s *Store) Lost(g record.GroupID, after record.BlobID, limit int) ([]record
 			if id := idOf(key); view.drops[id] == 0 {
 				ids = append(ids, id)
 			}
-			return len(ids) < pageLimit(limit)
+			return len(ids) < limit
 		})
 		return ids, v.checked(err)
 	})

@@ -37,7 +37,7 @@ func (v *volume) open(tuning Tuning) error {
 		v.run(task)
 	}
 	for _, p := range displaced {
-		if err := v.submit(&change{op: op{Kind: opPut, ID: p.ID}, piece: p}).Wait(); err != nil {
+		if err := v.submit(putChange(p)).Wait(); err != nil {
 			v.log.Error("cannot keep a piece that shared its place with another", "error", err)
 		}
 	}
@@ -204,7 +204,7 @@ func (v *volume) begin(torn []op) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.space.started = true
+	v.space.started, v.space.erasing, v.space.passSince = true, true, v.rt.Elapsed()
 	v.free.byStart.Scan(func(e extent) bool {
 		v.space.cold.insert(e)
 		return true

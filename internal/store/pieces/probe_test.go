@@ -133,3 +133,18 @@ func TestDamageAndTheScrubbersProgressAreCounted(t *testing.T) {
 		t.Fatalf("half-way is %v, and at the end: %+v", half, d)
 	}
 }
+
+func TestErasingThatIsLateIsReported(t *testing.T) {
+	r, p := started(t, 1, func(r *rig) { r.within = 2 * time.Second }), piece(1, 1, 9000)
+	r.put(p)
+	r.must(func() error { return r.Drop(p.ID).Wait() })
+	r.mems[0].SetSyncTime(8 * time.Second)
+	for i, want := range []bool{false, true} {
+		if r.world.Run(1500 * time.Millisecond); r.Disks()[0].EraseLate != want {
+			t.Fatalf("after %d steps: %+v", i+1, r.Disks())
+		}
+	}
+	if r.world.Run(30 * time.Second); r.Disks()[0].EraseLate {
+		t.Fatal("it is still late")
+	}
+}

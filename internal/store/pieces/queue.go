@@ -12,7 +12,9 @@ type change struct {
 	ticket *Ticket
 	// settled is set by the writer if a put needs no op: it has failed with err, or the piece is held already.
 	settled bool
-	err     error
+	// own marks a change of the store's own making, which a busy disk does not refuse.
+	own bool
+	err error
 }
 
 // queue is the changes that have not been applied, in the order in which they will be.
@@ -63,9 +65,16 @@ func (q *queue) drops(g record.GroupID) map[record.BlobID]int {
 }
 
 func (v *volume) submit(c *change) *Ticket {
-	c.ticket = newTicket(v.rt, 1)
+	c.ticket = newTicket(v.rt)
 	v.enqueue(c)
 	return c.ticket
+}
+
+// submitUnder adds the change to a ticket, which its caller keeps from ending meanwhile.
+func (v *volume) submitUnder(t *Ticket, c *change) {
+	t.add(1)
+	c.ticket = t
+	v.enqueue(c)
 }
 
 func (v *volume) enqueue(c *change) {
@@ -95,8 +104,12 @@ func (v *volume) refusal(c *change) error {
 	case opDrop:
 		busy = full
 	}
-	if busy {
+	if busy && !c.own {
 		return ErrBusy
 	}
 	return nil
+}
+
+func (v *volume) dropGroup(g record.GroupID) *Ticket {
+	return v.submit(&change{op: op{Kind: opDropGroup, ID: firstID(g)}})
 }

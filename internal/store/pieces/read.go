@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,30 +14,65 @@ func (s *Store) Read(id record.BlobID, offset, length int) (record.Blocks, error
 	if offset < 0 || length <= 0 {
 		return record.Blocks{}, fmt.Errorf("%w: %d bytes from %d", ErrInvalid, length, offset)
 	}
-	c, err := s.home(id.Group()).read(id, offset, length)
+	c, err := s.read(id, offset, length)
 	return c.blocks, err
 }
 
 // Get returns a whole piece, checked, as Put took it.
-func (s *Store) Get(id record.BlobID) (Piece, error) { return s.home(id.Group()).get(id) }
+func (s *Store) Get(id record.BlobID) (Piece, error) {
+	c, err := s.read(id, 0, record.MaxBlobSize)
+	return c.piece(), err
+}
 
 // Stat reads a piece's header.
 func (s *Store) Stat(id record.BlobID) (Info, error) {
-	c, err := s.home(id.Group()).read(id, 0, 0)
+	c, err := s.read(id, 0, 0)
 	return Info{ID: c.ID, Key: c.Key, Size: c.Size}, err
+}
+
+// read serves what is left of a lost group too, since a piece never changes.
+func (s *Store) read(id record.BlobID, offset, length int) (content, error) {
+	return steadily(s, id.Group(), func(all parts, lost error) (content, error) {
+		return search(all, lost, func(v *volume) (content, error) { return v.read(id, offset, length) })
+	})
 }
 
 // Has reports whether a piece is held. It reads only the index.
 func (s *Store) Has(id record.BlobID) (bool, error) {
-	v := s.home(id.Group())
-	if v == nil {
-		return false, nil
-	}
-	_, err := serve(v, func() (pieceRow, error) { return v.find(id) })
+	return s.has(id.Group(), func(v *volume) (pieceRow, error) { return v.lookUp(id) })
+}
+
+func (s *Store) has(g record.GroupID, find func(*volume) (pieceRow, error)) (bool, error) {
+	_, err := wholly(s, g, func(all parts) (pieceRow, error) { return search(all, nil, find) })
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func (v *volume) lookUp(id record.BlobID) (pieceRow, error) {
+	return serve(v, func() (pieceRow, error) { return v.find(id) })
+}
+
+// have passes over a part that cannot tell.
+func (all parts) have(id record.BlobID) bool {
+	_, err := search(all, nil, func(v *volume) (pieceRow, error) { return v.lookUp(id) })
+	return err == nil
+}
+
+// search returns the first success. Failing that, it returns the error that says least about the piece's absence.
+func search[T any](all parts, lost error, look func(*volume) (T, error)) (none T, _ error) {
+	failure := cmp.Or(lost, ErrNotFound)
+	for _, p := range all {
+		found, err := look(p.volume)
+		if err == nil {
+			return found, nil
+		}
+		if isGone(failure) && !errors.Is(err, ErrNotFound) {
+			failure = err
+		}
+	}
+	return none, failure
 }
 
 // isGone reports whether a read has failed because of its piece, and not of the disk.
@@ -57,11 +93,8 @@ func (v *volume) get(id record.BlobID) (Piece, error) {
 	return c.piece(), err
 }
 
-// read discards a piece that it finds damaged. A nil volume holds nothing.
+// read discards a piece that it finds damaged.
 func (v *volume) read(id record.BlobID, offset, length int) (content, error) {
-	if v == nil {
-		return content{}, ErrNotFound
-	}
 	return serve(v, func() (content, error) {
 		row, err := v.find(id)
 		if err != nil {

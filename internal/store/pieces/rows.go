@@ -3,7 +3,7 @@ package pieces
 import "baton.example/baton/internal/proto/record"
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple label header frame extent pieceRow groupRow stateRow
+//msgp:vartuple label header frame extent pieceRow groupRow stateRow layout partRow
 
 // page numbers the 4 KiB pages of a disk's data files, one file after another.
 type page uint64
@@ -45,21 +45,26 @@ const (
 	opDrop                        // ID is neither held nor lost
 	opLose                        // ID is lost, if it is still the arrival Row.Arrival
 	opDropGroup                   // the group of ID ends
-	opSetValue                    // the group of ID has Value
+	opSetValue                    // the group of ID has Value and Layout
 	opReap                        // some pieces of a dropped group are freed
 	opScrubbed                    // the scrubber goes on from the key in Value
 	opStart                       // Epoch begins, with Files data files
 	opSync                        // nothing changes: a task waits for the files to be synced
+	opJoin                        // the group of ID has a part here, if only an empty one
+	opFound                       // ID is not lost, since another disk has it
+	opRetire                      // the disk takes no more pieces
+	opStay                        // it takes them again
 )
 
 // op is one change to the index. Applying it depends on nothing but the index, so a replay gives the same result.
 type op struct {
-	Kind  opKind        `msg:"k"`
-	ID    record.BlobID `msg:"i"`
-	Row   *pieceRow     `msg:"r,omitempty"`
-	Value []byte        `msg:"v,omitempty"`
-	Epoch record.Epoch  `msg:"e,omitempty"`
-	Files int           `msg:"f,omitempty"`
+	Kind   opKind        `msg:"k"`
+	ID     record.BlobID `msg:"i"`
+	Row    *pieceRow     `msg:"r,omitempty"`
+	Value  []byte        `msg:"v,omitempty"`
+	Epoch  record.Epoch  `msg:"e,omitempty"`
+	Files  int           `msg:"f,omitempty"`
+	Layout *layout       `msg:"l,omitempty"`
 }
 
 type pieceRow struct {
@@ -77,6 +82,19 @@ type groupRow struct {
 	Head                record.Seq // Born <= Head
 	Pieces, Bytes, Lost int64
 	Value               []byte
+	Layout              layout
+}
+
+// layout says which disks a group is on. Each of them stores it, with the value. At a start the one of the highest Version counts.
+type layout struct {
+	Version uint64
+	Parts   []partRow // in the order of group.parts; none stands for this disk alone, with no mask
+}
+
+type partRow struct {
+	// Reached is where the part's own log of arrivals had got. It names the disk, and shows whether that has gone back.
+	Reached record.Position
+	Mask    record.Epoch
 }
 
 type stateRow struct {
@@ -87,4 +105,5 @@ type stateRow struct {
 	Used     page // by pieces, also those of dropped groups
 	Dropped  int  // groups that still have rows
 	Scrubbed []byte
+	Retiring bool
 }

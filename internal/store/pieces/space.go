@@ -25,6 +25,12 @@ type space struct {
 	// unerased is true if pages have turned warm since the eraser's last pass began. The first were freed at warmSince.
 	unerased  bool
 	warmSince time.Duration
+	// erasing is true during a pass, whose first pages were freed at passSince. That of a start counts from the start.
+	erasing   bool
+	passSince time.Duration
+
+	// retiring is as in the index. vacated is set once no group has a part here, nor can get one.
+	retiring, vacated bool
 
 	free, capacity int64 // of the device
 	reserve, slack int64
@@ -40,6 +46,9 @@ type pinnedExtents struct {
 
 // room returns how many more bytes pieces may take. Warm pages count, since a short disk punches them at once.
 func (s *space) room() int64 {
+	if s.retiring || s.vacated {
+		return 0
+	}
 	return max(s.free+(s.warm.pages+s.punching).bytes()-s.reserve, 0)
 }
 
@@ -86,4 +95,17 @@ func (s *space) hasExcess(used page) bool {
 		return s.warm.pages > 0
 	}
 	return s.warm.pages.bytes() > max(s.stored+s.stored/10-used.bytes(), 0)+s.slack
+}
+
+// oldestUnerased returns when the first of the pages that may still have old bytes was freed.
+func (s *space) oldestUnerased() (freedAt time.Duration, found bool) {
+	switch {
+	case s.erasing:
+		return s.passSince, true
+	case s.unerased:
+		return s.warmSince, true
+	case len(s.pinned) > 0:
+		return s.pinned[0].freedAt, true
+	}
+	return 0, false
 }

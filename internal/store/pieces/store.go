@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -22,9 +23,9 @@ var (
 	ErrNotFound = errors.New("no such piece")
 	// ErrBusy means that the disk's queue is full, or that the disk has stalled. A later call may succeed.
 	ErrBusy = errors.New("the disk is busy")
-	// ErrFull means that the disk has reached its reserve.
+	// ErrFull means that no disk has room above its reserve.
 	ErrFull = errors.New("the disk is full")
-	// ErrDiskFailed means that the group's disk is out of use until the next start.
+	// ErrDiskFailed means that a disk of the group is missing, or out of use until the next start.
 	ErrDiskFailed = errors.New("the disk has failed")
 	// ErrCorrupt means that a stored piece was damaged. It has been discarded, and Lost lists it.
 	ErrCorrupt = disk.ErrCorrupt
@@ -34,6 +35,8 @@ var (
 	ErrInvalid = errors.New("invalid argument")
 	// ErrFormat means that a later version wrote the disk.
 	ErrFormat = errors.New("unknown format")
+	// ErrRetired is the state of a disk that Retire has emptied. It is erased and closed, and may be taken out.
+	ErrRetired = errors.New("the disk has been retired")
 	// ErrClosed follows Close.
 	ErrClosed = errors.New("the piece store is closed")
 )
@@ -48,7 +51,10 @@ type Options struct {
 	EraseWithin func() time.Duration
 	// OnLoss, if set, is told the groups of a disk that fails after Open. It must not block. See Store.Rehome.
 	OnLoss func(groups []record.GroupID)
-	Tuning Tuning
+	// KeepFree, if set, returns the room that the records may need on the first disk. While other disks have room, pieces leave
+	// that much free there, and 1/20 of the disk. It is asked every second.
+	KeepFree func() int64
+	Tuning   Tuning
 }
 
 // Piece is a whole copy of a blob.
@@ -66,27 +72,32 @@ type Info struct {
 	Size int
 }
 
-// Store is all of a server's disks. A group lives on one of them.
+// Store is all of a server's disks. A group lives on one of them, but for the time that it takes to move: see group.
 type Store struct {
-	options Options
-	volumes []*volume
+	options  Options
+	volumes  []*volume
+	tasks    *env.Group
+	keepFree atomic.Int64 // the last answer of Options.KeepFree
 
-	// mu is held from choosing a group's disk until the change is in that disk's queue.
-	mu    sync.Mutex
-	homes map[record.GroupID]*volume
-	open  bool
+	// mu is held from choosing a change's disks until it is in their queues.
+	mu     sync.Mutex
+	groups map[record.GroupID]*group
+	open   bool
 }
 
 // Open recovers the disks, and prepares those that are empty. It leaves out a disk that does not work, and fails if none does.
 func Open(o Options) (*Store, error) {
-	s := &Store{options: o, homes: map[record.GroupID]*volume{}}
+	s := &Store{options: o, tasks: env.NewGroup(o.Runtime), groups: map[record.GroupID]*group{}}
 	for _, d := range o.Disks {
 		s.volumes = append(s.volumes, startVolume(o, d, s.reportLoss))
 	}
 	if err := s.awaitVolumes(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.findHomes()
+	s.findGroups()
+	if len(s.volumes) > 1 {
+		s.tasks.Go(s.runMover)
+	}
 	return s, nil
 }
 
@@ -114,6 +125,7 @@ func (s *Store) Close() (err error) {
 	for _, v := range s.volumes {
 		v.stop(ErrClosed, nil)
 	}
+	s.tasks.Stop()
 	for _, v := range s.volumes {
 		if v.closed.Wait(v.rt, stalledTicks*tick) {
 			err = errors.Join(err, v.closeErr)
@@ -124,37 +136,99 @@ func (s *Store) Close() (err error) {
 
 // Put returns once the piece is synced. It may be repeated. It fails with record.ErrChecksum if the sums do not match.
 func (s *Store) Put(p Piece) error {
-	c, err := putChange(p)
-	if err != nil {
+	err := p.check()
+	if err != nil || s.heldBehind(p.ID) {
 		return err
 	}
-	return s.submit(c).Wait()
+	for range len(s.volumes) + 1 {
+		g, home, stored := s.queuePut(p)
+		if err = stored.Wait(); !errors.Is(err, ErrFull) || !s.overflow(g, home, p) {
+			break
+		}
+	}
+	return err
 }
 
-func putChange(p Piece) (*change, error) {
+func (p Piece) check() error {
 	if p.ID == (record.BlobID{}) {
-		return nil, fmt.Errorf("%w: the zero id, which no listing could show", ErrInvalid)
+		return fmt.Errorf("%w: the zero id, which no listing could show", ErrInvalid)
 	}
 	if len(p.Data) == 0 || len(p.Data) > record.MaxBlobSize || len(p.Key.Name) > MaxNameSize {
-		return nil, fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, len(p.Data), len(p.Key.Name))
+		return fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, len(p.Data), len(p.Key.Name))
 	}
-	return &change{op: op{Kind: opPut, ID: p.ID}, piece: p}, p.Sums.Check(p.ID, p.Data)
+	return p.Sums.Check(p.ID, p.Data)
+}
+
+func putChange(p Piece) *change { return &change{op: op{Kind: opPut, ID: p.ID}, piece: p} }
+
+// heldBehind reports whether a part other than the home has the piece. If it cannot tell, a second copy does no harm.
+func (s *Store) heldBehind(id record.BlobID) bool {
+	parts, lost := s.partsOf(id.Group())
+	return lost == nil && len(parts) > 1 && parts[:len(parts)-1].have(id)
+}
+
+func (s *Store) queuePut(p Piece) (*group, *volume, *Ticket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := s.groupOrNew(p.ID.Group())
+	for ; g.turning != nil; g = s.groupOrNew(g.id) {
+		s.awaitUnlocked(g.turning)
+	}
+	if err := g.failure(); err != nil {
+		return g, nil, s.failed(err)
+	}
+	return g, g.home(), g.home().submit(putChange(p))
+}
+
+// awaitUnlocked lets go of mu while it waits.
+func (s *Store) awaitUnlocked(l *env.Latch) {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	l.Wait(s.options.Runtime, env.Forever)
 }
 
 // Drop does not block. Unless the queue is full, no later call shows the pieces, whether held or lost.
 // A crash may bring them back until the ticket has succeeded. An id that is not held is passed over.
 func (s *Store) Drop(ids ...record.BlobID) *Ticket {
-	changes := make([]*change, len(ids))
-	for i, id := range ids {
-		changes[i] = &change{op: op{Kind: opDrop, ID: id}}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := newTicket(s.options.Runtime)
+	for _, id := range ids {
+		g := s.groups[id.Group()]
+		if g == nil {
+			continue
+		}
+		if g.moving == id {
+			g.moving = record.BlobID{}
+		}
+		t.add(1)
+		t.finish(g.missing)
+		for _, p := range g.parts {
+			p.submitUnder(t, &change{op: op{Kind: opDrop, ID: id}})
+		}
 	}
-	return s.submit(changes...)
+	t.finish(nil)
+	return t
 }
 
 // DropGroup is Drop for all that the group has, however much, and for its value. Its positions become void.
-// A full queue does not refuse it.
-func (s *Store) DropGroup(g record.GroupID) *Ticket {
-	return s.submit(&change{op: op{Kind: opDropGroup, ID: firstID(g)}})
+// A full queue does not refuse it. A crash before it has succeeded may leave the group among the LostGroups.
+func (s *Store) DropGroup(id record.GroupID) *Ticket {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := s.groups[id]
+	if err := g.failure(); g == nil || err != nil {
+		return s.failed(err)
+	}
+	delete(s.groups, id)
+	t := newTicket(s.options.Runtime)
+	for _, v := range s.volumes {
+		if g.uses(v) {
+			v.submitUnder(t, &change{op: op{Kind: opDropGroup, ID: firstID(id)}})
+		}
+	}
+	t.finish(nil)
+	return t
 }
 
 // SetValue durably replaces the group's value. A crash or a rollback that keeps it also keeps every change to the group
@@ -164,67 +238,57 @@ func (s *Store) SetValue(g record.GroupID, value []byte) error {
 }
 
 // QueueValue is a SetValue that does not block. It takes effect before any change that is asked for after it has returned.
-func (s *Store) QueueValue(g record.GroupID, value []byte) *Ticket {
+func (s *Store) QueueValue(id record.GroupID, value []byte) *Ticket {
 	if len(value) > MaxValueSize {
-		t := newTicket(s.options.Runtime, 1)
-		t.finish(fmt.Errorf("%w: a value of %d bytes", ErrInvalid, len(value)))
-		return t
+		return s.failed(fmt.Errorf("%w: a value of %d bytes", ErrInvalid, len(value)))
 	}
-	return s.submit(&change{op: op{Kind: opSetValue, ID: firstID(g), Value: slices.Clone(value)}})
-}
-
-func (s *Store) submit(changes ...*change) *Ticket {
-	t := newTicket(s.options.Runtime, len(changes))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, c := range changes {
-		c.ticket = t
-		g := c.op.ID.Group()
-		if s.homes[g] == nil && (c.op.Kind == opPut || c.op.Kind == opSetValue) {
-			s.homes[g] = s.roomiest()
-		}
-		if v := s.homes[g]; v != nil {
-			v.enqueue(c)
-		} else {
-			t.finish(nil)
-		}
+	g := s.groupOrNew(id)
+	if err := g.failure(); err != nil {
+		return s.failed(err)
 	}
+	g.value = slices.Clone(value)
+	return s.record(g, false)
+}
+
+// failed returns a ticket that has ended with err.
+func (s *Store) failed(err error) *Ticket {
+	t := newTicket(s.options.Runtime)
+	t.finish(err)
 	return t
 }
 
-func (s *Store) home(g record.GroupID) *volume {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.homes[g]
-}
-
-// Groups returns the groups that are held on disks that work, in order. It does not block.
+// Groups returns the groups that are held and not among the LostGroups, in order. It does not block.
 func (s *Store) Groups() []record.GroupID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.homes)), func(g record.GroupID) bool {
-		info, _ := s.homes[g].describe(g) // a failed disk holds none
-		return info.Head == record.Position{}
+	return s.groupIDs(func(g *group) bool {
+		info, _ := g.describe() // a lost group holds nothing
+		return info.Head != record.Position{}
 	})
+}
+
+// groupIDs needs mu.
+func (s *Store) groupIDs(match func(*group) bool) []record.GroupID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.groups)), func(id record.GroupID) bool { return !match(s.groups[id]) })
 }
 
 // GroupInfo describes a group. It is zero for one that is not held.
 type GroupInfo struct {
-	// Head is the position of the last arrival. Its Seq changes with nothing else, and its Epoch with each start.
+	// Head is the position of the last arrival. A piece that moves to another disk arrives again. Its Epoch changes with each start.
 	Head record.Position
-	// Pieces, Bytes and Lost follow a Drop once it is durable.
+	// Pieces, Bytes and Lost follow a Drop once it is durable. They count a piece twice for the moment in which it moves.
 	Pieces, Bytes, Lost int64
-	Value               []byte // must not be changed
-	Disk                string
+	Value               []byte // the last that was asked for; must not be changed
+	Disk                string // where new pieces go
 }
 
-// Group does not block, and reads no disk. It fails only if the group's disk has, or after Close.
-func (s *Store) Group(g record.GroupID) (GroupInfo, error) {
-	v := s.home(g)
-	if v == nil {
-		return GroupInfo{}, nil
-	}
-	return v.describe(g)
+// Group does not block, and reads no disk. It fails only for one of the LostGroups, or after Close.
+func (s *Store) Group(id record.GroupID) (GroupInfo, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.groups[id].describe()
 }
 
 // Head returns Group's Head.
@@ -243,12 +307,14 @@ type Ticket struct {
 	err  error
 }
 
-func newTicket(rt env.Runtime, changes int) *Ticket {
-	t := &Ticket{rt: rt, left: changes}
-	if changes == 0 {
-		t.done.Open()
-	}
-	return t
+// newTicket returns a ticket that waits for one finish.
+func newTicket(rt env.Runtime) *Ticket { return &Ticket{rt: rt, left: 1} }
+
+// add counts more changes. The ticket must still be waiting for one.
+func (t *Ticket) add(changes int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.left += changes
 }
 
 // Wait returns nil once all the changes are durable, or else the first failure.

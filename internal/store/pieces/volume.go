@@ -138,20 +138,23 @@ func (v *volume) shown(g record.GroupID) (groupRow, bool) {
 	return row, true
 }
 
-func (v *volume) describe(g record.GroupID) (GroupInfo, error) {
+// row returns what the disk shows of a group, and the position of its last arrival here. Both are zero if it shows nothing.
+func (v *volume) row(g record.GroupID) (groupRow, record.Position) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	row, ok := v.shown(g)
-	if !ok || v.err != nil {
-		return GroupInfo{}, v.err
+	if !ok {
+		return groupRow{}, record.Position{}
 	}
-	head := record.Position{Epoch: v.epochs.Current(), Seq: row.Head}
-	return GroupInfo{Head: head, Pieces: row.Pieces, Bytes: row.Bytes, Lost: row.Lost, Value: row.Value, Disk: v.disk.name()}, nil
+	return row, record.Position{Epoch: v.epochs.Current(), Seq: row.Head}
 }
 
-func (v *volume) bytesOf(g record.GroupID) int64 {
-	info, _ := v.describe(g) // a failed disk has none
-	return info.Bytes
+// continues reports whether the group's log of arrivals here provably has everything up to p.
+func (v *volume) continues(g record.GroupID, p record.Position) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	row, held := v.shown(g)
+	return v.err == nil && held && row.continues(v.epochs, p)
 }
 
 func (v *volume) groupIDs() []record.GroupID {
@@ -163,21 +166,15 @@ func (v *volume) groupIDs() []record.GroupID {
 	return slices.Sorted(maps.Keys(v.groups))
 }
 
-// hasForgotten reports whether the disk works, and neither holds the group nor is about to.
-func (v *volume) hasForgotten(g record.GroupID) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	_, held := v.groups[g]
-	return v.err == nil && !held && v.queue.groups[g] == nil
-}
-
 func (v *volume) status() DiskStatus {
+	within := v.eraseWithin()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	status := DiskStatus{Name: v.disk.name(), Capacity: v.space.capacity, Damaged: v.damaged, Scrubbed: v.scrubbed, Err: v.err}
+	status := DiskStatus{Name: v.disk.name(), Capacity: v.space.capacity, Damaged: v.damaged, Scrubbed: v.scrubbed, Retiring: v.space.retiring || v.space.vacated, Err: v.err}
 	if v.err == nil {
 		status.Free, status.Used, status.Room = v.space.free, v.state.Used.bytes(), v.space.room()
-		status.Stalled = v.calls.stalled()
+		freedAt, unerased := v.space.oldestUnerased()
+		status.Stalled, status.EraseLate = v.calls.stalled(), unerased && v.rt.Elapsed()-freedAt > within
 	}
 	return status
 }

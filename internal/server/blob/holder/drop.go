@@ -22,10 +22,8 @@ func (h *Holder) drop(d *wire.Drop) *wire.Reply {
 		storing.Wait(h.Runtime, env.Forever)
 	}
 	reply := replyTo(h.Pieces.Drop(d.Blobs...).Wait())
-	for _, disk := range h.Pieces.Disks() {
-		reply.Room = max(reply.Room, disk.Room)
-		reply.NoRoom = reply.NoRoom || disk.Err == nil && disk.Room < record.MaxBlobSize
-	}
+	reply.Room = h.Pieces.Room()
+	reply.NoRoom = reply.Room < record.MaxBlobSize
 	return reply
 }
 
