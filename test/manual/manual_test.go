@@ -88,6 +88,16 @@ func TestTheManualsLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
+func TestTheManualHasThePagesThatOtherFilesName(t *testing.T) {
+	for name, text := range files(t, `\.(go|md|yml|conf|service)$|^Dockerfile$|^\.ci/`) {
+		for _, page := range captures(`(?:^|[\s"`+"`"+`(]|\.\./)(docs/[\w/-]+\.md)`, text) {
+			if _, err := fs.Stat(repository, page); err != nil {
+				t.Errorf("%s names %s, which does not exist: README.md lists the pages", name, page)
+			}
+		}
+	}
+}
+
 func TestTheManualAndTheJournalHaveEveryPageInTheirIndex(t *testing.T) {
 	for index, pages := range map[string]string{"README.md": `^docs/.*\.md$`, "journal/README.md": `^journal/.*\.md$`} {
 		listed := []string{index}
