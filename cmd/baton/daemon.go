@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/sys/memory"
+	"baton.example/baton/internal/sys/prompt"
 )
 
 // daemonFlags are what a server and a control member have in common.
@@ -34,12 +35,13 @@ func (f *daemonFlags) register(cmd *cobra.Command) {
 // start returns the process's log and its monitor, which the caller closes.
 func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error) {
 	var log *slog.Logger
+	out := prompt.NewWriter(os.Stderr)
 	options := &slog.HandlerOptions{Level: f.logLevel}
 	switch f.logFormat {
 	case "text":
-		log = slog.New(slog.NewTextHandler(os.Stderr, options))
+		log = slog.New(slog.NewTextHandler(out, options))
 	case "json":
-		log = slog.New(slog.NewJSONHandler(os.Stderr, options))
+		log = slog.New(slog.NewJSONHandler(out, options))
 	default:
 		return nil, nil, fmt.Errorf("--log-format must be text or json, not %q", f.logFormat)
 	}

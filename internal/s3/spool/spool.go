@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,10 +21,16 @@ const (
 	slotBytes = 1 << 20
 	// fileCount is how many writes can run at once: the kernel takes those to one file in turn.
 	fileCount = 8
+	// stalledAfter is far longer than a write to the page cache takes.
+	stalledAfter = 100 * time.Millisecond
 )
 
-// ErrNoRoom means that the disk is too full to lend more of it.
-var ErrNoRoom = errors.New("no room on disk to spool")
+var (
+	// ErrNoRoom means that the disk is too full to lend more of it.
+	ErrNoRoom = errors.New("no room on disk to spool")
+	// ErrStalled means that the disk is holding up another write.
+	ErrStalled = errors.New("the spool's disk has stalled")
+)
 
 // Spool is safe for concurrent use. A nil Spool has no room.
 type Spool struct {
@@ -36,6 +43,25 @@ type file struct {
 	// mu also covers writes, each of which would otherwise take up a thread while it waited in the kernel.
 	mu   sync.Mutex
 	lent []bool // for each slot of the file; the last is true
+	// lockedAt is nil while mu is free.
+	lockedAt atomic.Pointer[time.Time]
+}
+
+func (f *file) lock() (unlock func()) {
+	f.mu.Lock()
+	f.lockedAt.Store(new(time.Now()))
+	return func() {
+		f.lockedAt.Store(nil)
+		f.mu.Unlock()
+	}
+}
+
+// stalled reports whether a call has been waiting for the disk too long. Those who come later then keep their bytes in memory.
+func (s *Spool) stalled() bool {
+	return slices.ContainsFunc(s.files, func(f *file) bool {
+		since := f.lockedAt.Load()
+		return since != nil && time.Since(*since) > stalledAfter
+	})
 }
 
 // Open creates a spool in dir.
@@ -63,16 +89,14 @@ func (s *Spool) Close() (err error) {
 }
 
 func (f *file) write(p []byte, offset int64) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.lock()()
 	_, err := f.WriteAt(p, offset)
 	return err
 }
 
 // borrow returns the lowest free slot, which keeps the file short.
 func (f *file) borrow() (int, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.lock()()
 	slot := slices.Index(f.lent, false)
 	if slot >= 0 {
 		f.lent[slot] = true
@@ -102,8 +126,7 @@ func (f *file) checkRoom() error {
 
 // giveBack erases the slots too: they may hold a file that is deleted later.
 func (f *file) giveBack(slots []int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.lock()()
 	for _, slot := range slots {
 		f.lent[slot] = false
 	}
@@ -146,6 +169,12 @@ func (q *Queue) locate(place int64, p []byte) (offset int64, part []byte) {
 
 // Write appends all of p, or fails and appends nothing.
 func (q *Queue) Write(p []byte) (int, error) {
+	if q.spool == nil {
+		return 0, ErrNoRoom
+	}
+	if q.spool.stalled() {
+		return 0, ErrStalled
+	}
 	for written := 0; written < len(p); {
 		place := q.tail + int64(written)
 		if place == int64(len(q.slots))*slotBytes {
@@ -164,9 +193,6 @@ func (q *Queue) Write(p []byte) (int, error) {
 }
 
 func (q *Queue) grow() error {
-	if q.spool == nil {
-		return ErrNoRoom
-	}
 	if len(q.slots) == 0 {
 		q.file = q.spool.files[q.spool.next.Add(1)%fileCount]
 	}
@@ -193,7 +219,9 @@ func (q *Queue) Read(p []byte) (int, error) {
 
 // Reset empties the queue. Every queue that may hold anything must be reset in the end.
 func (q *Queue) Reset() {
-	if len(q.slots) > 0 {
+	if len(q.slots) > 0 && q.spool.stalled() {
+		go q.file.giveBack(q.slots) // no queue gets a slot meanwhile, so these are few
+	} else if len(q.slots) > 0 {
 		q.file.giveBack(q.slots)
 	}
 	*q = Queue{spool: q.spool}

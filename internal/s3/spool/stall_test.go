@@ -1,0 +1,32 @@
+package spool
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+)
+
+func TestOneStalledWriteHoldsUpNoOtherQueue(t *testing.T) {
+	s, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	earlier, later := s.Queue(), s.Queue()
+	if _, err := earlier.Write([]byte("earlier")); err != nil {
+		t.Fatal(err)
+	}
+	unlock := earlier.file.lock() // as a write that hangs in the kernel does
+	time.Sleep(2 * stalledAfter)
+	if _, err := later.Write([]byte("later")); !errors.Is(err, ErrStalled) || later.Len() != 0 {
+		t.Errorf("a write got %v, and left %d bytes", err, later.Len())
+	}
+	if got, err := io.ReadAll(&earlier); string(got) != "earlier" || err != nil {
+		t.Errorf("a read got %q and %v", got, err)
+	}
+	unlock()
+	if _, err := later.Write([]byte("later")); err != nil {
+		t.Error(err)
+	}
+}

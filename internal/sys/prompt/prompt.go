@@ -1,0 +1,63 @@
+// Package prompt keeps a log from holding up the program, when its disk hangs or nobody reads its pipe.
+package prompt
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	patience = 20 * time.Millisecond
+	// mostWaiting is how many lines are kept while the destination is stuck. Later ones are lost.
+	mostWaiting = 4096
+)
+
+// ErrDropped means that too many lines are waiting.
+var ErrDropped = errors.New("the log is stuck, and the line was dropped")
+
+// Writer passes lines on in order. While its destination keeps up, a line is there when Write returns, so an exit loses none.
+type Writer struct {
+	lines chan line
+	// behind is set from when a line has taken too long until none is left.
+	behind atomic.Bool
+}
+
+type line struct {
+	text    []byte
+	written chan struct{}
+}
+
+// NewWriter returns a Writer that lasts as long as the process.
+func NewWriter(to io.Writer) *Writer {
+	w := &Writer{lines: make(chan line, mostWaiting)}
+	go func() {
+		for l := range w.lines {
+			_, _ = to.Write(l.text) // there is nowhere to report it
+			if len(w.lines) == 0 {
+				w.behind.Store(false)
+			}
+			close(l.written)
+		}
+	}()
+	return w
+}
+
+func (w *Writer) Write(p []byte) (int, error) {
+	l, behind := line{slices.Clone(p), make(chan struct{})}, w.behind.Load()
+	select {
+	case w.lines <- l:
+	default:
+		return 0, ErrDropped
+	}
+	if !behind {
+		select {
+		case <-l.written:
+		case <-time.After(patience):
+			w.behind.Store(true)
+		}
+	}
+	return len(p), nil
+}

@@ -1,0 +1,45 @@
+package prompt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type gated struct {
+	open chan struct{}
+	got  bytes.Buffer
+}
+
+func (g *gated) Write(p []byte) (int, error) {
+	<-g.open
+	return g.got.Write(p)
+}
+
+func TestAStuckLogCostsOneWaitAndKeepsItsFirstLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		to := &gated{open: make(chan struct{})}
+		w, began := NewWriter(to), time.Now()
+		defer close(w.lines)
+		var want bytes.Buffer
+		for i := range mostWaiting + 1 {
+			fmt.Fprintln(&want, i)
+			if _, err := fmt.Fprintln(w, i); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := fmt.Fprintln(w, "one too many"); !errors.Is(err, ErrDropped) || time.Since(began) != patience {
+			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
+		close(to.open)
+		synctest.Wait()
+		fmt.Fprintln(&want, "there at once")
+		fmt.Fprintln(w, "there at once")
+		if to.got.String() != want.String() {
+			t.Errorf("got %d bytes, and want %d", to.got.Len(), want.Len())
+		}
+	})
+}
