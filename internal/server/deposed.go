@@ -14,7 +14,7 @@ func (s *Server) Deposed() error {
 	if r == nil {
 		return nil
 	}
-	switch self := s.follower.feed.Current().Server(r.peers.Self); {
+	switch self := s.follower.newest.Current().Server(r.peers.Self); {
 	case self.Boot == r.peers.Boot:
 		return nil
 	case self.Log == r.registered:

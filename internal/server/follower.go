@@ -29,38 +29,38 @@ const (
 )
 
 // follower keeps this server's config up to date, from the control plane or from any server that is ahead.
-// It takes only changes that extend its own history, and syncs them before anything acts on them.
+// It takes only changes that extend its own history, and never waits for the disk.
 type follower struct {
 	Options
-	tasks   *env.Group
-	feed    *feed.Feed
-	disk    *storedConfig
-	changed func([]config.RouteID)
+	tasks *env.Group
+	// newest may not be on disk yet. Requests are coordinated by it, and other processes are told of it.
+	newest *feed.Feed
+	// saver has the feed by which the server answers as an owner or a holder.
+	*saver
 
 	lagging env.Signal
 	hurry   env.Signal // ends the rest between two watches
 	mu      sync.Mutex
 	wanted  config.Version
 	ahead   config.ServerID // who has the wanted version, or 0 for the control members
-	// absorbing is the turn of the last task that came to apply changes.
-	absorbing *env.Latch
+	// absorbing is held by the task that publishes to newest.
+	absorbing sync.Mutex
 }
 
+// newFollower tells changed of each config that has been saved.
 func newFollower(o Options, tasks *env.Group, changed func([]config.RouteID)) (*follower, error) {
-	disk := &storedConfig{store: o.Store, slack: 1 + float64(o.Runtime.Uint64()%1024)/1024}
-	cfg, err := disk.load()
+	saver, err := newSaver(o, tasks, changed)
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{Options: o, tasks: tasks, feed: feed.New(o.Runtime, cfg), disk: disk, changed: changed, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}
-	f.absorbing = &env.Latch{}
-	f.absorbing.Open()
-	return f, nil
+	newest := feed.New(o.Runtime, saver.feed.Current())
+	return &follower{Options: o, tasks: tasks, newest: newest, saver: saver, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}, nil
 }
 
 func (f *follower) start() {
 	f.tasks.Go(f.watchControl)
 	f.tasks.Go(f.chase)
+	f.tasks.Go(f.saver.run)
 }
 
 func (f *follower) watchControl() {
@@ -71,7 +71,7 @@ func (f *follower) watchControl() {
 		} else {
 			timeout = watchTimeout
 		}
-		rest := watchSpacing * time.Duration(f.feed.Current().ServerCount())
+		rest := watchSpacing * time.Duration(f.newest.Current().ServerCount())
 		if err != nil {
 			// Any other, at random. Taking them in turn brings the servers into step, and then one member feeds them all.
 			member += 1 + int(f.Runtime.Uint64()%uint64(max(len(f.Controls)-1, 1)))
@@ -90,13 +90,19 @@ func (f *follower) behind(v config.Version, ahead config.ServerID) {
 	f.lagging.Notify()
 }
 
-// catchUp waits for a version that the controller has named.
+// catchUp waits until a version that the controller has named is saved.
 func (f *follower) catchUp(v config.Version, timeout time.Duration) (*config.Config, bool) {
+	f.hear(v, timeout)
+	return f.feed.Await(v, timeout)
+}
+
+// hear waits until a version that the controller has named has arrived.
+func (f *follower) hear(v config.Version, timeout time.Duration) (*config.Config, bool) {
 	for deadline := f.Runtime.Elapsed() + timeout; ; {
-		if f.feed.Current().Version < v {
+		if f.newest.Current().Version < v {
 			f.hurry.Notify()
 		}
-		if cfg, ok := f.feed.Await(v, headStart); ok || f.Runtime.Elapsed() >= deadline {
+		if cfg, ok := f.newest.Await(v, headStart); ok || f.Runtime.Elapsed() >= deadline {
 			return cfg, ok
 		}
 		f.behind(v, 0)
@@ -109,7 +115,7 @@ func (f *follower) chase() {
 		f.mu.Lock()
 		wanted, ahead := f.wanted, f.ahead
 		f.mu.Unlock()
-		cfg, ok := f.feed.Await(wanted, headStart)
+		cfg, ok := f.newest.Await(wanted, headStart)
 		if ok {
 			continue
 		}
@@ -125,7 +131,7 @@ var errNoNews = errors.New("it has nothing that extends this server's config")
 
 // watch asks one process for what follows this server's config, and applies that.
 func (f *follower) watch(address string, wait, timeout time.Duration) error {
-	base := f.feed.Current()
+	base := f.newest.Current()
 	req := &wire.Request{Watch: &wire.Watch{Have: base.Version, Hash: base.Hash, Wait: wait}}
 	reply, err := wire.Call(f.Runtime, f.Network, address, req, wait+timeout)
 	switch {
@@ -141,14 +147,7 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 		return errNoNews
 	}
 
-	turn := &env.Latch{}
-	f.mu.Lock()
-	before := f.absorbing
-	f.absorbing = turn
-	f.mu.Unlock()
-	before.Wait(f.Runtime, env.Forever)
 	err = f.absorb(base, reply.Watch)
-	turn.Open()
 	if errors.Is(err, format.ErrUnsupported) {
 		f.Unsupported(err)
 	}
@@ -158,9 +157,11 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 	return err
 }
 
-// absorb applies what follows base, as far as it is new. One task runs it at a time.
+// absorb applies what follows base, as far as it is new.
 func (f *follower) absorb(base *config.Config, news *wire.WatchReply) error {
-	cfg := f.feed.Current()
+	f.absorbing.Lock()
+	defer f.absorbing.Unlock()
+	cfg := f.newest.Current()
 	if len(news.Snapshot) > 0 {
 		next, err := config.Decode(news.Snapshot)
 		if err != nil || next.Version <= cfg.Version {
@@ -169,31 +170,18 @@ func (f *follower) absorb(base *config.Config, news *wire.WatchReply) error {
 		if next.Contradicts(cfg.Version, cfg.Hash) {
 			return errors.New("it does not extend this server's own")
 		}
-		if err := f.disk.saveSnapshot(next.Version, news.Snapshot); err != nil {
-			return err
-		}
-		f.feed.Publish(next, nil)
-		f.changed(nil)
+		f.newest.Publish(next, nil)
+		f.saver.add(next, nil, nil)
 		return nil
 	}
-	deltas := news.Deltas[min(int(cfg.Version-base.Version), len(news.Deltas)):]
-	if len(deltas) == 0 {
-		return nil
-	}
-	steps, routes := make([]*config.Config, len(deltas)), []config.RouteID{}
-	for i, delta := range deltas {
-		next, changed, err := cfg.Apply(delta)
+	for _, delta := range news.Deltas[min(int(cfg.Version-base.Version), len(news.Deltas)):] {
+		next, routes, err := cfg.Apply(delta)
 		if err != nil {
 			return err
 		}
-		cfg, steps[i], routes = next, next, append(routes, changed...)
+		cfg = next
+		f.newest.Publish(next, delta)
+		f.saver.add(next, delta, routes)
 	}
-	if err := f.disk.saveDeltas(deltas); err != nil {
-		return err
-	}
-	for i, next := range steps {
-		f.feed.Publish(next, deltas[i])
-	}
-	f.changed(routes)
-	return f.disk.compact(cfg)
+	return nil
 }

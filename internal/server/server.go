@@ -118,10 +118,11 @@ func (s *Server) Boot() error {
 		return err
 	}
 	s.learnTime(self.ID)
-	feed, reporter := s.follower.feed, s.tasks.NewSignal()
+	// What the server does for other servers' files goes by the newest config, and so never waits for its own disk.
+	feed, newest, reporter := s.follower.feed, s.follower.newest, s.tasks.NewSignal()
 	r := &running{changed: handover.NewChanges(s.tasks), registered: self.Log}
 	r.peers = peers.New(peers.Options{
-		Runtime: s.Runtime, Network: s.Network, Feed: feed, Self: self.ID, Boot: self.Boot,
+		Runtime: s.Runtime, Network: s.Network, Feed: feed, Newest: newest, Self: self.ID, Boot: self.Boot,
 		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
@@ -132,9 +133,9 @@ func (s *Server) Boot() error {
 	if err != nil {
 		return err
 	}
-	r.blobs = blob.NewClient(blob.Options{Runtime: s.Runtime, Feed: feed, Peers: r.peers, CacheBytes: s.CacheBytes})
+	r.blobs = blob.NewClient(blob.Options{Runtime: s.Runtime, Feed: newest, Peers: r.peers, CacheBytes: s.CacheBytes})
 	r.objects = object.New(coord.New(coord.Options{
-		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: feed, Peers: r.peers, Control: s.control, CatchUp: s.follower.catchUp,
+		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: newest, Peers: r.peers, Control: s.control, CatchUp: s.follower.hear,
 	}), r.blobs)
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
@@ -202,7 +203,7 @@ func (s *Server) Stop() { s.tasks.Stop() }
 // Handle answers a message from another process, or from this server to itself.
 func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	if req.Watch != nil && s.loadErr == nil {
-		return s.follower.feed.Answer(req.Watch)
+		return s.follower.newest.Answer(req.Watch)
 	}
 	r := s.running.Load()
 	if r == nil {

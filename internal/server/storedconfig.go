@@ -53,15 +53,18 @@ func (s *storedConfig) load() (*config.Config, error) {
 	return cfg, nil
 }
 
-// saveDeltas stores the deltas that follow the latest.
+// saveDeltas stores the deltas that follow the latest. After a failure it may be called again with the same.
 func (s *storedConfig) saveDeltas(deltas [][]byte) error {
-	values := make([]records.Value, len(deltas))
+	values, weight := make([]records.Value, len(deltas)), 0
 	for i, delta := range deltas {
 		values[i] = records.Value{Name: deltaName(s.latest + 1 + config.Version(i)), Data: delta}
-		s.deltaSum += len(delta) + deltaWeight
+		weight += len(delta) + deltaWeight
 	}
-	s.latest += config.Version(len(deltas))
-	return s.store.Submit(records.Batch{Values: values}).Wait()
+	if err := s.store.Submit(records.Batch{Values: values}).Wait(); err != nil {
+		return err
+	}
+	s.latest, s.deltaSum = s.latest+config.Version(len(deltas)), s.deltaSum+weight
+	return nil
 }
 
 // compact replaces the deltas by a snapshot of cfg, to which they lead, if that is due.
@@ -69,14 +72,18 @@ func (s *storedConfig) compact(cfg *config.Config) error {
 	if float64(s.deltaSum) <= s.slack*float64(max(s.snapshotSize, leastSnapshot)) {
 		return nil
 	}
-	return s.saveSnapshot(cfg.Version, cfg.Encode())
+	return s.saveSnapshot(cfg)
 }
 
-func (s *storedConfig) saveSnapshot(version config.Version, encoded []byte) error {
+func (s *storedConfig) saveSnapshot(cfg *config.Config) error {
+	encoded := cfg.Encode()
 	values := []records.Value{{Name: snapshotName, Data: encoded}}
 	for v := s.snapshot + 1; v <= s.latest; v++ {
 		values = append(values, records.Value{Name: deltaName(v)})
 	}
-	s.snapshot, s.latest, s.snapshotSize, s.deltaSum = version, version, len(encoded), 0
-	return s.store.Submit(records.Batch{Values: values}).Wait()
+	if err := s.store.Submit(records.Batch{Values: values}).Wait(); err != nil {
+		return err
+	}
+	s.snapshot, s.latest, s.snapshotSize, s.deltaSum = cfg.Version, cfg.Version, len(encoded), 0
+	return nil
 }

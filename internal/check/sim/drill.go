@@ -61,7 +61,7 @@ func (s *sim) drill() {
 		s.After(s.UpTo(3*time.Second), func() { s.boot(n) })
 	default:
 		p.faulty = s.victim()
-		s.disable(p.faulty)
+		p.slowDisk = s.disable(p.faulty)
 	}
 	s.Run(drillLength)
 	p.finish()

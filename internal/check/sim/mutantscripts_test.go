@@ -26,6 +26,11 @@ func scriptedMutants() []scriptedMutant {
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
 		{"promises-not-pulled", "check/sim", "TestAPullBringsPromises", "history: ", one("server/owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
+		{"coordinator-waits-for-its-disk", "check/sim", "TestAServerWithAHungDiskCoordinatesByTheNewConfig", "a put took|for their coordinator's disk",
+			one("server/server.go", "Now: r.peers.ClusterTime, Feed: newest,", "Now: r.peers.ClusterTime, Feed: feed,")},
+		{"config-published-unsaved", "check/sim", "TestAServerAnswersAndReportsOnlyByAConfigThatItHasSaved", "its messages name",
+			one("server/saver.go", "\tw := &s.waiting\n", "\tw := &s.waiting\ns.feed.Publish(next, nil)\n")},
+
 		{"second-version-unannounced", "check/sim", "TestAVersionThatReplacesAGuessIsAnnouncedToo", "the abandoned put has won",
 			one("server/coord/version.go", "\tt, err = o.query(q)\n", "")},
 		{"reservation-unannounced", "check/sim", "TestAWriteCountsPastAnEarlierReservation", "the reserved put has won",

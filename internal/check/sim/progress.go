@@ -19,13 +19,21 @@ const (
 	retryAfter  = 50 * ms
 )
 
-// prober asks for every key, again and again, through any coordinator but the faulty one.
+// prober asks for every key, again and again, through any coordinator but the faulty one, unless only its disk is slow.
 type prober struct {
 	*sim
-	faulty *node
+	faulty   *node
+	slowDisk bool
 	// limit is how long a request may take, retries included.
 	limit   time.Duration
 	waiting int
+}
+
+func (p *prober) avoided() *node {
+	if p.slowDisk {
+		return nil
+	}
+	return p.faulty
 }
 
 // insist repeats a request until it is answered. The client asks elsewhere once its coordinator is dead or faulty.
@@ -35,7 +43,7 @@ func (p *prober) insist(what string, request func(*node, then), next func()) {
 	var try func()
 	try = func() {
 		attempt++
-		n, mine, failed := p.coordinator(p.faulty), attempt, false
+		n, mine, failed := p.coordinator(p.avoided()), attempt, false
 		var process *world.Process
 		if n != nil {
 			process = n.process
@@ -52,7 +60,7 @@ func (p *prober) insist(what string, request func(*node, then), next func()) {
 		watch = func() {
 			switch {
 			case answered:
-			case n == nil || failed || process.Dead() || n == p.faulty:
+			case n == nil || failed || process.Dead() || n == p.avoided():
 				try()
 			default:
 				p.After(retryAfter, watch)
@@ -106,7 +114,7 @@ func (s *sim) outlastOneFault() {
 	}
 	s.mendAll()
 	if p.faulty != nil {
-		s.disable(p.faulty)
+		p.slowDisk = s.disable(p.faulty)
 	}
 	p.everyKey(p.read)
 	// Until a restarted server has been given a window and that has settled, it is a second fault.
@@ -122,8 +130,8 @@ func (s *sim) outlastOneFault() {
 	}
 }
 
-// disable takes a server out until mendAll.
-func (s *sim) disable(n *node) {
+// disable takes a server out until mendAll, and reports whether it has only slowed its disk.
+func (s *sim) disable(n *node) (slowDisk bool) {
 	switch s.IntN(7) {
 	case 0:
 		s.kill(n)
@@ -139,7 +147,9 @@ func (s *sim) disable(n *node) {
 		s.isolate(n.name, false, true)
 	default:
 		s.slowDown(n, s.Between(200*ms, 4*time.Second))
+		return true
 	}
+	return false
 }
 
 // awaitSettled waits until each route has settled the last window that is fixed by now, or a later one,

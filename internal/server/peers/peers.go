@@ -32,13 +32,14 @@ const (
 type Options struct {
 	Runtime env.Runtime
 	Network wire.Network
-	Feed    *feed.Feed
-	Self    config.ServerID
-	Boot    config.Version
-	Head    func() record.Position
-	Local   wire.Handler
-	Pacer   *pace.Pacer
-	Clock   *ClusterClock
+	// Feed has the config that is saved, which is the one that this server's messages name. Newest, if set, may be ahead of it.
+	Feed, Newest *feed.Feed
+	Self         config.ServerID
+	Boot         config.Version
+	Head         func() record.Position
+	Local        wire.Handler
+	Pacer        *pace.Pacer
+	Clock        *ClusterClock
 	// Behind is told of a server whose config is newer. It must not block.
 	Behind func(config.Version, config.ServerID)
 }
@@ -66,6 +67,7 @@ type peer struct {
 
 // New returns Peers that know nobody yet.
 func New(o Options) *Peers {
+	o.Newest = cmp.Or(o.Newest, o.Feed)
 	p := &Peers{Options: o, known: map[config.ServerID]*peer{}}
 	p.queries.least, p.fetches.least = leastQueryHedge, leastFetchHedge
 	return p
@@ -96,7 +98,7 @@ func (p *Peers) Observe(from wire.Sender) {
 		k.furthest = from
 	}
 	p.mu.Unlock()
-	if from.Config > p.Feed.Current().Version {
+	if from.Config > p.Newest.Current().Version {
 		p.Behind(from.Config, from.Server)
 	}
 }
@@ -114,7 +116,7 @@ func (p *Peers) Furthest(id config.ServerID) wire.Sender {
 // Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
 func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	req.To = to
-	server := p.Feed.Current().Server(to)
+	server := p.Newest.Current().Server(to)
 	if server == nil {
 		done(nil, fmt.Errorf("server %d is unknown", to))
 		return
