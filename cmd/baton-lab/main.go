@@ -24,7 +24,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		untilSignal(compare.Command()), untilSignal(startCommand()), untilSignal(stormsCommand()),
+		untilSignal(compare.Command()), untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
 		scale.Command(), slow.Command(), uploads.Command())
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "baton-lab:", err)

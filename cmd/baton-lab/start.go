@@ -19,9 +19,11 @@ const (
 	evictAbove = 1 << 20 // bytes; smaller files stay in the page cache
 )
 
+func program() string { return cmp.Or(os.Getenv("BATON"), "./baton") }
+
 // baton prepares a run of the program that $BATON names. It gets SIGTERM when ctx ends, so that it stops its cluster.
 func baton(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, cmp.Or(os.Getenv("BATON"), "./baton"), args...)
+	cmd := exec.CommandContext(ctx, program(), args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	return cmd
 }
