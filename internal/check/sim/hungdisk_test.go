@@ -44,16 +44,17 @@ func TestAServerAnswersAndReportsOnlyByAConfigThatItHasSaved(t *testing.T) {
 	var refusals int
 	var newest config.Version
 	s.onAnswer = func(p *world.Packet) {
-		switch {
-		case p.Request.From.Server == n.id:
-			newest = max(newest, p.Request.From.Config)
-		case p.Reply.From.Server == n.id && p.Request.Commit != nil && p.Request.Commit.Under.Config > saved:
-			if p.Reply.Status == wire.NotReady {
-				refusals++
+		for _, from := range []wire.Sender{p.Request.From, p.Reply.From} {
+			if from.Server == n.id {
+				newest = max(newest, from.Config)
 			}
+		}
+		if c := p.Request.Commit; c != nil && c.Under.Config > saved && p.Reply.From.Server == n.id && p.Reply.Status == wire.NotReady {
+			refusals++
 		}
 	}
 	s.awaitSettled()
+	s.awaitOK("a put through the server", s.beginPut(n, false))
 	s.put()
 	s.wait(time.Second)
 	if newest != saved {
