@@ -56,7 +56,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("Try it:", demoCommand(), upCommand(), benchCommand())
 	group("Run a cluster:", initCommand(), controlCommand(), serverCommand())
-	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), changesCommand())
+	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
 		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand())
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand())

@@ -17,13 +17,18 @@ func salvageCommand() *cobra.Command {
 		Long: `Give up on servers, so that routes and groups which have lost two serve what is left.
 
 Name the servers that are gone for good. One that is up, but has lost a disk, need not be named.
-Without --accept-data-loss it only says what may be lost. If a server can be started with its disk, do that instead.`,
+Without --accept-data-loss it only says what may be lost. If a server can be started with its disk, do that instead.
+After going ahead it runs an audit, which names the files whose bytes are lost.`,
 		Example: "  baton salvage s4 s5\n  baton salvage s4 s5 --accept-data-loss",
 	}
 	confirm := cmd.Flags().Bool("accept-data-loss", false, "go ahead; this cannot be undone")
-	return operate(cmd, func(client *admin.Client, args []string) (*admin.Salvaged, error) {
-		return client.Salvage(admin.Salvage{Servers: args, Confirm: *confirm})
-	}, showSalvaged)
+	return operate(cmd, func(client *admin.Client, args []string) (auditedSalvage, error) {
+		salvaged, err := client.Salvage(admin.Salvage{Servers: args, Confirm: *confirm})
+		if err != nil {
+			return auditedSalvage{}, err
+		}
+		return auditAfter(cmd, client, salvaged), nil
+	}, showAuditedSalvage)
 }
 
 func showSalvaged(w io.Writer, s *admin.Salvaged) {

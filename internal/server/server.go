@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/audit"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
 	"baton.example/baton/internal/server/coord"
@@ -90,6 +91,7 @@ type running struct {
 	holder   *holder.Holder
 	old      *format1.Holder
 	reclaim  *reclaim.Reclaimer
+	audit    *audit.Auditor
 	changed  *handover.Changes
 
 	registered record.Position // where the log stood at this boot
@@ -160,6 +162,7 @@ func (s *Server) Boot() error {
 		Confirmed: r.objects.Confirmed, Log: s.Log,
 		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
 	})
+	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects})
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)
 	s.configChanged(nil)
@@ -167,6 +170,7 @@ func (s *Server) Boot() error {
 	r.holder.Start()
 	r.old.Start()
 	r.reclaim.Start()
+	r.audit.Start()
 	s.tasks.Go(s.keepLabelled)
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil
@@ -250,6 +254,8 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return r.owner.RenewHolds(req.Downloads)
 	case req.Notes != nil:
 		return r.reclaim.Hear(req.Notes)
+	case req.Audit != nil:
+		return r.audit.Page(req.Audit)
 	case req.Measure != nil:
 		return r.owner.Measure(req.Measure)
 	case req.Claim != nil:
@@ -270,6 +276,8 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 			return wire.Fail(err)
 		}
 		return &wire.Reply{Entries: []record.Entry{{Key: req.Locate.Key, Record: winner}}}
+	case req.Locate != nil && req.Locate.Replaced:
+		return r.audit.Replaced(req.Locate.Key)
 	case req.Locate != nil:
 		reply := r.owner.Locate(req.Locate)
 		if reply.Locate != nil {

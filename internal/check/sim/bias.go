@@ -125,6 +125,7 @@ func (s *sim) doze(p *world.Process) {
 
 func (s *sim) meddle(p *world.Packet) {
 	s.observe(p)
+	s.watchMarks(p)
 	if s.storming {
 		s.disturb(p)
 		if p.Reply == nil {

@@ -15,6 +15,9 @@ const maxRoutes = 4
 
 // operate gives an order. Unless it is hasty, a move waits for the last to complete, so that floors rise too.
 func (s *sim) operate() {
+	if s.Chance(pAudit) {
+		s.auditInStorm()
+	}
 	// A window is fixed a few seconds ahead, so only a later start leaves time to pre-copy as a plan, or to cancel it.
 	in := s.ahead + world.Pick(s.World, 0, 0, s.UpTo(time.Second), s.Between(0, s.length/2))
 	switch r := s.route(); {
