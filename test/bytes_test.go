@@ -14,7 +14,7 @@ import (
 	"baton.example/baton/internal/ops/local"
 )
 
-// written is how many bytes the kernel has seen the servers write to their disks.
+// written is how many bytes the servers have sent to files and sockets. Unlike what reaches a disk, every file system counts that.
 func (c *cluster) written() (total int64) {
 	c.t.Helper()
 	for _, name := range c.serversBut() {
@@ -23,7 +23,7 @@ func (c *cluster) written() (total int64) {
 			c.t.Skip("this system does not count a process's writes")
 		}
 		must(c.t, err)
-		_, after, _ := strings.Cut(string(text), "\nwrite_bytes:")
+		_, after, _ := strings.Cut(string(text), "\nwchar:")
 		var bytes int64
 		_, err = fmt.Sscan(after, &bytes)
 		must(c.t, err)
@@ -51,7 +51,7 @@ func TestAMoveCopiesNoBlob(t *testing.T) {
 	c.awaitComplete()
 	filled := c.written() - booted
 	if filled < 3*buckets*size {
-		t.Skipf("this file system's writes are not counted: three copies of %d bytes took %d", buckets*size, filled)
+		t.Fatalf("three copies of %d bytes took %d", buckets*size, filled)
 	}
 	var before []*admin.Location
 	for i := range buckets {
@@ -61,7 +61,7 @@ func TestAMoveCopiesNoBlob(t *testing.T) {
 	c.move(admin.Move{Routes: buckets, Replace: 3, In: time.Second})
 	c.awaitComplete()
 	moved := c.written() - booted - filled
-	c.logf("the disks wrote %d bytes to store %d, and %d to move them", filled, buckets*size, moved)
+	c.logf("the servers wrote %d bytes to store %d, and %d to move them", filled, buckets*size, moved)
 	if moved > buckets*size/20 {
 		t.Errorf("moving files of %d bytes wrote %d", buckets*size, moved)
 	}
