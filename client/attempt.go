@@ -9,25 +9,46 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"baton.example/baton/client/shared/extension"
 )
+
+var errSilent = errors.New("baton: the server has fallen silent")
 
 // attempt is one sending of a request to one server.
 type attempt struct {
 	server  *server
 	started int64 // an instant of the pool
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	upload  *upload // nil without a body
 
 	// These are set before the attempt is sent to its call's results.
 	response *http.Response
 	err      error
 	// collected means that the call has received it, and may read response and err.
-	collected bool
-	dropped   bool // the call has ended it early
+	collected  bool
+	dropped    bool  // the call has ended it early
+	sentBefore int64 // how much of its body had been read when streaming last looked
 }
 
 // succeeded is for a collected attempt.
 func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCode < 300 }
+
+// final reports whether a collected attempt was refused in a way that holds for all attempts of its write.
+func (a *attempt) final() bool {
+	return a.err == nil && a.response.Header[extension.FinalHeader] != nil
+}
+
+// streaming reports whether the attempt has sent much of its body since this was last asked. A socket to a silent server soon
+// takes no more, and a probe would only wait behind these bytes.
+func (a *attempt) streaming() bool {
+	if a.upload == nil {
+		return false
+	}
+	before := a.sentBefore
+	a.sentBefore = a.upload.read.Load()
+	return a.incomplete() && a.sentBefore-before > smallUpload
+}
 
 func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.read.Load() < a.upload.size }
 
@@ -38,6 +59,12 @@ func (a *attempt) dropIfIncomplete() {
 		a.dropped = true
 		a.end()
 	}
+}
+
+// leave ends an attempt with an error that makes the SDK try again.
+func (a *attempt) leave() {
+	a.dropped = true
+	a.cancel(errSilent)
 }
 
 func (a *attempt) age() time.Duration { return time.Duration(a.server.pool.instant() - a.started) }
@@ -82,7 +109,7 @@ func (a *attempt) uncertain() bool {
 
 // end stops the attempt. Once it returns, no copy of a repeatable body is being read.
 func (a *attempt) end() {
-	a.cancel()
+	a.cancel(nil)
 	if a.upload != nil {
 		a.upload.stop()
 	}

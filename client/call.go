@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 )
 
@@ -36,6 +37,9 @@ type call struct {
 	excluded    *server // if set, a server to leave out
 	// repeatable means that any number of servers may receive the request.
 	repeatable bool
+	// retried means that the SDK can safely send it again, even if this call cannot.
+	retried bool
+	copied  int64 // the size of a copy's source
 
 	attempts []*attempt
 	pending  int
@@ -52,7 +56,7 @@ func (k *call) run() (*http.Response, error) {
 		return nil, errNoServer
 	}
 	k.winner = k.race()
-	if k.pending > 0 && isWrite(k.request) && !k.winner.succeeded() {
+	if k.pending > 0 && isWrite(k.request) && !k.winner.succeeded() && !k.winner.final() {
 		k.awaitOtherAttempts()
 	}
 	k.dismissLosers()
@@ -111,7 +115,7 @@ func (k *call) awaitOtherAttempts() {
 		select {
 		case a := <-k.results:
 			k.collect(a)
-			if a.succeeded() {
+			if a.succeeded() || a.final() {
 				k.winner = a
 				return
 			}
@@ -149,6 +153,8 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 		}
 	}
 	switch gone := latest.server.gone(); {
+	case gone && !k.repeatable && k.retried && k.client.servers.knowsOtherThan(latest.server):
+		latest.leave()
 	case !k.repeatable || len(k.attempts) == maxAttempts:
 	case gone:
 		if k.launch() {
@@ -156,6 +162,10 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			latest.dropIfIncomplete()
 		}
 	case k.slowUpload(latest, delay):
+		if !latest.streaming() && latest.server.suspect.Load() && k.client.hedging.afford() && k.launch() {
+			k.client.hedges.Add(1)
+			latest.dropIfIncomplete()
+		}
 	// Only hedges away from a healthy server are charged to the budget. Calls on a failed server must be able to leave it even when
 	// the budget is used up.
 	case latest.server.healthy() && !k.client.hedging.afford():
@@ -167,9 +177,14 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 	return quietSpan
 }
 
-// slowUpload reports whether an attempt is slow because of its own body, so that its duration says nothing about its server.
+// slowUpload reports whether an attempt is slow because of its own size, so that its duration says nothing about its server.
 func (k *call) slowUpload(a *attempt, delay time.Duration) bool {
-	return a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))
+	return k.completes() || k.copied > hugeUpload || a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))
+}
+
+// completes reports whether the call is a CompleteMultipartUpload. Its time grows with its parts, and its attempts get in each other's way.
+func (k *call) completes() bool {
+	return k.request.Method == http.MethodPost && k.query.Has(uploadIDParam) && !k.query.Has(extension.ReserveParam)
 }
 
 func (k *call) latency() *latency {
@@ -179,7 +194,7 @@ func (k *call) latency() *latency {
 		return &h.listings
 	case k.request.Method != http.MethodPut && k.request.Method != http.MethodDelete:
 		return &h.reads
-	case k.request.ContentLength <= smallUpload:
+	case max(k.request.ContentLength, k.copied) <= smallUpload:
 		return &h.smallWrites
 	default:
 		return &h.largeWrites
@@ -209,7 +224,7 @@ func (k *call) launch() bool {
 			}
 		}
 	}
-	ctx, cancel := context.WithCancel(k.request.Context())
+	ctx, cancel := context.WithCancelCause(k.request.Context())
 	a.cancel = cancel
 	k.attempts = append(k.attempts, a)
 	k.pending++

@@ -113,8 +113,8 @@ func (c *Client) Stats() Stats {
 
 // RoundTrip sends a path-style S3 request to the cluster, whatever host its URL names, and signs it if it is unsigned.
 //
-// A read may be sent to several servers. So may an unconditional PUT or DELETE of a file whose body, if any,
-// has a GetBody: its attempts take effect once between them. Any other request is received by one server at most.
+// A read may be sent to several servers. So may a PUT, DELETE or copy of a file or a part, or the start or Complete of an upload,
+// whose body, if any, has a GetBody: its attempts take effect once between them. Any other request is received by one server at most.
 func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 	c.requests.Add(1)
 	k, err := c.newCall(r)

@@ -17,9 +17,10 @@ import (
 // maxOutcome bounds the body of a late answer. It allows for weeks of spaces.
 const maxOutcome = 1 << 20
 
-// awaitsOutcome reports whether a response may be the early 200 of a long copy or Complete, which acknowledges nothing.
+// awaitsOutcome reports whether a response may be the early 200 of a long copy, which acknowledges nothing.
 func awaitsOutcome(r *http.Request, response *http.Response) bool {
-	slow := r.Header["X-Amz-Copy-Source"] != nil || r.Method == http.MethodPost && r.URL.Query().Has("uploadId")
+	// Servers of release 0.2 send one for a Complete too.
+	slow := r.Header[copySourceHeader] != nil || r.Method == http.MethodPost && r.URL.Query().Has(uploadIDParam)
 	return slow && response.StatusCode == http.StatusOK && response.ContentLength < 0
 }
 
@@ -41,6 +42,9 @@ func readOutcome(response *http.Response) error {
 		response.StatusCode = outcome.Status
 		if outcome.Status < http.StatusBadRequest {
 			response.StatusCode = http.StatusInternalServerError
+		}
+		if outcome.Final {
+			response.Header.Set(extension.FinalHeader, "true")
 		}
 		response.Status = fmt.Sprint(response.StatusCode, " ", http.StatusText(response.StatusCode))
 	}

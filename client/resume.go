@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,10 @@ type download struct {
 	mu       sync.Mutex // guards Close, a change of source, and rearming the watchdog
 	reading  bool
 	closed   bool
+	// spare is the rest from another server, from the offset spareFrom on. It is asked for once, if the first server is suspect.
+	spare     *responseBody
+	spareFrom int64
+	hedged    bool
 }
 
 func (k *call) makeResumable(response *http.Response) {
@@ -82,48 +87,98 @@ func (d *download) onNoAnswer() {
 		return
 	}
 	// If no other server is known, keep waiting for this one.
-	if from := d.source.Load().call.winner; from.server.gone() && d.origin.client.servers.knowsOtherThan(from.server) {
-		from.cancel()
-	} else {
-		d.watchdog.Reset(quietSpan)
+	c, from := d.origin.client, d.source.Load().call.winner
+	if from.server.gone() && c.servers.knowsOtherThan(from.server) {
+		from.cancel(errSilent)
+		return
 	}
+	if from.server.suspect.Load() && !d.hedged && c.hedging.afford() {
+		d.hedged = true
+		c.hedges.Add(1)
+		go d.hedge(from, d.next)
+	}
+	d.watchdog.Reset(quietSpan)
 }
 
-// resume asks for the rest of the same content. If-Match keeps it from splicing two versions.
-func (d *download) resume() error {
-	d.mu.Lock()
-	closed := d.closed
-	d.mu.Unlock()
-	d.resumes++
-	if closed || d.resumes > maxResumes {
-		return errors.New("it is closed, or has broken off too often")
-	}
-	c, r := d.origin.client, d.origin.request
-	k, err := c.ownCall(r.Context(), http.MethodGet, r.URL.Path, "", http.Header{
-		"Range": {fmt.Sprintf("bytes=%d-%d", d.next, d.end-1)}, "If-Match": {d.etag},
-	})
+// hedge leaves a suspect server only once another has begun to send the rest. If the file has been replaced, none can.
+func (d *download) hedge(from *attempt, offset int64) {
+	rest, err := d.askForRest(from.server, offset)
 	if err != nil {
-		return err
-	}
-	k.excluded = d.source.Load().call.winner.server
-	response, err := k.run()
-	if err != nil {
-		return err
+		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.closed || response.StatusCode != http.StatusPartialContent || response.ContentLength != d.end-d.next {
-		_ = response.Body.Close()
-		return fmt.Errorf("asking for the rest got %s", response.Status)
+	if d.closed || d.source.Load().call.winner != from {
+		_ = rest.Close()
+		return
 	}
-	_ = d.source.Swap(response.Body.(*responseBody)).Close()
-	c.resumes.Add(1)
+	d.spare, d.spareFrom = rest, offset
+	from.cancel(errSilent)
+}
+
+// resume goes on from another server.
+func (d *download) resume() (err error) {
+	d.mu.Lock()
+	closed, rest, from := d.closed, d.spare, d.spareFrom
+	d.spare = nil
+	d.mu.Unlock()
+	if rest != nil {
+		if _, err := io.CopyN(io.Discard, rest, d.next-from); err != nil {
+			_, rest = rest.Close(), nil
+		}
+	}
+	if rest == nil {
+		d.resumes++
+		if closed || d.resumes > maxResumes {
+			return errors.New("it is closed, or has broken off too often")
+		}
+		if rest, err = d.askForRest(d.source.Load().call.winner.server, d.next); err != nil {
+			return err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return errors.Join(errors.New("it is closed"), rest.Close())
+	}
+	d.dropSpare()
+	_ = d.source.Swap(rest).Close()
+	d.origin.client.resumes.Add(1)
 	return nil
+}
+
+// askForRest asks any server but one for the same content from an offset on. If-Match keeps it from splicing two versions.
+func (d *download) askForRest(excluded *server, offset int64) (*responseBody, error) {
+	r := d.origin.request
+	k, err := d.origin.client.ownCall(r.Context(), http.MethodGet, r.URL.Path, "", http.Header{
+		"Range": {fmt.Sprintf("bytes=%d-%d", offset, d.end-1)}, "If-Match": {d.etag},
+	})
+	if err != nil {
+		return nil, err
+	}
+	k.excluded = excluded
+	response, err := k.run()
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusPartialContent || response.ContentLength != d.end-offset {
+		_ = response.Body.Close()
+		return nil, fmt.Errorf("asking for the rest got %s", response.Status)
+	}
+	return response.Body.(*responseBody), nil
+}
+
+// dropSpare is called with the lock held.
+func (d *download) dropSpare() {
+	if d.spare != nil {
+		_, d.spare = d.spare.Close(), nil
+	}
 }
 
 func (d *download) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.closed = true
+	d.dropSpare()
 	return d.source.Load().Close()
 }

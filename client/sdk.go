@@ -23,6 +23,11 @@ func (c *Client) Configure(o *s3.Options) {
 	o.Credentials = credentials.NewStaticCredentialsProvider(c.options.AccessKey, c.options.SecretKey, "")
 	o.HTTPClient = smithyhttp.ClientDoFunc(c.RoundTrip)
 	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
+		if id := stack.ID(); c.servers.seed.Scheme == "https" && (id == "PutObject" || id == "UploadPart") {
+			if err := stack.Build.Add(checksumAhead(o), middleware.After); err != nil {
+				return err
+			}
+		}
 		return errors.Join(
 			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("BatonCall", aroundCall), middleware.Before),
 			stack.Finalize.Add(middleware.FinalizeMiddlewareFunc("BatonTry", aroundTry), middleware.After))

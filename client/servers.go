@@ -18,8 +18,10 @@ import (
 const (
 	maxServers = 4096
 	// quietSpan is how long a server that owes an answer may say nothing to anyone before it is probed.
-	quietSpan    = 250 * time.Millisecond
-	probeTimeout = time.Second
+	quietSpan = 50 * time.Millisecond
+	// A server is suspect once its probe has taken quietSpan, and then slowerThanWitness times as long as another server's.
+	slowerThanWitness = 4
+	probeTimeout      = time.Second
 	// A server that fails is avoided for firstPenalty, doubled for each further failure up to maxDoublings times.
 	firstPenalty = 100 * time.Millisecond
 	maxDoublings = 5
@@ -119,10 +121,12 @@ type server struct {
 
 	inFlight atomic.Int32
 	heard    atomic.Int64 // the instant of its last good answer
+	probed   atomic.Int64 // and of its last good probe
 	failures atomic.Int32 // failures since it last served a request
 	// avoidUntil is 0 for a healthy server. Once that time has passed, a probe tests the server before any request is sent to it.
 	avoidUntil atomic.Int64
 	silent     atomic.Bool // its last probe failed
+	suspect    atomic.Bool // its probe is late, and it has answered nothing since that was sent
 	probing    atomic.Bool
 }
 
@@ -131,13 +135,14 @@ func (s *server) healthy() bool {
 	if until != 0 && until < s.pool.instant() {
 		s.probe()
 	}
-	return until == 0
+	return until == 0 && !s.suspect.Load()
 }
 
 func (s *server) served() {
 	s.heard.Store(s.pool.instant())
 	s.failures.Store(0)
 	s.silent.Store(false)
+	s.suspect.Store(false)
 }
 
 // penalize avoids the server for a while. Failures during that time do not lengthen it, so requests that fail together count
@@ -150,7 +155,7 @@ func (s *server) penalize() {
 
 // gone tells a dead, paused or cut-off server from a busy one, without blocking. Whoever waits on the server asks repeatedly.
 func (s *server) gone() bool {
-	if s.pool.instant()-s.heard.Load() > int64(quietSpan) {
+	if s.pool.instant()-max(s.heard.Load(), s.probed.Load()) > int64(quietSpan) {
 		s.probe()
 	}
 	return s.silent.Load()
@@ -162,7 +167,7 @@ func (s *server) probe() {
 	}
 	go func() {
 		defer s.probing.Store(false)
-		ready := s.ready()
+		ready := s.watchedProbe()
 		if s.pool.background.Err() != nil {
 			return // closing the client says nothing about the server
 		}
@@ -172,11 +177,39 @@ func (s *server) probe() {
 			return
 		}
 		now := s.pool.instant()
-		s.heard.Store(now)
+		s.probed.Store(now)
 		if until := s.avoidUntil.Load(); until < now {
 			s.avoidUntil.CompareAndSwap(until, 0)
 		}
 	}()
+}
+
+// watchedProbe is ready, and marks the server as suspect while that is late. No fixed time can tell a silent server from
+// a slow network or a busy client, so a probe of another server sets the measure.
+func (s *server) watchedProbe() bool {
+	began, result := s.pool.instant(), make(chan bool, 1)
+	go func() { result <- s.ready() }()
+	defer s.suspect.Store(false)
+	patience, witnessed := time.After(quietSpan), make(chan time.Duration, 1)
+	for asked := false; ; {
+		select {
+		case ready := <-result:
+			return ready
+		case took := <-witnessed:
+			patience = time.After((slowerThanWitness - 1) * took)
+		case <-patience:
+			if asked {
+				s.suspect.Store(s.heard.Load() < began)
+			} else if witness := s.pool.choose(nil, func(other *server) bool { return other == s }); witness != nil {
+				asked = true
+				go func() {
+					if sent := time.Now(); witness.ready() {
+						witnessed <- time.Since(sent)
+					}
+				}()
+			}
+		}
+	}
 }
 
 func (s *server) ready() bool {

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +19,16 @@ var ErrIndeterminate = errors.New("baton: the write may or may not have taken ef
 
 var errExpired = errors.New("baton: the write's reservation expired, and nothing was stored")
 
+const (
+	copySourceHeader = "X-Amz-Copy-Source"
+	uploadsParam     = "uploads"
+	uploadIDParam    = "uploadId"
+	partNumberParam  = "partNumber"
+)
+
+// uploadParams say which call of a multipart upload a request is.
+func uploadParams() []string { return []string{uploadsParam, uploadIDParam, partNumberParam} }
+
 // longUpload is the duration above which an upload whose reservation expired does not get a second one.
 const longUpload = time.Minute
 
@@ -25,9 +37,10 @@ type writeState struct {
 	token     string // its reservation, once it has one
 	uncertain bool   // an attempt may have taken effect
 	expired   bool   // an earlier reservation has expired
-	// outlastsReservations means that a new reservation would probably expire too. The write is then sent without one, to a single
-	// server.
-	outlastsReservations bool
+	// unreserved means that a new reservation would probably expire too, or that the cluster gives none for this kind of write.
+	// The write is then sent without one, to a single server.
+	unreserved bool
+	copied     int64 // the size of a copy's source
 }
 
 // writeStateKey finds the *writeState of an SDK call in its context.
@@ -51,15 +64,13 @@ func (s *writeState) markIndeterminate(err error) error {
 	return &indeterminateError{err, s.token != ""}
 }
 
-// reservable reports whether the call is a plain PUT or DELETE of a file. A conditional write has to choose its
-// version in the round that tests its condition, so it cannot have one ahead. Attempts at a copy may differ.
+// reservable reports whether the call is a PUT, DELETE or copy of a file or a part, or creates or completes an upload.
 func (k *call) reservable() bool {
-	r := k.request
-	return k.key != "" && (r.Method == http.MethodPut || r.Method == http.MethodDelete) &&
-		r.Header["If-Match"] == nil && r.Header["If-None-Match"] == nil && r.Header["X-Amz-Copy-Source"] == nil &&
-		!slices.ContainsFunc(k.query, func(p sigv4.Param) bool {
-			return p.Name != "versionId" && !strings.HasPrefix(strings.ToLower(p.Name), "x-")
-		})
+	method, ofUpload := k.request.Method, k.query.Has(uploadIDParam)
+	known := method == http.MethodPut || method == http.MethodDelete && !ofUpload || method == http.MethodPost && (ofUpload || k.query.Has(uploadsParam))
+	return k.key != "" && known && !slices.ContainsFunc(k.query, func(p sigv4.Param) bool {
+		return p.Name != "versionId" && !slices.Contains(uploadParams(), p.Name) && !strings.HasPrefix(strings.ToLower(p.Name), "x-")
+	})
 }
 
 // write sends the request, and again after each of the few times that its reservation may expire.
@@ -70,13 +81,13 @@ func (k *call) write() (*http.Response, error) {
 	}
 	for {
 		// A request that nobody can send a second time has no use for a reservation.
-		response, err := k.writeOnce(state, k.reservable() && !state.outlastsReservations && (retried || replayable(k.request)))
+		response, err := k.writeOnce(state, k.reservable() && !state.unreserved && (retried || replayable(k.request)))
 		if err != nil || response.StatusCode != extension.StatusExpired || state.token == "" {
 			return response, err
 		}
 		// No attempt is in doubt, or writeOnce would have failed. So the write can start afresh.
 		_ = response.Body.Close()
-		state.outlastsReservations = state.expired || k.winner.age() > longUpload
+		state.unreserved = state.expired || k.winner.age() > longUpload
 		state.token, state.expired = "", true
 		if !replayable(k.request) {
 			return nil, errExpired // for the SDK, which rewinds the body and retries
@@ -95,20 +106,24 @@ func (k *call) write() (*http.Response, error) {
 	}
 }
 
-func (k *call) writeOnce(state *writeState, reserved bool) (*http.Response, error) {
-	if reserved {
-		if state.token == "" {
-			refusal, err := k.reserve(state)
-			if state.token == "" {
-				closeBody(k.request)
-				return refusal, err
-			}
+func (k *call) writeOnce(state *writeState, reserve bool) (*http.Response, error) {
+	if reserve && state.token == "" {
+		if refusal, err := k.reserve(state); state.token == "" && !state.unreserved {
+			closeBody(k.request)
+			return refusal, err
 		}
+	}
+	reserved := state.token != ""
+	if reserved {
 		k.request.Header.Set(extension.ReservationHeader, state.token)
-		k.repeatable = replayable(k.request)
+		k.repeatable, k.copied = replayable(k.request), state.copied
+		k.retried = k.request.Context().Value(writeStateKey{}) != nil
 	}
 	response, err := k.run()
 	state.uncertain = state.uncertain || slices.ContainsFunc(k.attempts, (*attempt).uncertain)
+	if k.winner != nil && k.winner.final() {
+		state.uncertain = false
+	}
 	if err == nil && response.StatusCode >= 300 && state.uncertain && !k.winner.uncertain() {
 		// This attempt changed nothing, but an earlier one may have taken effect.
 		_ = response.Body.Close()
@@ -120,13 +135,29 @@ func (k *call) writeOnce(state *writeState, reserved bool) (*http.Response, erro
 	return response, state.markIndeterminate(err)
 }
 
-// reserve sets the write's token. If it cannot, it returns the server's refusal or an error, which becomes the write's result.
+// reserve sets the write's token, or marks it as unreserved. If it does neither, it returns the server's refusal or an error,
+// which becomes the write's result. So a write whose condition fails sends no body.
 func (k *call) reserve(state *writeState) (*http.Response, error) {
-	reserving, err := k.client.ownCall(k.request.Context(), http.MethodPost, k.request.URL.Path, extension.ReserveParam, nil)
+	query, header := extension.ReserveParam, http.Header{}
+	for _, name := range uploadParams() {
+		if k.query.Has(name) {
+			query += "&" + url.Values{name: {k.query.Get(name)}}.Encode()
+		}
+	}
+	for _, name := range [...]string{"If-Match", "If-None-Match", copySourceHeader} {
+		if values := k.request.Header[name]; values != nil {
+			header[name] = values
+		}
+	}
+	reserving, err := k.client.ownCall(k.request.Context(), http.MethodPost, k.request.URL.Path, query, header)
 	if err != nil {
 		return nil, err
 	}
 	response, err := reserving.run()
+	if err == nil && response.StatusCode == http.StatusNotImplemented {
+		state.unreserved = true // some of the cluster's servers have yet to be upgraded
+		return nil, response.Body.Close()
+	}
 	if err != nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}
@@ -135,6 +166,7 @@ func (k *call) reserve(state *writeState) (*http.Response, error) {
 	if state.token == "" {
 		return nil, errors.New("baton: the server gave no reservation; is it a Baton server?")
 	}
-	k.first = reserving.winner.server // it has just shown that it is alive
+	state.copied, _ = strconv.ParseInt(response.Header.Get(extension.SourceSizeHeader), 10, 64) // zero if it is no copy
+	k.first = reserving.winner.server                                                           // it has just shown that it is alive
 	return nil, nil
 }

@@ -83,25 +83,21 @@ func (l *load) verify(maxRefusal time.Duration) *bench.Result {
 // reservation has expired too. Rule 7 allows that, and the history holds it as a write of unknown outcome.
 const expiredInDoubt = "trickled: baton: the write may or may not have taken effect: the last attempt got 410 Gone"
 
-const (
-	// conflict is a conditional write that lost a race and had no effect. An SDK would send it again, but the load does not.
-	conflict = "swap: HTTP 409 ConditionalRequestConflict"
-	// stall is how long a conditional write must hang before it can lose track of its outcome.
-	stall = 250 * time.Millisecond
-)
+// conflict is a conditional write that lost a race and had no effect. An SDK would send it again, but the load does not.
+const conflict = "swap: HTTP 409 ConditionalRequestConflict"
 
-// verifyUnharmed is verify after a single fault, when no call may fail either, but for the limits in docs/reference/guarantees.md.
-// A conditional write may fail if it stalls, or if its server fails under it, which catches one of each swapper at most.
-// And if grace is so short that reservations expire during an upload, a server's fault may catch one upload of each trickler.
+// verifyUnharmed is verify after a single fault, when no call may fail either, but for the limits that the guarantees state.
+// Another write may hide a conditional one's outcome if that stalls, or if its server fails under it, which catches one of each
+// swapper at most. And if grace is so short that reservations expire during an upload, a server's fault may catch one upload of each trickler.
 func (l *load) verifyUnharmed() {
 	l.c.t.Helper()
 	result := l.verify(singleFaultLimit)
-	swaps, excused := result.ByKind["swap"], result.Failures[conflict]+result.SwapsFailedAfter(stall)
+	swaps, excused := result.ByKind["swap"], result.Failures[conflict]+result.HiddenAfterStall
 	if l.serverFails {
-		excused += swappers
+		excused += min(result.HiddenAtOnce, swappers)
 	}
 	allowed := min(swaps.Failed, excused, swaps.Count/20)
-	l.c.t.Logf("of %d conditional writes, %d stalled and failed; failed calls %v", swaps.Count, result.SwapsFailedAfter(stall), result.Failures)
+	l.c.t.Logf("of %d conditional writes, %d stalled and lost their outcome; failed calls %v", swaps.Count, result.HiddenAfterStall, result.Failures)
 	if l.serverFails && l.grace/2 < trickleFor {
 		allowed += min(result.Failures[expiredInDoubt], tricklers)
 	}

@@ -194,6 +194,9 @@ func (q *request) completeUpload() error {
 	if condition != nil {
 		order.Call = q.call(q.header("If-Match"))
 	}
+	if order.Reserved, err = q.reservation(); err != nil {
+		return err
+	}
 	file, err := q.Multipart.Complete(order)
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -42,12 +43,20 @@ func (q *request) openSource(span *byteRange) (*body, *record.Record, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	t, err := q.token()
+	if err != nil {
+		return nil, nil, err
+	}
+	// A copy onto itself that is reserved as a swap finds out by itself whether the file has changed.
+	pinned := t != nil && (!t.Swap || !q.copiesOntoItself())
 	b := new(body)
 	b.intake = q.newIntake(b)
 	var refusal error
 	file, err := q.Backend.Read(object.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
 		b.close()
-		if conditions.failed(r) || conditions.unchanged(r) {
+		if pinned && r.Origin != t.Source {
+			refusal = coord.ErrReservationExpired // another attempt may have copied the earlier file
+		} else if conditions.failed(r) || conditions.unchanged(r) {
 			refusal = object.ErrPrecondition
 		} else if offset, b.size, refusal = copiedRange(span, r.Size); refusal == nil {
 			b.reading, refusal = q.downloads.quick.admit(q.r.Context(), q.source.bucket, b.size)
@@ -161,7 +170,11 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 		}
 	}
 	if q.copiesOntoItself() {
-		write.If = ifStill(from.Origin, write.If)
+		changed := errSourceChanged
+		if write.Reserved != nil {
+			changed = coord.ErrReservationExpired // so it is the client that copies again
+		}
+		write.If = ifStill(from.Origin, changed, write.If)
 	}
 	original := from.Meta
 	sum := storedChecksum(original.Headers)
@@ -186,13 +199,13 @@ func (q *request) copiesOntoItself() bool { return *q.source == source{q.bucket,
 
 // ifStill adds to a condition, which may be nil, that the file is the one that was first written as origin.
 // Without that, a change of metadata would bring back bytes that have been replaced or deleted.
-func ifStill(origin record.Version, also func(*record.Record) error) func(*record.Record) error {
+func ifStill(origin record.Version, changed error, also func(*record.Record) error) func(*record.Record) error {
 	return func(present *record.Record) error {
 		switch {
 		case !present.Live:
 			return object.ErrNoSuchKey
 		case present.Origin != origin:
-			return errSourceChanged
+			return changed
 		case also != nil:
 			return also(present)
 		}

@@ -76,7 +76,7 @@ func (q *request) explain(err error) *apiError {
 	case errors.Is(err, coord.ErrFull):
 		return &apiError{http.StatusInsufficientStorage, "InsufficientStorage", "The servers that own this key are out of disk space. Nothing was stored."}
 	case errors.Is(err, coord.ErrReservationExpired):
-		return &apiError{extension.StatusExpired, "ReservationExpired", "A handover has completed since the reservation was made. This attempt stored nothing."}
+		return &apiError{extension.StatusExpired, "ReservationExpired", "A handover or another write has passed the reservation. This attempt stored nothing."}
 	case errors.Is(err, coord.ErrUnavailable):
 		q.log().Warn("request refused", "method", q.r.Method, "bucket", q.bucket, "error", err)
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "Too few servers answered. Nothing has changed; try again."}
@@ -102,8 +102,10 @@ func (q *request) fail(err error) {
 		Region        string `xml:",omitempty"`
 		extension.LateStatus
 	}{Code: e.code, Message: e.message, Resource: q.r.URL.Path, RequestID: q.trace.id()}
-	if q.answerBegun {
-		document.Status = e.status
+	if final := errors.Is(err, coord.ErrNoAttempt) && !errors.Is(err, coord.ErrIndeterminate); q.answerBegun {
+		document.LateStatus = extension.LateStatus{Status: e.status, Final: final}
+	} else if final {
+		q.set(extension.FinalHeader, "true")
 	}
 	if e.code == "AuthorizationHeaderMalformed" {
 		// Clients that guessed another region sign again for this one.

@@ -9,12 +9,14 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
 // Multipart is what the front end needs of a coordinator for multipart uploads.
 type Multipart interface {
 	CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error)
+	CreateReservedUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error)
 	WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (object.Write, error)) error
 	Parts(bucket string, u record.Upload, from uint16, limit int) ([]object.Part, []record.Header, error)
 	Uploads(bucket, prefix string, from record.Upload, limit int) ([]object.OpenUpload, error)
@@ -26,6 +28,7 @@ const (
 	maxParts     = 10000
 	minPartBytes = 5 << 20 // of every part but the last
 
+	uploadsParam    = "uploads"
 	uploadIDParam   = "uploadId"
 	partNumberParam = "partNumber"
 	// uploadIDFormat starts every upload id. It also keeps an id from looking like a flag on a command line.
@@ -111,7 +114,13 @@ func (q *request) createUpload() error {
 	if s.Algorithm != "" {
 		chosen = []record.Header{{Name: algorithmHeader, Value: s.Algorithm}, {Name: checksumTypeHeader, Value: s.Type}}
 	}
-	id, err := q.Multipart.CreateUpload(q.bucket, q.key, append(headers, chosen...))
+	var id record.UploadID
+	reserved, err := q.reservation()
+	if reserved != nil {
+		id, err = q.Multipart.CreateReservedUpload(q.bucket, q.key, append(headers, chosen...), reserved)
+	} else if err == nil {
+		id, err = q.Multipart.CreateUpload(q.bucket, q.key, append(headers, chosen...))
+	}
 	if err != nil {
 		return err
 	}
@@ -132,6 +141,10 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 	if err != nil {
 		return meta, err
 	}
+	reserved, err := q.reservation()
+	if err != nil {
+		return meta, err
+	}
 	var b *body
 	defer func() {
 		if b != nil {
@@ -147,7 +160,7 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 				return w, err
 			}
 		}
-		w.Abandoned = q.abandoned
+		w.Abandoned, w.Reserved = q.abandoned, reserved
 		q.carry(&w, b, &meta)
 		return w, nil
 	})

@@ -40,12 +40,13 @@ func operations() []operation {
 		digests = append(digests, a.header)
 	}
 	conditions := []string{"If-Match", "If-None-Match"}
-	writeConditions := slices.Concat(conditions, []string{extension.ReservationHeader})
+	reservation := []string{extension.ReservationHeader}
+	writeConditions := slices.Concat(conditions, reservation)
 	putHeaders := slices.Concat(digests, writeConditions, []string{metadataPrefix})
 	readHeaders := append(ownConditions().all(), "Range", "If-Range", checksumModeHeader)
 	sourceHeaders := append(sourceConditions().all(), copySourceHeader)
-	copyHeaders := slices.Concat(sourceHeaders, conditions, []string{metadataPrefix, directiveHeader, algorithmHeader})
-	completeHeaders := slices.Concat(digests, conditions, []string{checksumTypeHeader, objectSizeHeader})
+	copyHeaders := slices.Concat(sourceHeaders, writeConditions, []string{metadataPrefix, directiveHeader, algorithmHeader})
+	completeHeaders := slices.Concat(digests, writeConditions, []string{checksumTypeHeader, objectSizeHeader})
 	partNumber := []string{partNumberParam}
 	readParams := []string{partNumberParam}
 	for _, name := range contentHeaders() {
@@ -56,17 +57,18 @@ func operations() []operation {
 		{onKey, http.MethodGet, uploadIDParam, needsWrite, (*request).listParts, []string{"max-parts", "part-number-marker"}, nil},
 		{onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes, nil, []string{attributesHeader, maxPartsHeader, partMarkerHeader}},
 		{onKey, http.MethodGet, "tagging", needsRead, (*request).getTagging, nil, nil},
-		{onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart, partNumber, digests},
+		{onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart, partNumber, slices.Concat(digests, reservation)},
 		{onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},
+		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadsParam, uploadIDParam, partNumberParam}, conditions},
+		{onCopy, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadIDParam, partNumberParam}, slices.Concat(conditions, []string{copySourceHeader})},
 		{onKey, http.MethodPost, uploadIDParam, needsWrite, (*request).completeUpload, nil, completeHeaders},
-		{onKey, http.MethodPost, "uploads", needsWrite, (*request).createUpload, nil, []string{metadataPrefix, algorithmHeader, checksumTypeHeader}},
-		{onCopy, http.MethodPut, uploadIDParam, needsWrite, (*request).copyPart, partNumber, slices.Concat(sourceHeaders, []string{copyRangeHeader})},
+		{onKey, http.MethodPost, uploadsParam, needsWrite, (*request).createUpload, nil, []string{metadataPrefix, algorithmHeader, checksumTypeHeader, extension.ReservationHeader}},
+		{onCopy, http.MethodPut, uploadIDParam, needsWrite, (*request).copyPart, partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},
 		{onCopy, http.MethodPut, "", needsWrite, (*request).copyObject, nil, copyHeaders},
 		{onKey, http.MethodGet, "", needsRead, (*request).getObject, readParams, readHeaders},
 		{onKey, http.MethodHead, "", needsRead, (*request).getObject, readParams, readHeaders},
 		{onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
 		{onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, nil, writeConditions},
-		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, nil, nil},
 		{onBucket, http.MethodGet, extension.RoutesParam, needsRead, (*request).getRoutes, nil, nil},
 		{onBucket, http.MethodGet, extension.UsageParam, needsRead, (*request).getUsage, nil, nil},
 		{onBucket, http.MethodGet, "cors", needsRead, (*request).getBucketCORS, nil, nil},

@@ -17,13 +17,7 @@ func (q *request) newWrite() (w object.Write, err error) {
 	if w.If != nil {
 		w.Call = q.call(q.header("If-Match"))
 	}
-	if q.r.Header[extension.ReservationHeader] == nil {
-		return w, nil
-	}
-	if w.If != nil {
-		return w, invalidArgument("A conditional write cannot use a reservation.")
-	}
-	w.Reserved, err = q.openReservation(q.header(extension.ReservationHeader))
+	w.Reserved, err = q.reservation()
 	return w, err
 }
 

@@ -5,43 +5,122 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"net/http"
+	"strconv"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
-// A token is, in base64: its format (1 byte), the reservation's fields in order (big-endian), and an HMAC-SHA256
-// of those bytes and of the bucket and key that it is for. A change to coord.Reservation needs a new format.
-const tokenFormat = 1
+// token is what a client is given for a reservation. It is sent in base64: its format (1 byte), its fields in order
+// (big-endian), and an HMAC-SHA256 of those bytes and of the write that it is for. A change to the fields needs a new format.
+type token struct {
+	coord.Reservation
+	// Source is the origin of the file that a copy reads, so that all its attempts write the same.
+	Source record.Version
+}
+
+const (
+	// A plain PUT or DELETE has a token of plainFormat, which ends before the reservation's Swap.
+	plainFormat, plainTokenFields = 1, 52
+	// Every other write has one of fullFormat, which servers read from the cluster's format 3 on.
+	fullFormat = 2
+)
+
+// tokenScope says what kind of write a request is, or is the reservation of. It is empty for a plain PUT or DELETE.
+func (q *request) tokenScope() string {
+	match, noneMatch := q.r.Header["If-Match"], q.r.Header["If-None-Match"]
+	if match == nil && noneMatch == nil && q.source == nil && !q.query.Has(uploadIDParam) && !q.query.Has(uploadsParam) {
+		return ""
+	}
+	// No key has the first byte.
+	return fmt.Sprintf("\xff%q %q %q %t %q %q", match, noneMatch, q.header(copySourceHeader),
+		q.query.Has(uploadsParam), q.query.Get(uploadIDParam), q.query.Get(partNumberParam))
+}
 
 func (q *request) reserve() error {
-	reservation, err := q.Backend.Reserve(q.bucket, q.key)
+	scope := q.tokenScope()
+	if scope != "" && q.config.Format < 3 {
+		return notImplemented("this reservation until every server has been upgraded")
+	}
+	var t token
+	var err error
+	if t.Reservation, err = q.reserveWrite(); err != nil {
+		return err
+	}
+	if q.source != nil {
+		file, err := q.Backend.Read(object.Read{Bucket: q.source.bucket, Key: q.source.key})
+		if err != nil {
+			return err
+		}
+		t.Source = file.Origin
+		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
+	}
+	fields, err := binary.Append([]byte{fullFormat}, binary.BigEndian, t)
 	if err != nil {
 		return err
 	}
-	fields, err := binary.Append([]byte{tokenFormat}, binary.BigEndian, reservation)
-	if err != nil {
-		return err
+	if scope == "" {
+		fields[0], fields = plainFormat, fields[:1+plainTokenFields]
 	}
-	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(append(fields, q.tokenMAC(fields)...)))
+	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(append(fields, q.tokenMAC(fields, scope)...)))
 	return q.respond(http.StatusOK)
 }
 
-func (q *request) tokenMAC(fields []byte) []byte {
+// reserveWrite picks the kind of reservation. A Complete and a copy onto itself are conditional writes, whatever their headers say.
+func (q *request) reserveWrite() (none coord.Reservation, _ error) {
+	if q.query.Has(partNumberParam) {
+		number, err := q.partNumber()
+		if err != nil {
+			return none, err
+		}
+		return q.Backend.Reserve(q.bucket, q.upload().PartName(record.Part{Number: number}))
+	}
+	switch condition, err := q.writeCondition(); {
+	case err != nil:
+		return none, err
+	case q.query.Has(uploadsParam):
+		return q.Backend.Reserve(q.bucket, record.Upload{File: q.key}.Name()) // the upload takes its id from the reservation
+	case q.query.Has(uploadIDParam):
+		return q.Backend.ReserveSwap(q.bucket, q.key, nil) // one that is repeated succeeds, though its condition no longer holds
+	case condition != nil, q.source != nil && q.copiesOntoItself():
+		return q.Backend.ReserveSwap(q.bucket, q.key, condition)
+	}
+	return q.Backend.Reserve(q.bucket, q.key)
+}
+
+func (q *request) tokenMAC(fields []byte, scope string) []byte {
 	mac := hmac.New(sha256.New, q.ReservationKey)
 	mac.Write(fields)
-	mac.Write([]byte(q.bucket + "/" + q.key))
+	mac.Write([]byte(q.bucket + "/" + q.key + scope))
 	return mac.Sum(nil)
 }
 
-func (q *request) openReservation(token string) (*coord.Reservation, error) {
-	reservation := new(coord.Reservation)
-	n := 1 + binary.Size(reservation)
-	raw, err := base64.RawURLEncoding.DecodeString(token)
-	if err != nil || len(raw) != n+sha256.Size || raw[0] != tokenFormat || !hmac.Equal(raw[n:], q.tokenMAC(raw[:n])) {
-		return nil, invalidArgument("The reservation is not one that this cluster gave out for this key.")
+// token returns the request's token, or nil if it has none.
+func (q *request) token() (*token, error) {
+	if q.r.Header[extension.ReservationHeader] == nil {
+		return nil, nil
 	}
-	_, err = binary.Decode(raw[1:n], binary.BigEndian, reservation)
-	return reservation, err
+	t := new(token)
+	raw, err := base64.RawURLEncoding.DecodeString(q.header(extension.ReservationHeader))
+	n := len(raw) - sha256.Size
+	if err != nil || n < 1 || raw[0] > fullFormat || !hmac.Equal(raw[n:], q.tokenMAC(raw[:n], q.tokenScope())) {
+		return nil, invalidArgument("The reservation is not one that this cluster gave out for this write.")
+	}
+	fields := make([]byte, binary.Size(t))
+	copy(fields, raw[1:n])
+	_, err = binary.Decode(fields, binary.BigEndian, t)
+	return t, err
+}
+
+// reservation returns the request's reservation, or nil if it has none.
+func (q *request) reservation() (*coord.Reservation, error) {
+	t, err := q.token()
+	if t == nil {
+		return nil, err
+	}
+	return &t.Reservation, err
 }

@@ -25,6 +25,7 @@ import (
 type Backend interface {
 	Write(object.Write) (record.Version, error)
 	Reserve(bucket, key string) (coord.Reservation, error)
+	ReserveSwap(bucket, key string, condition func(*record.Record) error) (coord.Reservation, error)
 	Read(object.Read) (*object.File, error)
 	List(bucket string, s coord.Selection) (coord.Page, error)
 	CreateBucket(name string) error

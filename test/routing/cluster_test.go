@@ -27,7 +27,7 @@ const bucket = "files"
 
 // These two are as docs/reference/client.md states them.
 const (
-	quietSpan  = 250 * time.Millisecond // the silence after which a server is probed
+	quietSpan  = 250 * time.Millisecond // ample for a silent server to be probed
 	hugeUpload = 1 << 20                // the size above which an upload is never hedged
 )
 
@@ -61,6 +61,13 @@ func start(t *testing.T) *cluster { return startWith(t, client.Options{}) }
 func startWithoutHedges(t *testing.T) *cluster { return startWith(t, client.Options{NoHedges: true}) }
 
 func startWith(t *testing.T, options client.Options) *cluster {
+	c := startUpgrading(t, options)
+	c.backend.RaiseFormat()
+	return c
+}
+
+// startUpgrading starts a cluster that reserves only plain PUTs and DELETEs, as it does until all its servers are new.
+func startUpgrading(t *testing.T, options client.Options) *cluster {
 	t.Parallel()
 	c := &cluster{T: t}
 	var endpoints []string

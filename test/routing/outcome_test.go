@@ -42,7 +42,7 @@ func TestOnlyTheFinalBodyAcknowledgesACopy(t *testing.T) {
 		"half a document": {"<CopyObjectResult><ETag>", 0, true, true, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t)
+			c := startUpgrading(t, client.Options{})
 			c.injectFirst(1, http.MethodPut, answerLate(test.ending))
 			_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
 			if sent := len(c.arrived(http.MethodPut)); (err != nil) != test.failed || errors.Is(err, client.ErrIndeterminate) != test.doubt || sent != test.sent {
@@ -67,7 +67,7 @@ func TestOnlyTheFinalBodyAcknowledgesACopy(t *testing.T) {
 }
 
 func TestAConditionalWriteIsSentAgainAfterAConflict(t *testing.T) {
-	c := start(t)
+	c := startUpgrading(t, client.Options{})
 	conflict := func(_ int, w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		w.WriteHeader(http.StatusConflict)

@@ -61,7 +61,7 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 		fault fault
 	}{"conditional, unanswered": {conditional, loseTheAnswer}, "conditional, 500": {conditional, answer(500)}, "stream": {stream, loseTheAnswer}} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t)
+			c := startUpgrading(t, client.Options{})
 			c.injectFirst(1, http.MethodPut, test.fault)
 			if err := test.write(c); !errors.Is(err, client.ErrIndeterminate) || !slices.Equal(tokensOf(c.arrived(http.MethodPut)), []string{""}) {
 				t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
@@ -69,7 +69,7 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 		})
 	}
 	t.Run("but they may be if the first was refused", func(t *testing.T) {
-		c := start(t)
+		c := startUpgrading(t, client.Options{})
 		c.injectFirst(1, http.MethodPut, answer(http.StatusServiceUnavailable))
 		c.must(conditional(c))
 	})
@@ -189,7 +189,7 @@ func TestDefiniteFailuresSaySo(t *testing.T) {
 }
 
 func TestACopyIsSentWithoutAReservation(t *testing.T) {
-	c := start(t)
+	c := startUpgrading(t, client.Options{})
 	c.must(c.put("k", strings.NewReader("first")))
 	_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
 	c.must(err)
@@ -198,7 +198,7 @@ func TestACopyIsSentWithoutAReservation(t *testing.T) {
 
 // The copy has been made when its answer breaks off. A second one would undo whatever was written in between.
 func TestAWriteWhoseAnswerBreaksOffIsIndeterminate(t *testing.T) {
-	c := start(t)
+	c := startUpgrading(t, client.Options{})
 	c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		front.ServeHTTP(interrupted{w, func() {
 			_ = c.put("copy", strings.NewReader("later"))

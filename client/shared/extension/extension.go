@@ -16,6 +16,10 @@ const (
 	StampHeader = "X-Baton-Routes"
 	// ReservationHeader carries a token: in the response to ReserveParam, and then in every attempt of the write.
 	ReservationHeader = "X-Baton-Reservation"
+	// SourceSizeHeader comes with a copy's reservation, and has the size of the file that it reads.
+	SourceSizeHeader = "X-Baton-Source-Size"
+	// FinalHeader marks the refusal of an attempt if no other attempt with its reservation has taken effect either, and none can.
+	FinalHeader = "X-Baton-Final"
 	// OverloadHeader marks the 503 of a server that is shedding load.
 	OverloadHeader = "Retry-After"
 	// StatusExpired answers an attempt whose reservation is too old to use. That attempt stored nothing.
@@ -25,7 +29,7 @@ const (
 	RoutesParam = "baton-routes"
 	// UsageParam makes a GET of a bucket return what it holds, and its quota.
 	UsageParam = "baton-usage"
-	// ReserveParam makes a POST to a key reserve a version for one write.
+	// ReserveParam makes a POST to a key reserve one write. It has that write's conditions, source and multipart parameters.
 	ReserveParam = "baton-reserve"
 
 	// ReadyPath answers 200, without authentication, on a server that is serving. No bucket can be named "-".
@@ -35,9 +39,11 @@ const (
 // ConflictCode comes with the 409 of a conditional write that lost to a rival. It had no effect, and may be sent again.
 const ConflictCode = "ConditionalRequestConflict"
 
-// LateStatus is part of an error document that follows an early 200. It is the status that the error would have had.
+// LateStatus is part of an error document that follows an early 200, which only a reserved copy gets.
+// It has the status that the error would have had, and says whether it would have had FinalHeader.
 type LateStatus struct {
-	Status int `xml:"BatonStatus,omitempty"`
+	Status int  `xml:"BatonStatus,omitempty"`
+	Final  bool `xml:"BatonFinal,omitempty"`
 }
 
 // KeyHash places a key in its bucket's hash space. Stored data and clients depend on it, so it never changes.

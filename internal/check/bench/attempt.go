@@ -66,8 +66,7 @@ type attempt struct {
 }
 
 type callOptions struct {
-	extraTime   time.Duration // beyond the timeout, for each attempt
-	conditional bool          // the routing client cannot repeat it, so it gets the time of one attempt
+	extraTime time.Duration // beyond the timeout, for each attempt
 }
 
 // call behaves like an S3 client behind a list of endpoints: it picks one at random, and after a timeout, a broken
@@ -77,7 +76,7 @@ func (c *caller) call(o callOptions, try func(*attempt) error) error {
 	first := c.rng.IntN(len(endpoints))
 	routed := c.connection.client == Routing || c.connection.client == Both && c.rng.IntN(2) == 0
 	timeout := c.connection.timeout
-	if routed && !o.conditional {
+	if routed {
 		timeout *= plainAttempts
 	}
 	for n, counted := 0, 0; ; n++ {

@@ -32,7 +32,7 @@ func (c *caller) put(id keyID, o putOptions) error {
 	if trickled {
 		call |= trickledBit
 	}
-	return c.call(callOptions{extraTime: max(0, time.Until(o.trickleUntil)), conditional: o.replace != nil}, func(a *attempt) error {
+	return c.call(callOptions{extraTime: max(0, time.Until(o.trickleUntil))}, func(a *attempt) error {
 		op := history.Op{Key: c.key(id), Kind: history.Put, Value: call + history.Value(a.number), Trickled: trickled}
 		r := request{method: http.MethodPut, bucket: op.Key.Bucket, name: op.Key.Name, size: c.bodies.size(op.Value)}
 		ctx, value := a.ctx, op.Value

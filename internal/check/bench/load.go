@@ -54,6 +54,7 @@ type Load struct {
 	pace     Pace
 	began    time.Time
 	counters counters
+	rivals   rivals
 
 	running         context.Context
 	stop            context.CancelFunc
@@ -168,6 +169,7 @@ func (l *Load) Stop() *Result {
 	l.side.Wait()
 	r.Retries, r.Misses, r.samples = l.counters.retries.Load(), l.counters.misses.Load(), l.samples
 	r.Errors, r.Failures = l.counters.attempts.all(), l.counters.calls.all()
+	r.HiddenAfterStall, r.HiddenAtOnce = int(l.rivals.hiddenAfterStall.Load()), int(l.rivals.hiddenAtOnce.Load())
 	slices.SortFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.due, b.due) })
 	r.summarize()
 	return r
@@ -268,9 +270,9 @@ func (w *worker) swap() {
 		case err != nil:
 			w.record(classGet, due, err)
 		case w.rng.IntN(10) == 0:
-			w.record(classDelete, due, w.delete(id))
+			w.record(classDelete, due, w.load.rivals.delete(func() error { return w.delete(id) }))
 		default:
-			w.record(classSwap, due, w.put(id, putOptions{replace: &found}))
+			w.record(classSwap, due, w.load.rivals.swap(func() error { return w.put(id, putOptions{replace: &found}) }))
 		}
 	}
 }

@@ -100,6 +100,9 @@ type Result struct {
 	Misses  int64   `json:"misses"`           // GETs and HEADs that found no file
 	Unsent  int     `json:"unsent,omitempty"` // calls of an overload that found every connection busy
 	Written int64   `json:"written_bytes"`    // since the run began, the preload included
+	// These count the conditional writes whose outcome was unknown while other writes could hide it, by whether they took 250 ms.
+	HiddenAfterStall int `json:"hidden_after_stall,omitempty"`
+	HiddenAtOnce     int `json:"hidden_at_once,omitempty"`
 	// Errors counts failed attempts by cause, and Failures counts failed calls by "KIND: CAUSE".
 	Failures map[string]int `json:"failures,omitempty"`
 	Errors   map[string]int `json:"errors,omitempty"`
@@ -138,11 +141,6 @@ func (r *Result) Err() error {
 		return fmt.Errorf("%d calls failed: %v", r.Failed, r.Failures)
 	}
 	return nil
-}
-
-// SwapsFailedAfter counts the conditional writes that failed, and took at least so long to do so.
-func (r *Result) SwapsFailedAfter(wait time.Duration) int {
-	return summarize(r.samples, func(s *sample) bool { return s.class == classSwap && s.wait >= wait }).Failed
 }
 
 // Between sums up the GETs and PUTs that were due in a span of time.

@@ -3,6 +3,7 @@ package s3test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"sync"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -47,6 +49,13 @@ func (b *Backend) Fix(bucket string, start config.Time, owners config.Owners) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.apply(config.Delta{Fix: []config.Fix{{Route: b.config.BucketNamed(bucket).Routes[0].ID, Start: start, Owners: owners}}})
+}
+
+// RaiseFormat ends the upgrade in which a new Backend is.
+func (b *Backend) RaiseFormat() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.apply(config.Delta{Format: format.Newest})
 }
 
 // RaiseFloor makes every reservation so far expire.
@@ -89,6 +98,13 @@ func (b *Backend) Write(w object.Write) (_ record.Version, err error) {
 	}
 	err = b.in(w.Bucket, func(id record.BucketID, records map[string]record.Record) error {
 		present := records[w.Key]
+		if r := w.Reserved; r != nil && r.Swap && present.Origin != r.Base {
+			if present.Origin.Write != r.Version.Write {
+				return cmp.Or(w.If(&present), coord.ErrReservationExpired)
+			}
+			value = present
+			return nil
+		}
 		if w.If != nil {
 			if err := w.If(&present); err != nil {
 				return err
@@ -103,6 +119,9 @@ func (b *Backend) Write(w object.Write) (_ record.Version, err error) {
 			return coord.ErrNoSuchBucket
 		case w.Reserved.Floor < b.floor:
 			return coord.ErrReservationExpired
+		case w.Reserved.Swap:
+			value.Version = b.nextVersion()
+			value.Version.Write = w.Reserved.Version.Write
 		default:
 			value.Version = w.Reserved.Version
 		}
@@ -140,6 +159,19 @@ func (b *Backend) Reserve(bucket, _ string) (r coord.Reservation, err error) {
 	err = b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
 		r = coord.Reservation{Bucket: id, Version: b.nextVersion(), Floor: b.floor, Config: b.config.Version}
 		return nil
+	})
+	return r, err
+}
+
+// ReserveSwap reserves the present value. This backend keeps no lineage, so an attempt knows only whether it wrote the last one.
+func (b *Backend) ReserveSwap(bucket, key string, condition func(*record.Record) error) (r coord.Reservation, err error) {
+	err = b.in(bucket, func(id record.BucketID, records map[string]record.Record) error {
+		present := records[key]
+		r = coord.Reservation{Bucket: id, Version: b.nextVersion(), Floor: b.floor, Config: b.config.Version, Swap: true, Base: present.Origin}
+		if condition == nil {
+			return nil
+		}
+		return condition(&present)
 	})
 	return r, err
 }

@@ -118,7 +118,7 @@ func (s *sim) request() {
 	default:
 		s.writes--
 		c := s.newWrite(k, s.Chance(s.pDelete), s.Chance(s.pConditional))
-		if c.Condition == history.Always && s.Chance(s.pReserved) {
+		if s.Chance(s.pReserved) {
 			s.writeReserved(n, c)
 			return
 		}

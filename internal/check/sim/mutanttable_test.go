@@ -72,6 +72,8 @@ func requestMutants() []mutant {
 		{"proposals-ignored", safety, usual, one("server/coord/query.go", "t.promise.Counter, t.proposed)", "t.promise.Counter)")},
 		{"release-after-sending", safety, usual, one("server/object/write.go", "c.named = written.Sent", "c.named = err == nil")},
 		{"conditional-taken-as-replaced", safety, usual, one("server/coord/round.go", "case w.If == nil && len(", "case len(")},
+		{"swap-replaces-any-value", safety, usual, one("server/coord/reservation.go", "w.first, w.counter = r.Base,", "w.first, w.counter = record.Version{Window: 1 << 30},")},
+		{"swap-speaks-for-hidden-attempts", safety, usual, one("server/coord/round.go", "w.afterReserved(winner, w.untried)", "w.afterReserved(winner, true)")},
 		{"list-past-a-truncated-answer", safety, usual, one("server/coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
 		{"list-past-a-skipped-folder", safety, usual, one("server/coord/list.go", "} else if c.lastHeard {", "} else if false {")},
 		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(d.Key)", "")},

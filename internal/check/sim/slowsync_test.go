@@ -17,12 +17,11 @@ import (
 type swapRace struct {
 	*sim
 	size     int
+	timeout  time.Duration
 	outcomes map[string]int
 	// answered is when a conditional write last got a verdict, and silence the longest time without one.
 	answered, silence time.Duration
 }
-
-const swapTimeout = 10 * time.Second
 
 var errTimedOut = errors.New("timed out")
 
@@ -30,7 +29,7 @@ var errTimedOut = errors.New("timed out")
 func (r *swapRace) ask(request func(co *object.Service, abandoned func() bool) error) error {
 	box, gone := env.NewMailbox[error](r.outside), false
 	r.on(r.coordinator(nil), func(co *object.Service) { box.Put(request(co, func() bool { return gone })) })
-	err, ok := box.Take(swapTimeout)
+	err, ok := box.Take(r.timeout)
 	if gone = true; !ok {
 		return errTimedOut
 	}
@@ -44,6 +43,7 @@ func (r *swapRace) swap() {
 		found, err = co.Get(coord.Named("b", "k"), false)
 		return err
 	}) != nil {
+		r.outcomes["failed"]++
 		return
 	}
 	if r.Chance(0.1) {
@@ -73,13 +73,18 @@ func (r *swapRace) swap() {
 
 // Every sync is slow, and one owner is paused for a while.
 func TestConditionalWritersTakeTurnsOnSlowDisks(t *testing.T) {
-	for _, slowest := range []time.Duration{300 * ms, 900 * ms} {
+	for _, test := range []struct {
+		writers          int
+		slowest, timeout time.Duration
+		mayFail          int // one try in so many
+	}{{3, 900 * ms, 10 * time.Second, 20}, {3, 300 * ms, 2 * time.Second, 10}, {12, 300 * ms, 2 * time.Second, 10}} {
+		slowest := test.slowest
 		for _, size := range []int{100, record.InlineLimit + 1} {
-			t.Run(fmt.Sprint(slowest, "/", size), func(t *testing.T) {
-				r := &swapRace{sim: scripted(t, 6, time.Hour, "b"), size: size, outcomes: map[string]int{}}
+			t.Run(fmt.Sprint(test.writers, "/", slowest, "/", size), func(t *testing.T) {
+				r := &swapRace{sim: scripted(t, 6, time.Hour, "b"), size: size, timeout: test.timeout, outcomes: map[string]int{}}
 				r.Run(time.Second)
 				r.answered = r.Elapsed()
-				for range 3 {
+				for range test.writers {
 					r.outside.Go(func() {
 						for {
 							r.swap()
@@ -89,16 +94,16 @@ func TestConditionalWritersTakeTurnsOnSlowDisks(t *testing.T) {
 				owner := r.node(r.config.Route(1).Last().Owners[0]).process
 				r.After(time.Minute, owner.Pause)
 				r.After(time.Minute+7*time.Second, owner.Resume)
-				for range 300 {
+				for range 200 {
 					for _, n := range r.nodes { // a sync takes from half of this time to all of it
 						n.disk.SetSyncTime(r.Between(slowest*2/3, slowest))
 					}
 					r.Run(time.Second)
 				}
 				silence, failed := max(r.silence, r.Elapsed()-r.answered), r.outcomes["failed"]
-				t.Logf("%v; no verdict for %v", r.outcomes, silence)
-				if r.Err() != nil || silence > 2*swapTimeout || 20*failed > r.outcomes["won"]+r.outcomes["lost"]+failed {
-					t.Errorf("want a verdict every 20 s, and at most one write in 20 to fail; %v", r.Err())
+				t.Logf("%s: %v; no verdict for %v", t.Name(), r.outcomes, silence)
+				if r.Err() != nil || silence > 20*time.Second || test.mayFail*failed > r.outcomes["won"]+r.outcomes["lost"]+failed {
+					t.Errorf("want a verdict every 20 s, and at most one try in %d to fail; %v", test.mayFail, r.Err())
 				}
 			})
 		}

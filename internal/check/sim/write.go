@@ -118,7 +118,12 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 func (s *sim) writeReserved(n *node, c *call) {
 	var first record.Version
 	answered := func(version record.Version, err error) {
+		final, refused := errors.Is(err, coord.ErrNoAttempt), c.Outcome == history.Refused || c.Outcome == history.ConditionFailed
 		switch {
+		case final && c.Outcome == history.OK, err == nil && refused:
+			s.failf(History, "%v was acknowledged, and was also said to take no effect", writeText{c})
+		case final && !refused:
+			s.answerWrite(c, version, err)
 		case err != nil:
 		case version.IsZero():
 			if c.Outcome != history.OK {
@@ -134,10 +139,16 @@ func (s *sim) writeReserved(n *node, c *call) {
 		}
 	}
 	s.on(n, func(co *object.Service) {
-		reservation, err := co.Reserve(c.Key.Bucket, c.Key.Name)
+		reserve := co.Reserve
+		if c.Condition != history.Always {
+			reserve = func(bucket, key string) (coord.Reservation, error) {
+				return co.ReserveSwap(bucket, key, s.condition(c))
+			}
+		}
+		reservation, err := reserve(c.Key.Bucket, c.Key.Name)
 		s.Logf("%s: reserve for %v: %v, error %v", n.name, writeText{c}, versionText(reservation.Version), err)
 		if err != nil {
-			s.answer(c, history.Refused, record.Version{})
+			s.answerWrite(c, record.Version{}, err)
 			return
 		}
 		for range 1 + s.IntN(3) {

@@ -29,6 +29,9 @@ type Query struct {
 	Inline  bool // include an inline body
 	Intent  Intent
 	Version record.Version
+	// Yield is for a round that another write's commit would probably make needless. If it has waited for one,
+	// the owner promises nothing and answers BelowPromise.
+	Yield bool
 }
 
 // Intent is what a Query is for.

@@ -5,7 +5,6 @@ package coord
 import (
 	"errors"
 
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -20,10 +19,12 @@ var (
 	ErrFull        = errors.New("the servers are out of disk space")
 	ErrUnavailable = errors.New("too few servers answered")
 	ErrAbandoned   = errors.New("the client has gone")
-	// ErrReservationExpired means that the floor, or a conditional write, has passed the reservation.
+	// ErrReservationExpired means that the floor, or another write, has passed the reservation.
 	// Other attempts may have taken effect.
 	ErrReservationExpired = errors.New("the reservation has expired")
-	ErrIndeterminate      = errors.New("the write may or may not have taken effect")
+	// ErrNoAttempt comes with the error of a reserved write if no other attempt has taken effect either, and none can.
+	ErrNoAttempt     = errors.New("no attempt takes effect")
+	ErrIndeterminate = errors.New("the write may or may not have taken effect")
 )
 
 // Ref names a record.
@@ -50,7 +51,7 @@ type Write struct {
 	// Abandoned reports whether the client has stopped waiting. It must ask the connection itself, not a cached state.
 	Abandoned func() bool
 	Call      Call
-	// Reserved, when set, makes this one of several attempts that take effect once between them. It excludes If.
+	// Reserved, when set, makes this one of several attempts that take effect once between them. It is a swap exactly if If is set.
 	Reserved *Reservation
 }
 
@@ -82,15 +83,6 @@ type Written struct {
 	Sent bool
 	// Replaced is the manifest of the file that the write last saw, if that had one.
 	Replaced *record.Manifest
-}
-
-// Reservation is a version chosen ahead of a write. A front end must protect it from forgery.
-type Reservation struct {
-	Bucket  record.BucketID
-	Version record.Version
-	Floor   record.WindowNum
-	At      config.Time
-	Config  config.Version // one that has fixed the version's window
 }
 
 // Listed is one file of a listing. Its record has no body.

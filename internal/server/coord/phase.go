@@ -15,7 +15,7 @@ const (
 	firstTimeout = time.Second
 	// reconsider is how often a phase that is held up asks its failed servers again, or gives way to a newer config.
 	reconsider = 50 * time.Millisecond
-	// outvoteWait is how long a commit that one owner has refused waits for the other two to take it.
+	// outvoteWait is how long a commit that one owner has refused waits for the other two to take it, beyond two usual commits.
 	outvoteWait = 250 * time.Millisecond
 )
 
@@ -123,7 +123,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			switch {
 			case satisfied:
 				return nil
-			case p.answered(wire.BelowPromise) > 0 && (p.waiting() == 0 || o.Runtime.Elapsed()-began >= outvoteWait):
+			case p.answered(wire.BelowPromise) > 0 && (p.waiting() == 0 || o.Runtime.Elapsed()-began >= outvoteWait+2*o.commits.Time()):
 				return errBelowPromise // the other two could have made up a quorum, but not promptly
 			case hedged && p.answered(wire.BelowMark) > 0:
 				return errBelowMark

@@ -113,6 +113,7 @@ type question struct {
 	inline  inline
 	intent  wire.Intent
 	version record.Version
+	yield   bool // as in a wire.Query
 	// confirm asks the third owner before settling for a winner that would have to be written back.
 	confirm bool
 	// room fails the query with ErrFull unless two owners can take a new file.
@@ -125,7 +126,7 @@ func (o *op) query(q question) (*findings, error) {
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version}}
+		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version, Yield: q.yield}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.add(voter, &r.Entries[0])

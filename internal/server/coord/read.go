@@ -27,7 +27,7 @@ func (r *reader) pass() (record.Record, error) {
 			return record.Record{}, errAgain
 		}
 		ballot := r.choose(r.newWriteID(), 0)
-		if winner, err = r.prepare(ballot); err != nil {
+		if winner, err = r.prepareOrYield(ballot, !r.displace); err != nil {
 			return record.Record{}, err
 		}
 		winner.Version, confirmed = ballot, false

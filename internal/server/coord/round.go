@@ -31,6 +31,7 @@ func (w *writer) beforeRounds() error {
 		return err
 	}
 	w.replaced = t.winner.Manifest
+	w.untried = w.Reserved != nil && !t.promise.Above(w.Reserved.Version)
 	switch {
 	case !t.confirmed(w.window):
 		underWay := !t.promise.IsZero() && !t.winner.Version.Above(t.promise) && !w.chose(t.promise)
@@ -56,8 +57,9 @@ func (w *writer) round() error {
 	if w.If != nil {
 		w.next = lookFirst
 	}
+	w.untried = false
 	ballot := w.choose(w.id, w.attempt)
-	winner, err := w.prepare(ballot)
+	winner, err := w.prepareOrYield(ballot, w.If != nil && w.exposure != inDoubt)
 	if err != nil {
 		return err
 	}
@@ -83,12 +85,21 @@ func (w *writer) round() error {
 
 // prepare is the first half of a round: it leaves a promise on two owners, and returns the highest record.
 func (o *op) prepare(ballot record.Version) (record.Record, error) {
-	t, err := o.query(question{inline: fromAll, intent: wire.Promise, version: ballot})
+	return o.prepareOrYield(ballot, false)
+}
+
+// prepareOrYield is prepare. With yield, the request would rather look again than follow a rival's round with its own.
+// A plain query then usually ends it, and takes no sync. It gives way after that query, so it needs no backoff.
+func (o *op) prepareOrYield(ballot record.Version, yield bool) (record.Record, error) {
+	t, err := o.query(question{inline: fromAll, intent: wire.Promise, version: ballot, yield: yield && o.config.Format >= 3})
 	if err == nil && t.promise.Max(t.winner.Version).Above(ballot) {
 		err = errBelowPromise
 	}
 	if err != nil {
 		o.withdraw(ballot)
+	}
+	if yield && errors.Is(err, errBelowPromise) {
+		err = errAgain
 	}
 	return t.winner, err
 }
@@ -120,7 +131,7 @@ func (w *writer) judge(winner *record.Record) error {
 		// The lineage is whole, so its oldest value had no condition.
 		return errReplaced
 	case w.exposure != inDoubt && w.Reserved != nil:
-		return ErrReservationExpired
+		return w.afterReserved(winner, w.untried)
 	}
 	return errOvertaken
 }
@@ -136,10 +147,11 @@ func (w *writer) test(winner *record.Record) error {
 // afterLosing is judge for a write that has had no effect, and whose version a later value has passed.
 // A blob that it has named may have been dropped as superseded by now, so then it is the client that must try again.
 func (w *writer) afterLosing(winner *record.Record) error {
+	if w.Reserved != nil {
+		return w.afterReserved(winner, true)
+	}
 	outcome := w.test(winner)
 	switch {
-	case w.Reserved != nil:
-		return ErrReservationExpired // a new version would put it above writes that began after its reservation
 	case !errors.Is(outcome, errPropose), w.Bytes == nil:
 		return outcome
 	case w.If != nil:

@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
-// staleAfter is how long a write may wait for its bytes and still go by its query. After that it may have lost its turn,
-// or the floor may have risen. A record that is then refused leaves the outcome in doubt, and another query does not.
+// staleAfter is how long a write may wait for its bytes, beyond the usual commit, and still go by its query. After that it may have
+// lost its turn, or the floor may have risen. A refused record would leave the outcome in doubt, and another query does not.
 const staleAfter = 100 * time.Millisecond
 
 // exposure is how far a write's value has got. Only commit and settle advance it.
@@ -49,8 +48,11 @@ type writer struct {
 
 	exposure exposure
 	next     step
-	// first is the lowest version under which any attempt may have sent the value. It is zero exactly while unsent.
+	// first is the lowest version under which any attempt may have sent the value. It is zero while unsent.
+	// For a reserved swap it is the origin of the value to replace, which is below all of those.
 	first record.Version
+	// untried is set while the last query shows that no attempt of a reserved swap had begun a round.
+	untried bool
 	rivalry
 	replaced *record.Manifest
 }
@@ -111,39 +113,15 @@ func (w *writer) settle() {
 	}
 }
 
-// Reserve chooses a version for a write that has yet to be sent, so that all its attempts can share it.
+// Reserve chooses a version for a plain write that has yet to be sent.
 func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
 	o, id := c.newOp(Named(bucket, key)), c.newWriteID()
 	err = o.run(func() error {
 		version, _, err := o.announce(id, 0, question{})
-		r = Reservation{Bucket: o.key.Bucket, Version: version, Floor: o.floor, At: config.TimeOf(c.Now()), Config: o.config.Version}
+		r = o.reservation(version)
 		return err
 	})
 	return r, err
-}
-
-func (w *writer) adoptReservation() error {
-	r := w.Reserved
-	if r == nil {
-		return nil
-	}
-	w.exposure, w.id, w.first = reserved, r.Version.Write, r.Version
-	w.key.Bucket, w.opened, w.floor, w.pinned = r.Bucket, r.Version.Window, r.Floor, true
-	w.ownWindow = r.Version.Window
-	version := r.Version
-	version.Attempt = w.attempt
-	w.originate(version)
-	if _, ok := w.Feed.Await(r.Config, configWait); !ok {
-		return fmt.Errorf("%w: this server is behind on the config", ErrUnavailable)
-	}
-	return nil
-}
-
-// outlived reports whether a reservation is so old that owners may be about to refuse its floor.
-// It is better given up while nothing is in doubt: a commit that only one owner takes has no clear outcome.
-func (w *writer) outlived() bool {
-	return w.Reserved != nil && w.exposure != inDoubt && w.floor < w.chain.Floor() &&
-		w.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.GracePeriod()/2
 }
 
 func (w *writer) pass() error {
@@ -213,7 +191,7 @@ func (w *writer) commit() (err error) {
 			return err
 		}
 		w.progressed()
-		if w.Runtime.Elapsed()-began > staleAfter {
+		if w.Runtime.Elapsed()-began > staleAfter+w.commits.Time() {
 			return errAgain
 		}
 	}

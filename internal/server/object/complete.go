@@ -20,10 +20,11 @@ type Completion struct {
 	// Assemble is given the upload's headers and the latest part of each number. It picks the file's parts, in order
 	// of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
-	// If, Call and Abandoned are as in a Write.
+	// If, Call, Abandoned and Reserved are as in a Write.
 	Call      coord.Call
 	If        func(present *record.Record) error
 	Abandoned func() bool
+	Reserved  *coord.Reservation
 }
 
 // errCompleted fails the write of a file that another attempt has written.
@@ -62,7 +63,7 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 	if err != nil {
 		return record.Record{}, err
 	}
-	written, err := m.put(m.ref(m.File), coord.Write{Value: held.file, Abandoned: req.Abandoned, Call: req.Call, If: func(present *record.Record) error {
+	written, err := m.put(m.ref(m.File), coord.Write{Value: held.file, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, If: func(present *record.Record) error {
 		if present.Manifest.Of(m.ID) {
 			return errCompleted
 		}

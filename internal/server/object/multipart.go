@@ -87,17 +87,26 @@ func (m *multipart) swap(from record.Version, w coord.Write) (record.Version, er
 
 // CreateUpload begins a multipart upload, and keeps the headers for its Complete.
 func (s *Service) CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error) {
-	u := record.Upload{File: key, ID: record.NewUploadID(s.Peers.ClusterTime(), s.Runtime.Uint64())}
+	return s.createUpload(bucket, record.Upload{File: key, ID: record.NewUploadID(s.Peers.ClusterTime(), s.Runtime.Uint64())}, headers, nil)
+}
+
+// CreateReservedUpload is CreateUpload for one of several attempts, which all create the same upload.
+func (s *Service) CreateReservedUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error) {
+	return s.createUpload(bucket, record.Upload{File: key, ID: record.NewUploadID(r.At.Std(), uint64(r.Version.Write))}, headers, r)
+}
+
+func (s *Service) createUpload(bucket string, u record.Upload, headers []record.Header, reserved *coord.Reservation) (record.UploadID, error) {
 	_, b, err := s.FindBucket(bucket)
 	if err != nil {
 		return u.ID, err
 	}
 	open := &content{key: record.Key{Bucket: b.ID, Name: u.Name()}, value: bodiless(record.Meta{Headers: headers}).Value}
-	_, err = s.commit(coord.Named(bucket, u.Name()), open, &Write{})
+	_, err = s.commit(coord.Named(bucket, u.Name()), open, &Write{Reserved: reserved})
 	return u.ID, err
 }
 
-// WritePart stores a part. prepare is given the upload's headers, and returns the part's Body, Size, Digest, Describe and Abandoned.
+// WritePart stores a part. prepare is given the upload's headers, and returns the part's Body, Size, Digest, Describe,
+// Abandoned and Reserved. Attempts that share a reservation each leave a part, and none counts above one that is sent later.
 func (s *Service) WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (Write, error)) error {
 	m, state, err := s.findUpload(bucket, u)
 	if err != nil {

@@ -155,6 +155,11 @@ func (o *Owner) promise(q *wire.Query) (admission, error) {
 			return a, err
 		}
 		if ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0)) {
+			if q.Yield {
+				o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Version})
+				a.Status = wire.BelowPromise
+				return a, nil
+			}
 			deadline = o.Runtime.Elapsed() + turn // the next one's turn begins only now
 		}
 		ahead.Open() // if it has stalled, no other round waits for it again

@@ -1,0 +1,94 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+// A reservation lets a client send one write to several servers, and have it take effect once.
+//
+// A plain write reserves its version, so a late attempt loses to every later write. A conditional write has to choose its
+// version in a round. It reserves the value that it will replace instead. No value ever comes back, so one attempt at most finds it.
+
+// Reservation is what a write's attempts share. A front end must protect it from forgery.
+type Reservation struct {
+	Bucket record.BucketID
+	// Version is that of a plain write. Of a swap, it has the write's id, and is below each of its ballots.
+	Version record.Version
+	Floor   record.WindowNum
+	At      config.Time
+	Config  config.Version // one that has fixed the version's window
+
+	// Swap makes it a conditional write's. That replaces no value whose origin is above Base.
+	Swap bool
+	Base record.Version
+}
+
+func (o *op) reservation(v record.Version) Reservation {
+	return Reservation{Bucket: o.key.Bucket, Version: v, Floor: o.floor, At: config.TimeOf(o.Now()), Config: o.config.Version}
+}
+
+// ReserveSwap reserves a key's present value for a conditional write. It fails as the write would if condition, which may be nil,
+// rejects that value. It announces nothing, so no rival waits for the write's bytes.
+func (c *Coordinator) ReserveSwap(bucket, key string, condition func(*record.Record) error) (Reservation, error) {
+	read := reader{op: c.newOp(Named(bucket, key))}
+	present, err := read.resolve()
+	if err == nil && condition != nil {
+		err = condition(&present)
+	}
+	if err != nil {
+		return Reservation{}, err
+	}
+	r := read.reservation(record.Version{Window: read.window.Num, Counter: read.counter + 1, Write: c.newWriteID()})
+	r.Swap, r.Base = true, present.Origin
+	return r, nil
+}
+
+func (w *writer) adoptReservation() error {
+	r := w.Reserved
+	if r == nil {
+		return nil
+	}
+	if r.Swap != (w.If != nil) {
+		return errors.New("the reservation is for another kind of write")
+	}
+	w.exposure, w.id, w.Call = reserved, r.Version.Write, Call{}
+	w.key.Bucket, w.opened, w.ownWindow, w.floor, w.pinned = r.Bucket, r.Version.Window, r.Version.Window, r.Floor, true
+	if r.Swap {
+		w.first, w.counter = r.Base, r.Version.Counter
+	} else {
+		w.first = r.Version
+		version := r.Version
+		version.Attempt = w.attempt
+		w.originate(version)
+	}
+	if _, ok := w.Feed.Await(r.Config, configWait); !ok {
+		return fmt.Errorf("%w: this server is behind on the config", ErrUnavailable)
+	}
+	return nil
+}
+
+// outlived reports whether a reservation is so old that owners may be about to refuse its floor.
+// It is better given up while nothing is in doubt: a commit that only one owner takes has no clear outcome.
+func (w *writer) outlived() bool {
+	return w.Reserved != nil && w.exposure != inDoubt && w.floor < w.chain.Floor() &&
+		w.Now().Sub(w.Reserved.At.Std()) > w.config.Settings.GracePeriod()/2
+}
+
+// afterReserved is judge for a reserved write that a later value has passed, and of which this attempt has had no effect.
+// With noAttempt, that is known of every attempt. A new version would put the write above others that began after its
+// reservation, so only the client can start it again.
+func (w *writer) afterReserved(winner *record.Record, noAttempt bool) error {
+	outcome := w.test(winner)
+	if errors.Is(outcome, errPropose) {
+		outcome = ErrReservationExpired
+	}
+	// A tombstone from an earlier window may yet be forgotten, and the key would then look as it did before.
+	if noAttempt && w.Reserved.Swap && winner.Origin.Window >= w.ownWindow {
+		return fmt.Errorf("%w: %w", ErrNoAttempt, outcome)
+	}
+	return outcome
+}
