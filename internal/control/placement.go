@@ -37,12 +37,16 @@ func (d *draft) mover() *place.Placer {
 	return p
 }
 
-// routeLayout puts every route in a layout, with its owners once every plan has run.
+// routeLayout puts every route in a layout, with its owners once every plan has run. It prefers the triples that groups use.
 func (d *draft) routeLayout() *place.Layout {
 	d.reserveIncoming(d.placement())
 	s := place.NewLayout(d.placement())
 	for r := range d.config.Routes() {
 		s.Put(d.routeItem(r, endOfTime), +1)
+	}
+	s.TriplePenalty = fullerForTriple
+	for g := range d.config.Groups() {
+		s.Prefer(config.Owners(g.Holders))
 	}
 	return s
 }

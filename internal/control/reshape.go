@@ -27,14 +27,19 @@ func (d *draft) rebalance(order *admin.Rebalance) (*admin.Moved, error) {
 				items = append(items, d.routeItem(r, endOfTime))
 			}
 		}
-		d.routeLayout().Balance(items)
+		// Slots go first, since they are few and large. Routes can then follow them to their triples.
+		if err := d.rebalanceSlots(plan); err != nil {
+			return err
+		}
+		layout := d.routeLayout()
+		for _, h := range plan.Groups {
+			layout.Prefer(h.To)
+		}
+		layout.Balance(items)
 		for _, p := range items {
 			if old := p.Route.Last().Owners; place.Newcomers(old, p.Owners) > 0 {
 				d.handOver(plan, p.Route, d.placement().Align(old, place.KeepSlots(old, p.Owners)))
 			}
-		}
-		if err := d.rebalanceSlots(plan); err != nil {
-			return err
 		}
 		stuck := slices.IndexFunc(p.Servers, func(id config.ServerID) bool { return d.disks()[id].Full() && p.Count[id] > 0 })
 		if plan.Routes+plan.Slots == 0 && stuck >= 0 {

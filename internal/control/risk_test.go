@@ -40,7 +40,8 @@ func exposureOf(servers config.ServerID, triples []config.Owners) (e exposure) {
 }
 
 // compareExposure fails if the groups add more than a share to any risk that the routes alone have.
-func (c *cluster) compareExposure(stage string, share float64) {
+// Routes could hide that by spreading further themselves, so it also bounds the triples of both together.
+func (c *cluster) compareExposure(stage string, share float64, mostTriples int) {
 	c.Helper()
 	cfg := c.config()
 	var triples []config.Owners
@@ -60,6 +61,9 @@ func (c *cluster) compareExposure(stage string, share float64) {
 		worse(alone.triplesHitAll, both.triplesHitAll) || both.zonesHitTwo > 0 {
 		c.Errorf("%s: the groups add to the risk", stage)
 	}
+	if both.triplesHitAll > mostTriples {
+		c.Errorf("%s: more than %d triples are in use", stage, mostTriples)
+	}
 }
 
 func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
@@ -71,12 +75,12 @@ func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
 		c.create(10_000)
 		c.work(true)
 		c.store(gib)
-		c.compareExposure("as placed", 0)
+		c.compareExposure("as placed", 0, 200)
 
 		c.kill(1)
 		time.Sleep(time.Minute)
 		c.complete()
-		c.compareExposure("after a replacement", 0.05)
+		c.compareExposure("after a replacement", 0.05, 230)
 
 		c.follow(must(c.admin.Drain(admin.Drain{Server: "s1"}))(c))
 		for id := range config.ServerID(3) {
@@ -84,12 +88,11 @@ func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
 		}
 		c.store(gib)
 		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
-		c.compareExposure("after adding three servers", 0.25)
-		// The new servers' groups are on their copysets, which routes use only as buckets are made.
+		c.compareExposure("after adding three servers", 0.05, 290)
 		for i := range 1000 {
 			c.change(wire.BucketChange{Name: fmt.Sprint("later", i)})
 		}
-		c.compareExposure("after a tenth more buckets", 0.1)
+		c.compareExposure("after a tenth more buckets", 0.05, 310)
 	})
 }
 

@@ -44,34 +44,23 @@ func (b balancer) level(items []*Item) {
 	fits := func(p *Item, from, to config.ServerID) bool {
 		return b.excess(from, -p.Bytes) >= -evenWithin && b.excess(to, p.Bytes) <= evenWithin && (p.Ops == 0 || !b.hot(to, p.Ops))
 	}
-	// Large routes go while there is room for them. A server that had shed its small ones first could not be made even.
+	// Large items go while there is room for them. A server that had shed its small ones first could not be made even.
+	slices.SortStableFunc(items, LargestFirst)
 	large := slices.DeleteFunc(slices.Clone(items), func(p *Item) bool { return p.Bytes < 2*evenWithin*b.fair[p.Owners[0]].Bytes })
-	slices.SortStableFunc(large, LargestFirst)
-	if b.preferred != nil {
-		b.pass(large, 0, evenWithin, -evenWithin, fits)
-	}
-	b.pass(large, len(config.Owners{}), evenWithin, -evenWithin, fits)
-
-	// Routes with the same owners follow one another, so that a server takes many routes from few copysets.
-	sorted := func(o config.Owners) []config.ServerID { slices.Sort(o[:]); return o[:] }
-	slices.SortStableFunc(items, func(p, q *Item) int {
-		return cmp.Or(slices.Compare(sorted(p.Owners), sorted(q.Owners)), LargestFirst(p, q))
-	})
+	b.shift(large, rule{above: evenWithin, below: -evenWithin, fits: fits})
 	// First between servers that are both uneven, and only then with the help of those that are not.
 	for _, limit := range []struct{ from, to float64 }{{evenWithin, -evenWithin}, {-evenWithin, -evenWithin}, {evenWithin, evenWithin}} {
-		for newPeers := range len(config.Owners{}) {
-			b.pass(items, newPeers, limit.from, limit.to, fits)
-		}
+		b.shift(items, rule{above: limit.from, below: limit.to, fits: fits})
 	}
 }
 
 // relieve makes any move that helps a server which is still far from even, and reports whether there was one.
 func (b balancer) relieve(items []*Item) bool {
 	slices.SortStableFunc(items, func(p, q *Item) int { return LargestFirst(q, p) })
-	return b.pass(items, len(config.Owners{}), -evenWithin, roughWithin, func(p *Item, from, to config.ServerID) bool {
-		worst := max(b.excess(from, 0), -b.excess(to, 0))
-		return worst > roughWithin && max(-b.excess(from, -p.Bytes), b.excess(to, p.Bytes)) < worst
-	})
+	helps := func(p *Item, from, to config.ServerID) bool {
+		return max(-b.excess(from, -p.Bytes), b.excess(to, p.Bytes)) < max(b.excess(from, 0), -b.excess(to, 0))
+	}
+	return b.shift(items, rule{above: -evenWithin, below: roughWithin, beyond: roughWithin, fits: helps})
 }
 
 // excess is by what share of its fair share a server would be too full, with that many bytes more.
@@ -81,38 +70,6 @@ func (b balancer) excess(id config.ServerID, more float64) float64 {
 
 func (b balancer) hot(id config.ServerID, more float64) bool {
 	return b.Held[id].Ops+more > max(hotAbove*b.fair[id].Ops, busyOps)
-}
-
-// pass offers each slot whose owner's excess is over above to the emptiest server under below that it fits.
-func (b balancer) pass(items []*Item, newPeers int, above, below float64, fits func(p *Item, from, to config.ServerID) bool) (moved bool) {
-	full := func(id config.ServerID) bool {
-		return b.Health[id] != Up || b.Room[id] <= 0 || b.excess(id, 0) >= below
-	}
-	takers := slices.DeleteFunc(slices.Clone(b.Servers), full)
-	for _, p := range items {
-		for slot, from := range p.Owners {
-			if b.excess(from, 0) <= above {
-				continue
-			}
-			var best config.ServerID
-			for _, to := range takers {
-				clashes, peers := b.change(p, slot, to)
-				if clashes <= 0 && peers <= newPeers && !p.Owners.Has(to) && (best == 0 || b.excess(to, 0) < b.excess(best, 0)) &&
-					b.Room.Fits(to, p.Need) && fits(p, from, to) && (newPeers > 0 || !b.addsTriple(p, slot, to)) {
-					best = to
-				}
-			}
-			if best == 0 {
-				continue
-			}
-			moved = true
-			b.Assign(p, slot, best)
-			if full(best) {
-				takers = slices.DeleteFunc(takers, full)
-			}
-		}
-	}
-	return moved
 }
 
 // shedTraffic relieves hot servers of the routes that have most requests for their size.

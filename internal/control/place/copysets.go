@@ -40,23 +40,40 @@ func NewCopysets(c *config.Config) *Copysets {
 			z, names, zones = len(names), append(names, server.Zone), append(zones, nil)
 		}
 		s.zone, s.weight = append(s.zone, z), append(s.weight, cmp.Or(server.Weight, 1))
+		zones[z] = append(zones[z], server.ID)
 		if server.Leaves == 0 {
-			zones[z], s.Servers = append(zones[z], server.ID), append(s.Servers, server.ID)
+			s.Servers = append(s.Servers, server.ID)
 		}
 	}
 	s.sets, s.peers = make([][]config.Owners, len(s.zone)), make([][]config.ServerID, len(s.zone))
 	if len(s.Servers) < len(config.Owners{}) {
 		return s
 	}
-	random := rand.New(rand.NewPCG(1, 1))
-	for range copysetsPerServer {
-		random.Shuffle(len(zones), func(i, j int) { zones[i], zones[j] = zones[j], zones[i] })
-		for _, zone := range zones {
-			random.Shuffle(len(zone), func(i, j int) { zone[i], zone[j] = zone[j], zone[i] })
+	for round := range uint64(copysetsPerServer) {
+		decks := make([][]config.ServerID, len(zones))
+		for z, zone := range zones {
+			decks[z] = shuffle(zone, rand.New(rand.NewPCG(round, uint64(z+1))), func(id config.ServerID) bool { return c.Server(id).Leaves != 0 })
 		}
-		s.deal(zones)
+		rand.New(rand.NewPCG(round, 0)).Shuffle(len(decks), func(i, j int) { decks[i], decks[j] = decks[j], decks[i] })
+		s.deal(decks)
 	}
 	return s
+}
+
+// shuffle returns the servers that stay in a random order, which one more or one fewer changes in two places at most.
+// So nearly all copysets outlast a change of servers, and a new server's are old ones with one member replaced.
+func shuffle(servers []config.ServerID, random *rand.Rand, leaves func(config.ServerID) bool) []config.ServerID {
+	deck := slices.Clone(servers)
+	for i := range deck {
+		j := random.IntN(i + 1)
+		deck[i], deck[j] = deck[j], deck[i]
+	}
+	for i := len(deck) - 1; i >= 0; i-- {
+		if last := len(deck) - 1; leaves(deck[i]) {
+			deck[i], deck = deck[last], deck[:last]
+		}
+	}
+	return deck
 }
 
 // BySize returns the same copysets with each weight multiplied by the server's size, relative to the mean.

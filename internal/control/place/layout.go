@@ -26,34 +26,45 @@ type Item struct {
 type Layout struct {
 	*Placer
 	Held   []Load
-	shared [][]int32 // how many routes two servers have in common
-	// TriplePenalty is how much more burden a successor may have, to keep to the preferred triples, and still be chosen.
+	shared [][]int32 // how many things two servers have in common
+	// TriplePenalty is how much more burden a successor may have, to keep to the triples in use, and still be chosen.
 	TriplePenalty float64
-	preferred     map[config.Owners]bool // sorted triples; nil if there is no preference
+	uses          map[config.Owners]int // of each sorted triple, by the items and by whatever else is on it
+	triplesOf     [][]config.Owners     // the keys of uses that have each server
 }
 
 // NewLayout returns a layout in which no server holds anything.
 func NewLayout(p *Placer) *Layout {
-	s := &Layout{Placer: p, Held: make([]Load, len(p.zone)), shared: make([][]int32, len(p.zone))}
+	n := len(p.zone)
+	s := &Layout{Placer: p, Held: make([]Load, n), shared: make([][]int32, n), uses: map[config.Owners]int{}, triplesOf: make([][]config.Owners, n)}
 	for id := range s.shared {
-		s.shared[id] = make([]int32, len(p.zone))
+		s.shared[id] = make([]int32, n)
 	}
 	return s
 }
 
-// Prefer notes that three servers hold something together, so that giving them more adds no way to lose data.
-func (s *Layout) Prefer(servers config.Owners) {
-	if s.preferred == nil {
-		s.preferred = map[config.Owners]bool{}
+// Prefer notes that three servers hold something else together, so that giving them more adds no way to lose data.
+func (s *Layout) Prefer(servers config.Owners) { s.use(servers, +1) }
+
+func (s *Layout) use(servers config.Owners, sign int32) {
+	servers = Sorted(servers)
+	_, listed := s.uses[servers]
+	s.uses[servers] += int(sign)
+	for _, id := range servers {
+		if !listed {
+			s.triplesOf[id] = append(s.triplesOf[id], servers)
+		}
+		for _, peer := range servers {
+			s.shared[id][peer] += sign
+		}
 	}
-	s.preferred[Sorted(servers)] = true
 }
 
-// addsTriple reports whether giving a slot to another server would leave the preferred triples.
+// addsTriple reports whether giving a slot to another server would leave the triples in use.
 func (s *Layout) addsTriple(p *Item, slot int, to config.ServerID) bool {
 	next := p.Owners
 	next[slot] = to
-	return s.preferred != nil && !s.preferred[Sorted(next)]
+	return s.uses[Sorted(next)] == 0
 }
 
 // LargestFirst orders items by size.
@@ -64,10 +75,8 @@ func (s *Layout) Put(p *Item, sign int32) {
 	for _, id := range p.Owners {
 		s.Held[id].Bytes += float64(sign) * p.Bytes
 		s.Held[id].Ops += float64(sign) * p.Ops
-		for _, peer := range p.Owners {
-			s.shared[id][peer] += sign
-		}
 	}
+	s.use(p.Owners, sign)
 }
 
 // Assign gives a slot of an item to another server.
@@ -77,9 +86,6 @@ func (s *Layout) Assign(p *Item, slot int, to config.ServerID) {
 	s.Room[to] -= p.Need.CostTo(to)
 	p.Owners[slot] = to
 	s.Put(p, +1)
-	if s.preferred != nil {
-		s.Prefer(p.Owners)
-	}
 }
 
 // change is what giving one of an item's slots to another server would add, in clashes and in peers of that server.
@@ -107,7 +113,7 @@ func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float
 		}
 		clashes, peers := s.change(p, slot, id)
 		cost := burden(id) / s.weight[id] * (1 + peerPenalty*float64(peers))
-		if s.addsTriple(p, slot, id) {
+		if s.TriplePenalty > 0 && s.addsTriple(p, slot, id) {
 			cost *= 1 + s.TriplePenalty
 		}
 		if best == 0 || cmp.Or(cmp.Compare(clashes, fewest), cmp.Compare(cost, lowest)) < 0 {
