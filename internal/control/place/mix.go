@@ -41,6 +41,8 @@ type triple struct {
 	copyset      bool
 }
 
+func (t *triple) canReuse() bool { return t.reusable > t.change }
+
 // Change says that a triple needs that many more open groups, or fewer if it is negative.
 type Change struct {
 	Servers config.Owners // sorted
@@ -188,8 +190,9 @@ func (m *Mix) Changes() (changes []Change) {
 // step opens a group for a server that has too few, or closes one for a server that has too many, if that helps.
 func (m *Mix) step(id config.ServerID) bool {
 	by := cmp.Compare(m.target[id], float64(m.slots[id]))
-	inUse := 0
+	inUse, canReuse := 0, false
 	for _, t := range m.of[id] {
+		canReuse = canReuse || t.canReuse()
 		if t.inUse {
 			inUse++
 		}
@@ -198,12 +201,11 @@ func (m *Mix) step(id config.ServerID) bool {
 	var highest float64
 	for _, t := range m.of[id] {
 		allowed := t.open+by >= 0 && (t.inUse || inUse < copysetsPerServer && m.Separated(t.servers))
+		// A server that has a closed group with room has enough groups, even if that one's other holders do not want it.
+		allowed = allowed && (by < 0 || t.canReuse() || !canReuse)
 		gain := m.gain(t, by)
 		// Groups spread over all of a server's triples, so that many peers share its repair.
 		rank := gain - float64(by*t.open)*2*leastGain
-		if by > 0 && t.reusable > t.change {
-			rank += config.Copies // more than any gain: reuse comes before a new group
-		}
 		if allowed && gain > leastGain && (best == nil || rank > highest) {
 			best, highest = t, rank
 		}
