@@ -198,6 +198,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer exitSoon(log)
 	watch.WatchConfig(node.Objects().Config)
 	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)
+	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
 }

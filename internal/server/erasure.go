@@ -1,10 +1,13 @@
 package server
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/reclaim"
+	"baton.example/baton/internal/store/pieces"
 )
 
 // Erasure tells a store how soon to erase what it drops. The stores open before the server, which has the setting.
@@ -21,3 +24,12 @@ func (e *Erasure) Within() time.Duration {
 	}
 	return s.follower.feed.Current().Settings.StoreDeadline()
 }
+
+// eraseIsLate reports whether any step of erasing lags on this server.
+func (s *Server) eraseIsLate(r *running) bool {
+	piecesLate := slices.ContainsFunc(s.Pieces.Disks(), func(d pieces.DiskStatus) bool { return d.EraseLate })
+	return r.reclaim.Late() || s.Store.EraseIsLate() || piecesLate || s.KeepsExpiredStore.Load()
+}
+
+// Reclaiming may be called once Boot has succeeded.
+func (s *Server) Reclaiming() reclaim.Stats { return s.running.Load().reclaim.Stats() }

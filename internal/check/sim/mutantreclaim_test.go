@@ -8,6 +8,7 @@ import "slices"
 func reclaimMutants() []scriptedMutant {
 	const verdict, release, sweep, inspect = "server/reclaim/verdict.go", "server/reclaim/release.go", "server/reclaim/sweep.go", "server/reclaim/inspect.go"
 	const lost, left, cut = "bytes: ", "untidy: |it keeps blob", "the download was cut"
+	const returns, piecesLeft = "TestDeadBlobsOnADiskThatReturnsAreSweptAtOnce", "pieces of 20 files"
 	script := func(name, test, says string, edits ...[]edit) scriptedMutant {
 		return scriptedMutant{name, "check/sim", test, says, slices.Concat(edits...)}
 	}
@@ -28,10 +29,17 @@ func reclaimMutants() []scriptedMutant {
 			one(inspect, "!sweepable(floor, ", "!sweepable(&config.Window{OpenEra: r.Feed.Current().OpenEra}, "),
 			one(sweep, "route.Windows[0].OpenEra", "max(route.Windows[0].OpenEra, cfg.OpenEra)")),
 		script("sweep-open-era", "TestTheSweepGoesByTheErasThatItsFloorKnew", lost,
-			one(verdict, "id.Era() >= floor.OpenEra", "false"), one(sweep, "id.Era() >= below", "false")),
+			one(verdict, "id.Era() >= floor.OpenEra", "false"), one(sweep, "id.Era() >= s.below", "false")),
 		script("sweep-alone", "TestOneHoldersSweepFreesEveryMember", left,
 			one(release, "range g.Members() {", "range []config.ServerID{r.Self} {")),
-		script("sweep-only-once", "TestTheSweepFindsAFileWhoseReleaseWasLost", left, one(sweep, "for budget > 0 &&", "for false &&")),
+		script("sweep-only-once", "TestTheSweepFindsAFileWhoseReleaseWasLost", left, one(sweep, "for len(held) > 0 &&", "for false &&")),
+		script("sweep-forgets-its-place", "TestTheSlowPassGoesOnWhereItStopped", "has asked about",
+			one(sweep, "		s.groups[id] = &sweptGroup{SweepCursor: c,", "		c.SlowEnded = 0\n		s.groups[id] = &sweptGroup{SweepCursor: c,")),
+		script("sweep-trusts-a-restored-server", returns, piecesLeft, one(sweep, "g.Lost != lost", "false")),
+		script("sweep-trusts-a-restored-disk", returns, piecesLeft, one(sweep, "return cursorWentBack || lostArrivals || lostDrops", "return cursorWentBack || lostArrivals && lostDrops")),
+		script("lag-goes-unreported", "TestALoopThatLagsIsReportedAsLate", "expired upload are left", one("server/erasure.go", "r.reclaim.Late() || ", "")),
+		script("sweep-notes-the-live", "TestTheFirstPassWritesNoNoteOnALivePiece", "has a note",
+			one("server/reclaim/examine.go", "case isConfirmed && winner.Names:", "case false:")),
 
 		script("release-unconfirmed", "TestALoneRecordReleasesNoBlob", lost, one(verdict, "votes >= config.Quorum &&", "votes >= 0 &&")),
 		script("release-by-version", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ",

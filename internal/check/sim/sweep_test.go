@@ -26,7 +26,7 @@ func sweeps() requests {
 func newSweepScript(t *testing.T) (s *script, sweep func()) {
 	s = newScript(t)
 	s.loseReleases()
-	lift := s.block(sweeps())
+	lift := s.block(inspections())
 	return s, func() {
 		t.Helper()
 		lift()

@@ -2,9 +2,15 @@ package owner
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/records"
 )
@@ -36,30 +42,43 @@ func (o *Owner) AddNotes(notes []record.Note) error {
 	return o.Store.Submit(records.Batch{Notes: notes}).Wait()
 }
 
-// SweepCursor is how far this server has swept one group.
+// SweepCursor is how far this server has swept one group. It is stored as it is, so fields may only be added at the end.
 type SweepCursor struct {
-	// Arrived is the place in the group's arrivals up to which each piece has been tested or noted.
-	Arrived record.Position
-	// Again is the last blob that the slow pass has tested, or zero between two passes.
-	Again record.BlobID
+	// First and Slow are the places in the group's arrivals up to which the two passes have tested or noted each piece.
+	First, Slow record.Position
+	// Head and Pieces are what the group last held, and Lost is the server's Lost in the config then.
+	// They show when a disk has gone back.
+	Head   record.Position
+	Pieces int64
+	Lost   config.Version
+	// Behind is since when the first pass has had work, or zero. SlowEnded is when the last slow pass did. Both are by NoteClock.
+	Behind, SlowEnded time.Duration
 }
 
-func sweepName(g record.GroupID) string { return fmt.Sprintf("sweep/%06x", g) }
+const sweepPrefix = "sweep/"
 
-// SweepCursor returns zero for a group that has never been swept.
-func (o *Owner) SweepCursor(g record.GroupID) (c SweepCursor, err error) {
-	values, err := o.Store.Values(sweepName(g))
-	if err == nil && len(values) > 0 {
-		_, err = binary.Decode(values[0].Data, binary.BigEndian, &c)
+// SweepCursors returns all that are stored.
+func (o *Owner) SweepCursors() (map[record.GroupID]SweepCursor, error) {
+	values, err := o.Store.Values(sweepPrefix)
+	cursors := map[record.GroupID]SweepCursor{}
+	for _, v := range values {
+		var c SweepCursor
+		g, errName := strconv.ParseUint(strings.TrimPrefix(v.Name, sweepPrefix), 16, 32)
+		_, errData := binary.Decode(append(v.Data, make([]byte, binary.Size(c))...), binary.BigEndian, &c) // an older one is shorter
+		cursors[record.GroupID(g)], err = c, errors.Join(err, errName, errData)
 	}
-	return c, err
+	return cursors, err
 }
 
-// Swept syncs a group's cursor, together with the notes on the blobs that it has passed.
-func (o *Owner) Swept(g record.GroupID, c SweepCursor, notes []record.Note) error {
-	data, err := binary.Append(nil, binary.BigEndian, c)
-	if err != nil {
-		return err
+// Swept syncs some cursors, together with the notes on the blobs that they have passed. It deletes those that are nil.
+func (o *Owner) Swept(cursors map[record.GroupID]*SweepCursor, notes []record.Note) error {
+	batch := records.Batch{Notes: notes}
+	for _, g := range slices.Sorted(maps.Keys(cursors)) {
+		value := records.Value{Name: fmt.Sprintf("%s%06x", sweepPrefix, g)}
+		if c := cursors[g]; c != nil {
+			value.Data, _ = binary.Append(nil, binary.BigEndian, c) // its type has a fixed size
+		}
+		batch.Values = append(batch.Values, value)
 	}
-	return o.Store.Submit(records.Batch{Values: []records.Value{{Name: sweepName(g), Data: data}}, Notes: notes}).Wait()
+	return o.Store.Submit(batch).Wait()
 }

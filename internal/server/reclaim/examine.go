@@ -37,8 +37,6 @@ func (r *Reclaimer) examine(cfg *config.Config, notes []*record.Note) map[*recor
 		case bucketDeleted(cfg, n.Key.Bucket):
 			outcomes[n] = outcome{dead, r.Owner.UnreadInDeletedBucket(n.Key)}
 		case route == nil:
-		case n.State == record.Untested:
-			untested = append(untested, n)
 		default:
 			open = append(open, r.openQuery(n, route))
 		}
@@ -50,6 +48,10 @@ func (r *Reclaimer) examine(cfg *config.Config, notes []*record.Note) map[*recor
 		switch n := q.note; {
 		case n.State == record.Swept:
 			outcomes[n] = outcome{dead, heardEnough(q.windows, q.answers) && unread(q.answers)}
+		case isConfirmed && winner.Names:
+			outcomes[n] = outcome{verdict: live} // keeping needs no mark, so the sweep asks for one only where it may drop
+		case n.State == record.Untested:
+			untested = append(untested, n)
 		case !isConfirmed:
 		case releaseVerdict(n.Origin, winner) == undecided:
 			// The record lost to an older value, or the tombstone above it has been forgotten. Only the sweep's test can tell.
@@ -58,11 +60,11 @@ func (r *Reclaimer) examine(cfg *config.Config, notes []*record.Note) map[*recor
 			outcomes[n] = outcome{releaseVerdict(n.Origin, winner), unread(q.answers)}
 		}
 	}
-	r.testAsSweep(cfg, untested, outcomes)
+	r.testAsSweep(r.Feed.Current(), untested, outcomes)
 	return outcomes
 }
 
-// testAsSweep adds the outcomes of rule B5's test. The notes' keys have routes.
+// testAsSweep adds the outcomes of rule B5's test.
 func (r *Reclaimer) testAsSweep(cfg *config.Config, notes []*record.Note, outcomes map[*record.Note]outcome) {
 	var queries []*query
 	for _, n := range notes {
@@ -77,8 +79,8 @@ func (r *Reclaimer) testAsSweep(cfg *config.Config, notes []*record.Note, outcom
 	}
 }
 
-// confirm returns the confirmed record for each query of a displaced note, where one can be had. Owners disagree while a
-// key is being written, or after a write has failed. Such a key is read as a client would, which writes its winner back.
+// confirm returns the confirmed record for each query, where one can be had. Owners disagree while a key is being written,
+// or after a write has failed. For a displaced note such a key is read as a client would, which writes its winner back.
 func (r *Reclaimer) confirm(queries []*query) map[*query]wire.Finding {
 	confirmed := make(map[*query]wire.Finding, len(queries))
 	type read struct {
@@ -90,10 +92,9 @@ func (r *Reclaimer) confirm(queries []*query) map[*query]wire.Finding {
 	for _, q := range queries {
 		winner, ok := confirmedRecord(q.windows, q.answers)
 		switch k := q.note.Key; {
-		case q.note.State != record.Displaced:
 		case ok:
 			confirmed[q] = winner
-		case !heardEnough(q.windows, q.answers):
+		case q.note.State != record.Displaced, !heardEnough(q.windows, q.answers):
 		case byKey[k] != nil:
 			byKey[k].queries = append(byKey[k].queries, q)
 		case len(reads) < maxReads:

@@ -27,6 +27,9 @@ func (r *Reclaimer) openQuery(n *record.Note, route *config.Route) *query {
 
 // sweepQuery returns a query under the route's floor, or nil if it is too early for the sweep to test the note's blobs.
 func (r *Reclaimer) sweepQuery(n *record.Note, route *config.Route) *query {
+	if route == nil {
+		return nil
+	}
 	floor, now := &route.Windows[0], r.Peers.Now()
 	// The owners would refuse in the last two cases, so these only save messages.
 	if !sweepable(floor, n.Blobs) || route.Current(now, 0) != floor || r.refused.lately(route.ID, r.Runtime.Elapsed()) {

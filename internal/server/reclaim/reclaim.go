@@ -67,6 +67,7 @@ type Reclaimer struct {
 	released released
 	refused  refusals
 	grace    grace
+	progress progress
 }
 
 // New returns a Reclaimer that has not started.
@@ -78,6 +79,7 @@ func New(o Options) *Reclaimer {
 	}
 	r.HearRoomy(true) // until the controller has had time to answer
 	r.grace.ended.Store(new(owner.NoteID))
+	r.progress.start(o.Owner.NoteClock())
 	return r
 }
 
@@ -85,16 +87,18 @@ func New(o Options) *Reclaimer {
 func (r *Reclaimer) Start() {
 	o := r.Options
 	o.Tasks.Go((&releaser{Reclaimer: r}).run)
-	o.Tasks.Go((&sweeper{Reclaimer: r, cursors: map[record.GroupID]owner.SweepCursor{}}).run)
-	o.Tasks.Go(func() { walkUploads(o) })
+	o.Tasks.Go((&sweeper{Reclaimer: r}).run)
+	o.Tasks.Go(r.walkUploads)
 	o.Tasks.Go(func() {
 		for {
-			aged := o.Feed.Current()
+			began, aged := o.Owner.NoteClock(), o.Feed.Current()
 			if !o.sleepGrace(0) {
 				return
 			}
 			if err := o.forgetTombstones(aged); err != nil {
 				o.Log.Error("reclaiming space failed", "error", err)
+			} else {
+				r.progress.forgotten.Store(int64(began))
 			}
 		}
 	})

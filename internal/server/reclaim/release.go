@@ -147,6 +147,7 @@ func (r *releaser) settle(cfg *config.Config, page []owner.Note) error {
 	gone, left := r.drop(condemned)
 	r.tellOwners(cfg, gone)
 	for _, n := range gone {
+		r.progress.released.Add(int64(len(n.Blobs)))
 		deleted = append(deleted, n.ID)
 	}
 	if len(deleted)+len(written)+len(left) == 0 {

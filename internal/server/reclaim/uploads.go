@@ -25,15 +25,19 @@ type uploadWalk struct {
 	tidied   bool
 }
 
-func walkUploads(o Options) {
-	for least := time.Duration(0); o.sleepGrace(least); {
-		w := &uploadWalk{Options: o}
+func (r *Reclaimer) walkUploads() {
+	for least := time.Duration(0); r.sleepGrace(least); {
+		w, began, whole := &uploadWalk{Options: r.Options}, r.Owner.NoteClock(), true
 		for _, bucket := range w.buckets() {
 			if err := w.walk(bucket); err != nil {
-				o.Log.Debug("uploads kept for now", "bucket", bucket, "error", err)
+				r.Log.Debug("uploads kept for now", "bucket", bucket, "error", err)
+				whole = false
 			}
 		}
-		least = min(walkShare*w.reading, o.Feed.Current().Settings.LongestGrace())
+		if whole {
+			r.progress.tidied.Store(int64(began))
+		}
+		least = min(walkShare*w.reading, r.Feed.Current().Settings.LongestGrace())
 	}
 }
 
