@@ -55,6 +55,9 @@ func withFlag(command []string, flag, value string) []string {
 
 func digestsOf(t *testing.T, dir string) map[string][sha256.Size]byte {
 	digests := map[string][sha256.Size]byte{}
+	if dir == "" {
+		return nil
+	}
 	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && entry.Name() != "ballast" {
 			var content []byte
@@ -66,7 +69,7 @@ func digestsOf(t *testing.T, dir string) map[string][sha256.Size]byte {
 	return digests
 }
 
-// expectRefusal runs a command that must exit, say something, and leave a directory as it was.
+// expectRefusal runs a command that must exit, say something, and leave a directory as it was, if one is given.
 func expectRefusal(t *testing.T, command []string, dir, says string) {
 	t.Helper()
 	before := digestsOf(t, dir)
@@ -113,10 +116,62 @@ func TestAnotherClustersDisksAreRefused(t *testing.T) {
 	expectRefusal(t, slices.Concat(command, []string{"--dir", pieces}), pieces, refusal)
 	expectRefusal(t, append(withFlag(command, "--dir", t.TempDir()), "--dir", pieces), pieces, refusal)
 	expectRefusal(t, withFlag(command, "--dir", whole), whole, filepath.Join(whole, "store")+" belongs to another cluster")
-	c.kill(c.controls()...)
+	c.kill("c3")
+	member := other.Process("c3").Dir
+	expectRefusal(t, withFlag(c.Process("c3").Command, "--dir", member), member, member+" belongs to another cluster")
+	c.kill("c1", "c2")
 	expectRefusal(t, slices.Concat(command, []string{"--dir", pieces}), pieces, refusal)
 	c.restart(append(c.controls(), "s1")...)
 	c.expectStock()
+}
+
+// Whichever config is the longer, members that are starting must not take another cluster's for their own.
+func TestAControlPlaneIsNotFoundedOnAnotherClustersConfig(t *testing.T) {
+	share(t)
+	dirs := []string{t.TempDir(), t.TempDir()}
+	for _, dir := range dirs {
+		writeSpecimenSecret(t, dir)
+	}
+	other := startStocked(t, local.Options{Servers: 3, Dir: dirs[0]})
+	for i := range 100 {
+		must(t, other.user("s1").createBucket(fmt.Sprint("more-", i)))
+	}
+	other.Stop()
+	c := startStocked(t, local.Options{Servers: 3, Dir: dirs[1]})
+	for name, says := range map[string]string{"c2": "belong to different clusters", "s2": "has the config of another cluster"} {
+		c.kill(append(c.controls(), "s2")...)
+		p := c.Process(name)
+		own := p.Command
+		p.Command = withFlag(own, "--dir", other.Process(name).Dir)
+		must(t, c.Restart("s2"))
+		c.restart("c2", "c1")
+		c.eventually(func() error {
+			if log, _ := os.ReadFile(c.Process("c1").Log); !strings.Contains(string(log), says) {
+				return fmt.Errorf("c1 has not said %q", says)
+			}
+			return nil
+		})
+		c.kill("c1", "c2", "s2")
+		p.Command = own
+		c.restart(append(c.controls(), "s2")...)
+	}
+	c.expectStock()
+}
+
+// Formats 1 and 2 wrote no labels, so their directories are known by what else they hold.
+func TestSpecimensUnderOtherNamesAreRefused(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	c.kill("s1")
+	for _, name := range []string{"format-1.zip", "format-2.zip"} {
+		dir, _ := unpackSpecimen[specimen](t, filepath.Join(specimenDir, name))
+		command := withFlag(c.Process("s1").Command, "--dir", filepath.Join(dir, "s1"))
+		const anywhere = "" // the records must be opened to be recognized
+		expectRefusal(t, command, anywhere, "another cluster")
+		command = withFlag(command, "--name", "s1.example.com")
+		command = withFlag(command, "--controls", c.Process("s1").Address) // its own port, where no controller answers
+		expectRefusal(t, command, anywhere, `belongs to the server "s1"`)
+	}
 }
 
 func TestADamagedLabelStopsNothingAndIsWrittenAgain(t *testing.T) {

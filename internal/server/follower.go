@@ -167,7 +167,7 @@ func (f *follower) absorb(base *config.Config, news *wire.WatchReply) error {
 		if err != nil || next.Version <= cfg.Version {
 			return err
 		}
-		if next.Contradicts(cfg.Version, cfg.Hash) {
+		if !next.MayFollow(cfg) {
 			return errors.New("it does not extend this server's own")
 		}
 		f.newest.Publish(next, nil)

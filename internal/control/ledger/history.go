@@ -33,6 +33,14 @@ func (r rank) compare(other rank) int {
 	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version))
 }
 
+// cluster returns zero for a history that has no id yet, or that this program cannot read.
+func (h history) cluster() config.ClusterID {
+	if c, _, err := h.replay(); err == nil {
+		return c.Cluster
+	}
+	return config.ClusterID{}
+}
+
 // replay returns the config at the end of h, and the hash of each version from Base on.
 func (h history) replay() (c *config.Config, hashes []config.Hash, err error) {
 	c = &config.Config{}

@@ -40,6 +40,7 @@ type member struct {
 	heard      config.Version
 	lost       []string
 	problem    string
+	cluster    config.ClusterID // of the archive, when the last wait began
 }
 
 // Run runs a control member until ctx ends, its disk fails, or it finds the config in a format that it does not speak.
@@ -132,7 +133,7 @@ func (m *member) status(lost []string) (status, error) {
 	c := m.archive.contents()
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
-		Heard: m.heard, Lost: m.lost, Problem: m.problem, Formats: format.Spoken(),
+		Heard: m.heard, Lost: m.lost, Problem: m.problem, Formats: format.Spoken(), Cluster: m.cluster,
 	}, nil
 }
 
@@ -159,9 +160,10 @@ func (m *member) admit(joiner string) (ticket, error) {
 
 // wait puts the member in the waiting state, under a new nonce.
 func (m *member) wait() {
+	cluster := m.archive.contents().cluster()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.waiting, m.session = nonce(rand.Uint64()|1), nil
+	m.waiting, m.session, m.cluster = nonce(rand.Uint64()|1), nil, cluster
 }
 
 // enter starts a session, if the member is still in the wait that the nonce names. Its archive has then not changed

@@ -47,6 +47,7 @@ type status struct {
 	Lost     []string
 	Problem  string // why it is waiting
 	Formats  format.Range
+	Cluster  config.ClusterID // of its archive, when it last began to wait
 }
 
 // founding invites a waiting member into a new epoch.

@@ -62,6 +62,11 @@ func (m *member) joinOrFound(waiting nonce, waitedForAll bool) error {
 		if err != nil {
 			return fmt.Errorf("joining: %w", err)
 		}
+		if m.archive.contents().cluster().Differs(t.History.cluster()) {
+			err := fmt.Errorf("%s belongs to another cluster than that of the other members: check --controls and which disk is mounted there", m.Dir)
+			m.fail(err) // joining would replace the archive
+			return err
+		}
 		return m.enter(waiting, t)
 	}
 	switch {
@@ -80,6 +85,9 @@ func (m *member) joinOrFound(waiting nonce, waitedForAll bool) error {
 // found begins a new epoch with the members that are present, who are a majority and are all waiting.
 func (m *member) found(present, absent []answer[status]) error {
 	best := slices.MaxFunc(present, func(a, b answer[status]) int { return a.value.Rank.compare(b.value.Rank) })
+	if i := slices.IndexFunc(present, func(p answer[status]) bool { return p.value.Cluster.Differs(best.value.Cluster) }); i >= 0 {
+		return fmt.Errorf("the directories of %s and %s belong to different clusters: stop the member that has the wrong one", best.address, present[i].address)
+	}
 	h := m.archive.contents().history
 	if best.address != m.Self {
 		var err error

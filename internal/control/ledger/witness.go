@@ -65,6 +65,9 @@ func (q *inquiry) confirm(h history) (history, error) {
 			if h, err = q.download(top); err != nil {
 				return h, err
 			}
+			if c.Cluster.Differs(h.cluster()) {
+				return h, fmt.Errorf("the server %s has the config of another cluster: give it or the members the right directories, and restart the members", top.address)
+			}
 			continue
 		}
 		if err := q.enough(c, rebuilding, len(answered), silent); err != nil {
