@@ -43,6 +43,9 @@ func (s *Server) askTime(self config.ServerID, turn int, done func()) {
 	other := cfg.Server(config.ServerID((int(self)-1+distance)%servers + 1))
 	asked := s.Runtime.Elapsed()
 	s.Network.Send(other.Address, &wire.Request{To: other.ID, AskTime: &wire.AskTime{}}, timeWait, func(reply *wire.Reply, err error) {
+		if r := s.running.Load(); r != nil && err == nil {
+			r.peers.Observe(reply.From) // the disk check rests on every answer that was seen
+		}
 		// Another server's guess is no better than this one's.
 		if err == nil && reply.Time != nil && reply.Time.Generation != 0 {
 			s.clock.Hear(reply.Time, asked)
