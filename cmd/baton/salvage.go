@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,8 @@ func showSalvaged(w io.Writer, s *admin.Salvaged) {
 	for _, r := range s.Routes {
 		stake := fmt.Sprintf("writes and deletions since %s that had not reached %s", timeText(r.Since), r.Survivor)
 		switch {
+		case len(r.RestoredFrom) > 0:
+			stake = "every write and deletion since the backups of " + strings.Join(r.RestoredFrom, " ")
 		case r.Everything:
 			stake = "every file"
 		case r.Survivor == "":
@@ -49,6 +52,9 @@ func showSalvaged(w io.Writer, s *admin.Salvaged) {
 	}
 	if len(s.Routes) > 0 {
 		fmt.Fprintln(w, "\nA lost write leaves the key's older value, and a lost deletion brings a file back.")
+	}
+	if slices.ContainsFunc(s.Routes, func(r admin.LostRoute) bool { return len(r.RestoredFrom) > 0 }) {
+		fmt.Fprintln(w, "Files that were deleted since those backups were made come back. Start every restored server before you go ahead.")
 	}
 	showLostGroups(w, s.Groups)
 	switch {

@@ -26,7 +26,7 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 	kept := func(id config.ServerID) bool { return !slices.Contains(delta.GiveUp, id) }
 	result := &admin.Salvaged{Servers: append([]string{}, order.Servers...), Routes: []admin.LostRoute{}, Done: order.Confirm}
 	var items []*place.Item
-	layout := d.routeLayout()
+	layout, backups := d.routeLayout(), d.backups()
 	for r := range d.config.Routes() {
 		if serves(d.config, r, kept) {
 			continue
@@ -34,6 +34,9 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 		lost := d.writeOff(r, kept, &delta)
 		p := d.routeItem(r, 0)
 		p.Owners = r.Last().Owners
+		if lost.Everything {
+			lost.RestoredFrom = d.restore(layout, p, backups[r.ID])
+		}
 		for slot, id := range p.Owners {
 			if d.health[id] == place.Down && (!kept(id) || d.leaving(id)) {
 				to := layout.Emptiest(p, slot)

@@ -129,7 +129,7 @@ func (s *Server) Boot() error {
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Runtime: s.Runtime, Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
-		Fenced: r.changed.Fenced, Progressed: reporter.Notify,
+		Fenced: r.changed.Fenced, Progressed: reporter.Notify, HasShownUp: r.peers.HasShownUp,
 		BorrowBodies: func(entries []record.Entry) bool { return r.handover.BorrowBodies(entries) },
 	})
 	if err != nil {

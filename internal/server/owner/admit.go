@@ -42,6 +42,8 @@ func (o *Owner) refusal(v view, u wire.Under) wire.Status {
 		return wire.NotReady
 	case v.route == nil:
 		return wire.NoRoute
+	case v.aside:
+		return wire.NotReady
 	case u.Floor < v.mark():
 		return wire.BelowMark
 	case u.Window < v.fence():

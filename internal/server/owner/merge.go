@@ -79,8 +79,9 @@ func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *Tic
 	// What this server may already have forgotten is left out, or owners that sweep at different moments would keep
 	// handing it back to each other.
 	kept := make([]record.Entry, 0, len(entries))
+	restoring := o.keepsTombstones(o.applyConfig(u.Route))
 	for _, e := range entries {
-		if !e.Record.Live && e.Record.Stamp < h.Mark {
+		if !e.Record.Live && e.Record.Stamp < h.Mark && !restoring {
 			e.Record = record.Record{}
 		}
 		if e.Promise.Window < h.Mark {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -34,6 +35,8 @@ type Options struct {
 	// BorrowBodies fills in the inline bodies that entries lack from other servers. It reports whether every one that
 	// is still lacking has been overwritten on a fellow owner.
 	BorrowBodies func([]record.Entry) bool
+	// HasShownUp is that of package peers. It must not block.
+	HasShownUp func(*config.Config, config.ServerID) bool
 }
 
 // Owner is safe for concurrent use.
@@ -46,6 +49,8 @@ type Owner struct {
 	unreported btree.Set[config.RouteID]
 
 	holds holds
+	// mayHaveBackups is cleared for good once no route has records from before a lost disk.
+	mayHaveBackups atomic.Bool
 	// syncs is how long queries and commits wait for what they write.
 	syncs env.Usual
 }
@@ -63,8 +68,9 @@ func Open(opts Options) (*Owner, error) {
 		if err != nil {
 			return nil, err
 		}
-		o.add(&holding{state: s, saved: loaded})
+		o.add(&holding{state: s, saved: loaded, loaded: true})
 	}
+	o.mayHaveBackups.Store(true)
 	return o, nil
 }
 
@@ -101,6 +107,8 @@ type view struct {
 	config *config.Config
 	route  *config.Route // nil if the config has no such route
 	*holding
+	// aside says that the route has records here which nothing may use or change. holding is then nil.
+	aside bool
 }
 
 // applyConfig brings a route's state up to the newest config, and returns it. holding is nil if nothing is held.
@@ -119,7 +127,8 @@ func (o *Owner) ApplyConfig(id config.RouteID) Standing {
 func (o *Owner) apply(c *config.Config, id config.RouteID) view {
 	v := view{config: c, route: c.Route(id)}
 	h := o.applySplits(v, id)
-	if h != nil && o.applyFloor(h, v.route) {
+	v.aside = h != nil && o.isAside(v, h)
+	if h != nil && !v.aside && o.applyFloor(h, v.route) {
 		v.holding = h
 	}
 	return v

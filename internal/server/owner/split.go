@@ -26,7 +26,7 @@ func (o *Owner) inherit(c *config.Config, bucket record.BucketID) {
 			if ref.From < parent.Span.From || ref.From > parent.Span.To {
 				continue
 			}
-			child := &holding{state: parent.state, pulled: parent.pulled, proposals: parent.proposals.clone()}
+			child := &holding{state: parent.state, loaded: parent.loaded, pulled: parent.pulled, proposals: parent.proposals.clone()}
 			child.Route, child.Span, child.Cursors = ref.ID, c.Route(ref.ID).Span, slices.Clone(parent.Cursors)
 			children, values = append(children, child), append(values, child.value())
 		}

@@ -49,6 +49,7 @@ type holding struct {
 	// pulled is the last window whose pull has ended since this boot.
 	pulled       record.WindowNum
 	cursorsMoved bool
+	loaded       bool // it was on the disk at the boot
 	proposals    proposals
 
 	// since is when this server began to hold the route, or booted. floorSince is when Floor last rose, if that is later.

@@ -127,6 +127,8 @@ func (h *Holder) whySurplus(cfg *config.Config, id record.GroupID) (reason strin
 	case c == nil || h.isMember(cfg, id):
 		// A group that the config has never had is no part of this cluster's history, so nothing shows that it is surplus.
 		return ""
+	case h.isAside(cfg, c):
+		return ""
 	case !c.Salvaged:
 		return "its holders have completed an epoch in which this server has no slot"
 	}
