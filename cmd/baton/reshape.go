@@ -37,7 +37,8 @@ func orderFlags(cmd *cobra.Command, defaultIn time.Duration) *admin.Order {
 // outcome is the result of a command that makes a plan and may see it through.
 type outcome struct {
 	*admin.Moved
-	Complete bool `json:"complete"`
+	Complete bool   `json:"complete"`
+	Dir      string `json:"dir,omitempty"` // of a drain of one disk
 }
 
 // planning adds the flags of such a command. The function that it returns places the order and follows the plan.
@@ -64,12 +65,14 @@ func planning(cmd *cobra.Command, defaultIn time.Duration, always bool) func(*ad
 		if err != nil {
 			return outcome{}, err
 		}
-		return outcome{&progress.Moved, true}, nil
+		return outcome{Moved: &progress.Moved, Complete: true}, nil
 	}
 }
 
 func showOutcome(w io.Writer, o outcome) {
 	switch {
+	case o.Dir != "":
+		showDrainedDir(w, o)
 	case o.Moved == nil:
 		fmt.Fprintln(w, "The server takes routes again. Run rebalance to give it some.")
 	case !o.Complete:
@@ -84,17 +87,24 @@ func showOutcome(w io.Writer, o outcome) {
 func drainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "drain SERVER",
-		Short:   "Move everything off a server, and return once it may be destroyed",
-		Example: "  baton drain s4 --dry-run\n  baton drain s4",
+		Short:   "Move everything off a server or one of its disks, and return once that may be destroyed",
+		Example: "  baton drain s4 --dry-run\n  baton drain s4\n  baton drain s4 --dir /mnt/b/baton",
 		Args:    arguments(1),
 	}
 	run := planning(cmd, soon, true)
-	undo := cmd.Flags().Bool("undo", false, "let a drained server take routes again")
+	undo := cmd.Flags().Bool("undo", false, "let a drained server take routes again, or call off the drain of a disk")
+	dir := cmd.Flags().String("dir", "", "drain only the further disk that the server was given as --dir `DIR`")
+	cmd.MarkFlagsMutuallyExclusive("dir", "wait")
 	for _, other := range []string{"in", "at", "dry-run"} {
 		cmd.MarkFlagsMutuallyExclusive("undo", other)
 	}
 	return operate(cmd, func(client *admin.Client, args []string) (outcome, error) {
-		if *undo {
+		switch {
+		case cmd.Flags().Changed("dir") && *undo:
+			return outcome{Complete: true, Dir: *dir}, client.UndrainDir(args[0], *dir)
+		case cmd.Flags().Changed("dir"):
+			return drainDir(cmd, client, admin.DrainDir{Server: args[0], Dir: *dir}, run)
+		case *undo:
 			return outcome{Complete: true}, client.Undrain(args[0])
 		}
 		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Drain(admin.Drain{Order: o, Server: args[0]}) })

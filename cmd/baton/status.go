@@ -119,6 +119,8 @@ func showDisks(w io.Writer, servers []admin.Server) {
 		for _, d := range v.Disks {
 			if d.Full {
 				d.Problem = "full"
+			} else if d.Retiring {
+				d.Problem = cmp.Or(d.Problem, "draining")
 			}
 			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 				header, v.Name, d.Dir, byteCount(d.Capacity), byteCount(d.Used), byteCount(d.Free), byteCount(max(d.Room, 0)), d.Problem)

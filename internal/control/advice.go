@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -18,14 +16,12 @@ func (t *term) advise(health place.Healths) *wire.ReportReply {
 			advice.Unfit = append(advice.Unfit, s.ID)
 		}
 		if health[s.ID] != place.Down {
-			advice.Roomy = advice.Roomy && !slices.ContainsFunc(b.disks, isCrowded)
+			advice.Roomy = advice.Roomy && !spaceOf(b.disks).crowded()
 			advice.Releasing = advice.Releasing || b.usage.Releasing
 		}
 	}
 	return advice
 }
 
-// isCrowded reports whether pieces take four fifths of what they could. Garbage must not fill the rest, which repair and moves need.
-func isCrowded(d wire.DiskState) bool {
-	return d.Problem == "" && d.Room < max(d.Used/4, record.MaxBlobSize)
-}
+// crowded reports whether pieces take four fifths of what they could. Garbage must not fill the rest, which repair and moves need.
+func (s space) crowded() bool { return s.known && s.room < max(s.used/4, record.MaxBlobSize) }

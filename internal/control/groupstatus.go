@@ -78,9 +78,9 @@ func describeDisks(disks []wire.DiskState) []admin.Disk {
 	described := make([]admin.Disk, len(disks))
 	for i, d := range disks {
 		described[i] = admin.Disk{
-			Dir: d.Dir, Capacity: d.Capacity, Used: d.Used, Room: d.Room, Problem: d.Problem,
+			Dir: d.Dir, Capacity: d.Capacity, Used: d.Used, Room: d.Room, Problem: d.Problem, Retiring: d.Retiring,
 			Free: max(d.Free, d.Room), // format 2 reports only the room
-			Full: d.Problem == "" && spaceOf(disks[i:i+1]).full(),
+			Full: d.Problem == "" && !d.Retiring && spaceOf(disks[i:i+1]).full(),
 		}
 	}
 	return described

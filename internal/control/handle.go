@@ -92,6 +92,8 @@ func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply 
 		return order(t, from, payload, (*draft).redeploy)
 	case admin.CommandDrain:
 		return order(t, from, payload, (*draft).drain)
+	case admin.CommandDrainDir:
+		return order(t, from, payload, (*draft).drainDir)
 	case admin.CommandUndrain:
 		return order(t, from, payload, (*draft).undrain)
 	case admin.CommandRebalance:

@@ -134,12 +134,12 @@ func (g group) isEmpty() bool {
 // copyHolders returns the holders of the slots that have whole copies.
 func (g group) copyHolders() config.Owners { return config.Owners(g.Holders[:config.Copies]) }
 
-// space sums up a server's disks for pieces. A disk that has failed counts for nothing.
+// space sums up a server's disks for pieces, since any group can use any of them. A disk that has failed counts for nothing.
 type space struct {
 	known          bool // the server has reported its disks
 	capacity, room int64
+	used           int64
 	smallest       int64 // the capacity of its smallest disk
-	hasFullDisk    bool  // or no disk that works
 }
 
 func spaceOf(disks []wire.DiskState) space {
@@ -148,17 +148,20 @@ func spaceOf(disks []wire.DiskState) space {
 		if disk.Problem != "" {
 			continue
 		}
+		s.used += disk.Used
+		if disk.Retiring {
+			s.room -= disk.Used // which the others are about to take
+			continue
+		}
 		s.capacity += disk.Capacity
-		if disk.Room > 0 && disk.Room >= min(record.MaxBlobSize, disk.Capacity/100) {
+		if disk.Room > 0 && disk.Room >= min(record.MaxBlobSize, disk.Capacity/100) { // or the next blob may not fit
 			s.room += disk.Room
-		} else {
-			s.hasFullDisk = true // the next blob may not fit
 		}
 		if s.smallest == 0 || disk.Capacity < s.smallest {
 			s.smallest = disk.Capacity
 		}
 	}
-	s.hasFullDisk = s.hasFullDisk || s.full()
+	s.room = max(s.room, 0)
 	return s
 }
 

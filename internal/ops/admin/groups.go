@@ -49,8 +49,9 @@ type Disk struct {
 	Used     int64  `json:"used_bytes"`
 	Free     int64  `json:"free_bytes"`
 	Room     int64  `json:"room_bytes"`
-	Full     bool   `json:"full"`              // it works, and the next blob may not fit
-	Problem  string `json:"problem,omitempty"` // why it is out of use
+	Full     bool   `json:"full"`               // it works, and the next blob may not fit
+	Problem  string `json:"problem,omitempty"`  // why it is out of use
+	Retiring bool   `json:"retiring,omitempty"` // drain --dir is emptying it
 }
 
 // FailedDisks counts the disks that are out of use.

@@ -94,7 +94,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 func leastRoom(disks []admin.Disk) float64 {
 	least := 1.0
 	for _, d := range disks {
-		if d.Problem == "" && d.Capacity > 0 {
+		if d.Problem == "" && !d.Retiring && d.Capacity > 0 {
 			least = min(least, float64(d.Room)/float64(d.Capacity))
 		}
 	}

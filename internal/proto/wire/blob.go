@@ -56,4 +56,13 @@ type DiskState struct {
 	Free int64 `msg:",omitempty"`
 	// Problem is empty while the disk works.
 	Problem string `msg:",omitempty"`
+	// Retiring says that its pieces are moving to the server's other disks. Once they have, it is no longer reported.
+	Retiring bool `msg:",omitempty"`
+}
+
+// Retire asks after one of a server's further disks. With Begin the server empties it onto the others, and with Undo it
+// takes it into use again. Either may be repeated.
+type Retire struct {
+	Dir         string
+	Begin, Undo bool
 }

@@ -88,6 +88,7 @@ type Request struct {
 	CatchUp    *CatchUp    `msg:",omitempty"`
 	Census     *Census     `msg:",omitempty"`
 	Mend       *Mend       `msg:",omitempty"`
+	Retire     *Retire     `msg:",omitempty"`
 
 	// To a server that holds bytes in format 1.
 	FetchOld *FetchOld `msg:",omitempty"`
@@ -173,6 +174,7 @@ type Reply struct {
 	Lags     []GroupLag  `msg:",omitempty"`
 	Presence []Presence  `msg:",omitempty"`
 	Audit    *AuditPage  `msg:",omitempty"`
+	Disk     *DiskState  `msg:",omitempty"` // answers Retire, unless the disk is retired
 
 	Payload []byte `msg:"-"`
 }

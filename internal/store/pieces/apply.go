@@ -106,6 +106,8 @@ func (t *txn) apply(o op) {
 		if g := t.group(o.ID.Group()); g != nil {
 			t.clearLost(g, o.ID)
 		}
+	case opLack:
+		t.lack(o.ID)
 	case opRetire, opStay:
 		t.state.Retiring = o.Kind == opRetire
 	case opReap:
@@ -179,6 +181,17 @@ func (t *txn) lose(id record.BlobID, arrival record.Seq) {
 		t.remove(g, id, row)
 		t.rows.Set(lostTable.piece(g.Born, id), nil)
 		g.Lost++
+	}
+}
+
+func (t *txn) lack(id record.BlobID) {
+	g := t.groupOrNew(id.Group())
+	if _, held := t.piece(g, id); !held {
+		t.clearLost(g, id)
+		t.rows.Set(lostTable.piece(g.Born, id), nil)
+		g.Lost++
+		t.state.Head++ // so that a position tells a disk that has gone back to before this
+		g.Head = t.state.Head
 	}
 }
 

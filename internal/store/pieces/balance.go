@@ -130,7 +130,7 @@ func gather(g *group, takers []taker) (move, bool) {
 	}
 	to := bestHome(g, takers)
 	for _, p := range g.parts {
-		// A part that has no pieces and is not the home is about to go, or waits for its lost ones to be replaced.
+		// A part that has no pieces and is not the home is about to go.
 		if to != nil && p.volume != to && !p.status().Stalled && (g.sizeOn(p.volume) > 0 || p.volume == g.home()) {
 			return move{g, p.volume, to}, true
 		}

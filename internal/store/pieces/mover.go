@@ -71,17 +71,8 @@ func (s *Store) moveBatch(m move, after record.BlobID) (record.BlobID, error) {
 		return record.BlobID{}, err
 	}
 	page = firstBytes(page, min(moveBytes, m.to.tuning.QueueBytes/4))
-	copied, failure := s.copyHome(m, page)
-	// The layout goes first. It says how far the home has got, so a start notices if that has gone back to before the copies.
-	err = s.change(g, func() *Ticket {
-		s.record(g, true)
-		t := newTicket(s.options.Runtime)
-		for _, id := range copied {
-			m.from.submitUnder(t, &change{op: op{Kind: opDrop, ID: id}, own: true})
-		}
-		t.finish(nil)
-		return t
-	})
+	drops, failure := s.copyHome(m, page)
+	err = s.change(g, func() *Ticket { return s.afterLayout(g, m.from, drops...) })
 	return page[len(page)-1].ID, cmp.Or(err, failure)
 }
 
@@ -96,32 +87,24 @@ func firstBytes(page []Entry, bytes int64) []Entry {
 	return page
 }
 
-// copyHome returns the pieces that the home has synced.
-func (s *Store) copyHome(m move, page []Entry) (copied []record.BlobID, failure error) {
-	g, tickets := m.group, make([]*Ticket, len(page))
-	for i, e := range page {
-		// It counts as moving before it is read, so a drop either hides it from the read or clears moving.
-		failure = s.change(g, func() *Ticket {
-			g.moving = e.ID
-			return nil
+// afterLayout has a part give up what the home has taken over. The layout goes first: it says how far the home has got,
+// so a start notices if that has gone back. The caller holds mu.
+func (s *Store) afterLayout(g *group, v *volume, ops ...op) *Ticket {
+	t := s.record(g, true)
+	for _, o := range ops {
+		t = v.submit(&change{op: o, own: true})
+	}
+	return t
+}
+
+// copyHome returns drops for the pieces that the home has synced.
+func (s *Store) copyHome(m move, page []Entry) (drops []op, failure error) {
+	tickets := make([]*Ticket, len(page))
+	for i := 0; i < len(page) && failure == nil; i++ {
+		tickets[i], failure = s.carry(m, page[i].ID, func() (*change, error) {
+			p, err := m.from.get(page[i].ID)
+			return putChange(p), err
 		})
-		var p Piece
-		if failure == nil {
-			p, failure = m.from.get(e.ID)
-		}
-		if failure == nil {
-			failure = s.change(g, func() *Ticket {
-				if g.moving == e.ID {
-					tickets[i] = m.to.submit(putChange(p))
-				}
-				return nil
-			})
-		}
-		if isGone(failure) {
-			failure = nil
-		} else if failure != nil {
-			break
-		}
 	}
 	for i, t := range tickets {
 		if t == nil {
@@ -129,10 +112,32 @@ func (s *Store) copyHome(m move, page []Entry) (copied []record.BlobID, failure 
 		}
 		err := t.Wait()
 		if failure = cmp.Or(failure, err); err == nil {
-			copied = append(copied, page[i].ID)
+			drops = append(drops, op{Kind: opDrop, ID: page[i].ID})
 		}
 	}
-	return copied, failure
+	return drops, failure
+}
+
+// carry reads a change for one blob and sends it to the home, or returns no ticket if the blob has gone.
+// The blob counts as moving before the read, so a drop either hides it from that or clears moving.
+func (s *Store) carry(m move, id record.BlobID, read func() (*change, error)) (sent *Ticket, _ error) {
+	g := m.group
+	s.mu.Lock()
+	g.moving = id
+	s.mu.Unlock()
+	c, err := read()
+	if isGone(err) {
+		return nil, nil //nolint:nilnil // there is nothing to carry
+	} else if err != nil {
+		return nil, err
+	}
+	err = s.change(g, func() *Ticket {
+		if g.moving == id {
+			sent = m.to.submit(c)
+		}
+		return nil
+	})
+	return sent, err
 }
 
 // tidy ends the parts that have nothing left, and lets retiring disks go. What fails is tried again the next time.
@@ -157,7 +162,7 @@ func (s *Store) tidyGroup(g *group) {
 	}
 	for _, p := range all {
 		if row, _ := p.row(g.id); row.Lost > 0 {
-			s.forgetReplaced(g, p.volume, all.without(p.volume))
+			_ = s.settleLost(g, p.volume, all)
 		}
 	}
 	for _, p := range all[:len(all)-1] {
@@ -168,22 +173,39 @@ func (s *Store) tidyGroup(g *group) {
 	}
 }
 
-// forgetReplaced takes off a part's list of lost pieces those that another part has.
-func (s *Store) forgetReplaced(g *group, v *volume, others parts) {
+// settleLost takes off a part's list of lost pieces those that another part has, and hands the rest over to the home.
+func (s *Store) settleLost(g *group, v *volume, all parts) error {
+	home := all[len(all)-1].volume
 	for after := (record.BlobID{}); ; {
-		lost, _ := v.lost(g.id, after, pageRows)
-		if len(lost) == 0 {
-			return
+		lost, err := v.lost(g.id, after, pageRows)
+		if err != nil || len(lost) == 0 {
+			return err
+		}
+		for _, id := range lost {
+			if !all.without(v).have(id) {
+				if v == home {
+					continue
+				}
+				if err := s.handOverLoss(move{g, v, home}, id); err != nil {
+					return err
+				}
+			}
+			if err := s.change(g, func() *Ticket { return s.afterLayout(g, v, op{Kind: opFound, ID: id}) }); err != nil {
+				return err
+			}
 		}
 		after = lost[len(lost)-1]
-		found := slices.DeleteFunc(lost, func(id record.BlobID) bool { return !others.have(id) })
-		_ = s.change(g, func() (last *Ticket) {
-			for _, id := range found {
-				last = v.submit(&change{op: op{Kind: opFound, ID: id}})
-			}
-			return last
-		})
 	}
+}
+
+func (s *Store) handOverLoss(m move, id record.BlobID) error {
+	t, err := s.carry(m, id, func() (*change, error) {
+		return &change{op: op{Kind: opLack, ID: id}}, m.from.listsAsLost(id)
+	})
+	if t == nil {
+		return err
+	}
+	return t.Wait()
 }
 
 // endPart waits until the others no longer name an empty part. If it went first, a crash would look like the loss of a disk.

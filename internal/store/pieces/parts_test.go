@@ -458,7 +458,18 @@ func TestAPieceThatWasLostOnOneDiskIsReplacedOnAnother(t *testing.T) {
 	r.getFails(ErrCorrupt, all[9])
 	r.world.Run(time.Minute)
 	r.lost(all[9].ID)
+	if parts := r.groups[1].parts; len(parts) != 1 {
+		t.Fatalf("the loss keeps the group on %d disks", len(parts))
+	}
 	r.put(all[9])
+	r.lost()
+	r.holds(all...)
+
+	r, all = spread(t) // and again, while the loss is listed on the disk that is being left
+	r.must(func() error {
+		row, err := r.volumes[0].find(all[9].ID)
+		return errors.Join(err, r.volumes[0].submit(&change{op: loseOp(all[9].ID, row)}).Wait(), r.Put(all[9]))
+	})
 	r.world.Run(time.Minute)
 	r.lost()
 	r.holds(all...)

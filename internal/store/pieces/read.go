@@ -167,3 +167,18 @@ func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int
 	}
 	return c, nil
 }
+
+// listsAsLost fails with ErrNotFound if the disk does not, or if the piece is being dropped.
+func (v *volume) listsAsLost(id record.BlobID) error {
+	_, err := serve(v, func() (lost bool, _ error) {
+		view := v.view(id.Group())
+		if err := v.index.Get(lostTable.piece(view.Born, id), func([]byte) { lost = true }); err != nil {
+			return false, v.checked(err)
+		}
+		if !lost || view.drops[id] > 0 {
+			return false, ErrNotFound
+		}
+		return true, nil
+	})
+	return err
+}

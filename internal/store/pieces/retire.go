@@ -3,26 +3,47 @@ package pieces
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 )
 
 // Retire has a further disk emptied onto the others, through restarts, and then erased and closed. Disks shows how far
 // that has got. With retire false it calls that off, unless the disk is empty already.
 func (s *Store) Retire(name string, retire bool) error {
-	i := slices.IndexFunc(s.volumes, func(v *volume) bool { return v.disk.name() == name })
-	switch {
-	case i < 0:
-		return fmt.Errorf("%w: %s is not one of the server's directories", ErrInvalid, name)
-	case i == 0:
-		return fmt.Errorf("%w: %s is the first directory, which holds the records too", ErrInvalid, name)
-	case !retire:
-		return s.volumes[i].submit(&change{op: op{Kind: opStay}}).Wait()
+	v, err := s.furtherDisk(name)
+	if err != nil {
+		return err
 	}
-	err := s.volumes[i].submit(&change{op: op{Kind: opRetire}}).Wait()
-	if errors.Is(err, ErrRetired) {
+	switch d := v.status(); {
+	case retire && d.Retiring:
 		return nil
+	case retire:
+		return v.submit(&change{op: op{Kind: opRetire}}).Wait()
+	case errors.Is(d.Err, ErrRetired):
+		return fmt.Errorf("%w: to use %s again, empty its folder %s and restart the server", ErrRetired, name, piecesDir)
 	}
+	return v.submit(&change{op: op{Kind: opStay}}).Wait()
+}
+
+// CheckRetirable fails as Retire would for a disk that is not a further one. It does not block.
+func (s *Store) CheckRetirable(name string) error {
+	_, err := s.furtherDisk(name)
 	return err
+}
+
+func (s *Store) furtherDisk(name string) (*volume, error) {
+	var names []string
+	for _, v := range s.volumes {
+		names = append(names, filepath.Clean(v.disk.name()))
+	}
+	switch i := slices.Index(names, filepath.Clean(name)); i {
+	case -1:
+		return nil, fmt.Errorf("%w: %q is not one of the server's directories, which are %q", ErrInvalid, name, names)
+	case 0:
+		return nil, fmt.Errorf("%w: %s is the first directory, which holds the records too: drain the whole server", ErrInvalid, name)
+	default:
+		return s.volumes[i], nil
+	}
 }
 
 func (v *volume) staysInUse() bool {

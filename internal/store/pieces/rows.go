@@ -51,7 +51,8 @@ const (
 	opStart                       // Epoch begins, with Files data files
 	opSync                        // nothing changes: a task waits for the files to be synced
 	opJoin                        // the group of ID has a part here, if only an empty one
-	opFound                       // ID is not lost, since another disk has it
+	opFound                       // ID is not lost, since another disk has it or lists it as lost
+	opLack                        // ID is lost, unless it is held: another disk hands that over
 	opRetire                      // the disk takes no more pieces
 	opStay                        // it takes them again
 )

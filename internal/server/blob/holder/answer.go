@@ -102,7 +102,7 @@ func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
 		}
 		return h.store(pieces.Piece{ID: put.Blob, Key: put.Key, Sums: put.Sums, Data: data})
 	}))
-	reply.Room = h.Pieces.DiskOf(put.Blob.Group()).Room
+	reply.Room = h.Pieces.Room()
 	return reply
 }
 

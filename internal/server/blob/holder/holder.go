@@ -144,6 +144,8 @@ func (h *Holder) Handle(req *wire.Request) *wire.Reply {
 		return h.census(req.Census)
 	case req.Mend != nil:
 		return h.mendShort(req.Mend)
+	case req.Retire != nil:
+		return h.retire(req.Retire)
 	case req.CatchUp != nil:
 		return h.catchUp(req.CatchUp)
 	}

@@ -45,19 +45,6 @@ func (h *Holder) progress(g *group) wire.GroupProgress {
 	return p
 }
 
-// Disks describes every disk that the server was given. It does not block.
-func (h *Holder) Disks() []wire.DiskState {
-	var all []wire.DiskState
-	for _, d := range h.Pieces.Disks() {
-		state := wire.DiskState{Dir: d.Name, Capacity: d.Capacity, Used: d.Used, Free: d.Free, Room: d.Room}
-		if d.Err != nil {
-			state.Problem = d.Err.Error()
-		}
-		all = append(all, state)
-	}
-	return all
-}
-
 // Stats are totals over a server's groups.
 type Stats struct {
 	Pieces, Bytes, Missing int64

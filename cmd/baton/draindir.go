@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/ops/admin"
+)
+
+// drainDir first has the controller make room on the server's other disks, and then has the server empty the one.
+func drainDir(
+	cmd *cobra.Command, client *admin.Client, order admin.DrainDir, run func(*admin.Client, func(admin.Order) (*admin.Moved, error)) (outcome, error),
+) (outcome, error) {
+	ctx := cmd.Context()
+	if timeout, err := cmd.Flags().GetDuration("timeout"); err == nil && cmd.Flags().Changed("timeout") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timed out after %v", timeout))
+		defer cancel()
+	}
+	result, err := run(client, func(o admin.Order) (*admin.Moved, error) {
+		order.Order = o
+		return client.DrainDir(order)
+	})
+	if result.Dir = order.Dir; err != nil || order.DryRun {
+		return result, err
+	}
+	say := newsTo(cmd.ErrOrStderr())
+	return result, client.EmptyDir(ctx, order, result.Start, func(left int64) { say(byteCount(left) + " left on " + order.Dir) })
+}
+
+func showDrainedDir(w io.Writer, o outcome) {
+	switch {
+	case o.Moved == nil:
+		fmt.Fprintf(w, "%s takes pieces again.\n", o.Dir)
+	case o.Complete:
+		fmt.Fprintf(w, "%s holds nothing that is needed, and may be destroyed. Take it out of the server's --dir flags before its next start.\n", o.Dir)
+	case o.Slots == 0:
+		fmt.Fprintf(w, "The server's other disks have room for all that is on %s.\n", o.Dir)
+	default:
+		fmt.Fprintf(w, "To make room for what is on %s, %s with %s would first move to other servers.\n", o.Dir, plural(o.Slots, "slot"), byteCount(o.Bytes))
+	}
+}

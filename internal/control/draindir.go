@@ -1,0 +1,76 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// drainDirKind is the plan that makes room for the pieces of one disk. The server empties the disk by itself.
+const drainDirKind config.Kind = "drain-dir"
+
+// drainDir plans to move slots off a server until its other disks can take all that it has, with a tenth to spare if it can.
+func (d *draft) drainDir(order *admin.DrainDir) (*admin.Moved, error) {
+	s := d.config.ServerNamed(order.Server)
+	if s == nil {
+		return nil, fmt.Errorf("there is no server %q", order.Server)
+	}
+	return d.makePlan(order.Order, func(plan *config.Plan) error {
+		plan.Kind = drainDirKind
+		m, err := d.planningSlots(plan)
+		if err != nil {
+			return err
+		}
+		beat, heard := d.term.member.heartbeats.last(s)
+		if !heard {
+			return fmt.Errorf("%s has not reported its disks: wait until it is up", s.Name)
+		}
+		used, usable := withoutDir(beat.disks, order.Dir)
+		left := m.shed(plan, s.ID, used-usable*9/10) + usable*9/10
+		if left > usable {
+			return fmt.Errorf("no room: without %s the disks of %s take %s of pieces, and it has %s that no other server can take; add a disk or a server, or delete files",
+				order.Dir, s.Name, humanize.IBytes(uint64(usable)), humanize.IBytes(uint64(left)))
+		}
+		return nil
+	})
+}
+
+// withoutDir returns what a server's pieces take, and what they could take without one of its disks.
+// A disk that shares its file system leaves its room to the others, which this does not count.
+func withoutDir(disks []wire.DiskState, dir string) (used, usable int64) {
+	for _, disk := range disks {
+		used += disk.Used
+		if disk.Problem == "" && !disk.Retiring && filepath.Clean(disk.Dir) != filepath.Clean(dir) {
+			usable += disk.Used + disk.Room
+		}
+	}
+	return used, usable
+}
+
+// shed adds to a plan the handover of a server's largest slots, until they come to so many bytes. It returns how many are left.
+func (m *slotMover) shed(plan *config.Plan, from config.ServerID, bytes int64) int64 {
+	layout, future := m.groupLayout(), futureHolders(m.config, endOfTime)
+	groups := slices.Clone(m.groups)
+	slices.SortStableFunc(groups, func(a, b group) int { return cmp.Compare(b.bytes, a.bytes) })
+	for _, g := range groups {
+		holders := cmp.Or(future[g.ID], g.copyHolders())
+		slot := slices.Index(holders[:], from)
+		if bytes <= 0 || slot < 0 || g.bytes == 0 {
+			continue
+		}
+		item := groupItem(g, holders)
+		if to := layout.Emptiest(item, slot); to != 0 {
+			layout.Assign(item, slot, to)
+			noteGroup(plan, g, holders, item.Owners)
+			bytes -= g.on(from).Bytes
+		}
+	}
+	return bytes
+}
