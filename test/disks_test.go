@@ -182,3 +182,13 @@ func TestDirectoriesInAnotherOrder(t *testing.T) {
 		t.Errorf("s1 fetched %d pieces", fetched)
 	}
 }
+
+func TestAnIdleDiskThatIsEmptiedIsNoticedAndMayBeDestroyedOnceRepaired(t *testing.T) {
+	c := startWithSeveralDisks(t, false)
+	must(t, os.RemoveAll(filepath.Join(c.dirs[1], "pieces", "data-0")))
+	c.prints("drain s1 --in 3s --dir "+c.dirs[1], "may be destroyed")
+	if held := c.gauge("baton_pieces"); held < int64(c.files) {
+		t.Errorf("s1 has %d of %d pieces", held, c.files)
+	}
+	c.checkOnlyOneDiskWasLost(c.dirs[1])
+}

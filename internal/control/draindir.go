@@ -55,6 +55,7 @@ func withoutDir(disks []wire.DiskState, dir string) (used, usable int64) {
 }
 
 // shed adds to a plan the handover of a server's largest slots, until they come to so many bytes. It returns how many are left.
+// It keeps the zones apart.
 func (m *slotMover) shed(plan *config.Plan, from config.ServerID, bytes int64) int64 {
 	layout, future := m.groupLayout(), futureHolders(m.config, endOfTime)
 	groups := slices.Clone(m.groups)
@@ -66,8 +67,9 @@ func (m *slotMover) shed(plan *config.Plan, from config.ServerID, bytes int64) i
 			continue
 		}
 		item := groupItem(g, holders)
-		if to := layout.Emptiest(item, slot); to != 0 {
-			layout.Assign(item, slot, to)
+		next := holders
+		if next[slot] = layout.Emptiest(item, slot); next[slot] != 0 && m.sets.Clashes(next) <= m.sets.Clashes(holders) {
+			layout.Assign(item, slot, next[slot])
 			noteGroup(plan, g, holders, item.Owners)
 			bytes -= g.on(from).Bytes
 		}

@@ -139,6 +139,7 @@ type space struct {
 	known          bool // the server has reported its disks
 	capacity, room int64
 	used           int64
+	hasFullDisk    bool  // all its disks are
 	smallest       int64 // the capacity of its smallest disk
 }
 
@@ -162,6 +163,7 @@ func spaceOf(disks []wire.DiskState) space {
 		}
 	}
 	s.room = max(s.room, 0)
+	s.hasFullDisk = s.full()
 	return s
 }
 

@@ -31,14 +31,14 @@ type LivedIn struct {
 	*local.Running
 	// old has written the files that fill the disks.
 	old   *bench.Bench
-	disks map[string][]*tmpfs // by server
+	disks map[string][]*Tmpfs // by server
 	// mountErr is the first failure to give a server its disks.
 	mountErr error
 }
 
 // StartLivedIn returns a fleet that is ready for Fill. Its files are in the buckets of the workload.
 func StartLivedIn(ctx context.Context, o local.Options, w bench.Workload) (_ *LivedIn, err error) {
-	f, servers, adjust := &LivedIn{disks: map[string][]*tmpfs{}}, o.Servers, o.Adjust
+	f, servers, adjust := &LivedIn{disks: map[string][]*Tmpfs{}}, o.Servers, o.Adjust
 	defer func() {
 		if err != nil {
 			f.Stop()
@@ -75,7 +75,7 @@ func (f *LivedIn) giveDisks(p *local.Process) error {
 	sizes, turn := []int64{smallestDisk, smallestDisk * 3 / 2, smallestDisk * 5 / 2}, len(f.disks)/config.Copies
 	var dirs []string
 	for i := range sizes {
-		disk, err := mountTmpfs(fmt.Sprintf("%s-disk%d", p.Dir, i+1), sizes[(turn+i)%len(sizes)])
+		disk, err := MountTmpfs(fmt.Sprintf("%s-disk%d", p.Dir, i+1), sizes[(turn+i)%len(sizes)])
 		if err != nil {
 			return err
 		}
@@ -171,7 +171,7 @@ func (f *LivedIn) Stop() {
 	}
 	for _, disks := range f.disks {
 		for _, disk := range disks {
-			disk.unmount()
+			disk.Unmount()
 		}
 	}
 	clear(f.disks)
