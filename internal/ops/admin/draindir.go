@@ -36,7 +36,7 @@ func (d DrainDir) Arguments() (string, bool) { return d.withStart(d.Server + fla
 // DrainDir plans to move as many slots to other servers as it takes for the server's other disks to have room, which may be
 // none. EmptyDir comes once Follow has returned.
 func (c *Client) DrainDir(d DrainDir) (*Moved, error) {
-	if _, err := c.retireNow(d.Server, wire.Retire{Dir: d.Dir}); err != nil {
+	if err := c.retireNow(d.Server, wire.Retire{Dir: d.Dir}); err != nil {
 		return nil, err
 	}
 	d.Token = c.token(d.Token)
@@ -45,16 +45,15 @@ func (c *Client) DrainDir(d DrainDir) (*Moved, error) {
 
 // UndrainDir takes a disk that is being emptied into use again.
 func (c *Client) UndrainDir(server, dir string) error {
-	_, err := c.retireNow(server, wire.Retire{Dir: dir, Undo: true})
-	return err
+	return c.retireNow(server, wire.Retire{Dir: dir, Undo: true})
 }
 
-func (c *Client) retireNow(server string, r wire.Retire) (*wire.Reply, error) {
+func (c *Client) retireNow(server string, r wire.Retire) error {
 	status, err := c.Status()
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_, err = c.retire(status, server, r)
 	}
-	return c.retire(status, server, r)
+	return err
 }
 
 func (c *Client) retire(status *Status, server string, r wire.Retire) (*wire.Reply, error) {
