@@ -31,6 +31,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report := &wire.Report{Term: term, Progress: progress, Groups: r.holder.Progress(all), Disks: r.holder.Disks()}
 		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.Usage.Releasing = r.reclaim.Releasing()
+		report.Backups = r.owner.Backups()
 		report.OldestEra = r.blobs.OldestEra()
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/disk"
+)
+
+// restorable is a calm cluster with one bucket, whose floor rises every few seconds.
+type restorable struct {
+	*sim
+	t       *testing.T
+	backups map[*node]*disk.Mem
+}
+
+func newRestorable(t *testing.T, servers int) restorable {
+	s := restorable{scripted(t, servers, 5*time.Second, "b"), t, map[*node]*disk.Mem{}}
+	s.do(t, s.nodes[0], putOf("b", "kept", 20<<10))
+	s.do(t, s.nodes[0], putOf("b", "deleted", 20<<10))
+	s.Run(time.Second)
+	return s
+}
+
+func (s restorable) backUp(nodes ...*node) {
+	for _, n := range nodes {
+		s.backups[n] = n.disk.Clone(s.Rand)
+	}
+}
+
+// restore stops the servers, and starts them on their backups one at a time.
+func (s restorable) restore(nodes ...*node) {
+	for _, n := range nodes {
+		s.kill(n)
+	}
+	for _, n := range nodes {
+		s.replaceDisk(n, s.backups[n].Synced(s.Rand))
+		s.boot(n)
+		s.await("a boot", 10*time.Second, n.serving)
+		s.Run(3 * time.Second)
+	}
+}
+
+func (s restorable) order(give func(*admin.Client) error) {
+	s.t.Helper()
+	err := errors.New("stuck")
+	s.outside.Do(10*time.Minute, func() { err = give(s.operator()) })
+	if err := errors.Join(err, s.Err()); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s restorable) salvage() (done *admin.Salvaged) {
+	s.t.Helper()
+	s.order(func(c *admin.Client) (err error) {
+		done, err = c.Salvage(admin.Salvage{Confirm: true})
+		return err
+	})
+	s.Run(time.Minute)
+	return done
+}
+
+// expect checks that a file is gone, or that three members have its blob.
+func (s restorable) expect(name string, present bool) {
+	s.t.Helper()
+	err := s.try(s.nodes[0], getOf("b", name))
+	if err != nil && !errors.Is(err, object.ErrNoSuchKey) {
+		s.t.Fatalf("reading %s: %v", name, err)
+	}
+	for _, owner := range s.config.Route(1).Last().Owners {
+		r := s.recordOf(s.node(owner).store, record.Key{Bucket: 1, Name: name})
+		if r.Live != present {
+			s.t.Fatalf("value: on s%d, that %s exists is %v", owner, name, r.Live)
+		}
+		for _, b := range r.Blobs {
+			if slices.ContainsFunc(s.membersOf(b.ID), func(id config.ServerID) bool { return !s.hasPiece(s.node(id), b.ID) }) {
+				s.t.Fatalf("bytes: a holder lacks the blob of %s", name)
+			}
+		}
+	}
+}
+
+// The route and the blob have left every server that had them when the backups were made.
+func TestSalvageUsesRolledBackDisksWhereNobodySurvives(t *testing.T) {
+	s := newRestorable(t, 9)
+	s.backUp(s.nodes...)
+	owners := s.config.Route(1).Last().Owners
+	kept := s.recordOf(s.node(owners[0]).store, record.Key{Bucket: 1, Name: "kept"})
+	leaving := slices.Concat(owners[:], s.membersOf(kept.Blobs[0].ID))
+	slices.Sort(leaving)
+	s.do(t, s.nodes[0], putOf("b", "deleted", -1))
+	for _, id := range slices.Compact(leaving) {
+		s.order(func(c *admin.Client) error {
+			moved, err := c.Drain(admin.Drain{Server: s.node(id).name})
+			if err == nil {
+				_, err = c.Follow(context.Background(), moved.Plan, time.Hour, nil)
+			}
+			return err
+		})
+	}
+	s.Run(20 * time.Second)
+	s.restore(s.nodes...)
+	s.Run(time.Minute)
+	done := s.salvage()
+	s.expect("kept", true)
+	s.expect("deleted", true)
+	if len(done.Routes) != 1 || len(done.Routes[0].RestoredFrom) != 3 {
+		t.Errorf("the salvage says %+v", done.Routes)
+	}
+}
+
+func TestRolledBackDisksBringNothingBackWhileAnOwnerSurvives(t *testing.T) {
+	s := newRestorable(t, 3)
+	s.backUp(s.nodes...)
+	s.do(t, s.nodes[0], putOf("b", "deleted", -1))
+	s.Run(time.Minute)
+	s.restore(s.nodes[1:]...)
+	s.salvage()
+	s.expect("kept", true)
+	s.expect("deleted", false)
+}
+
+// Only the newer backups show that the file was deleted, by a tombstone that is older than the floor.
+func TestATombstoneInOneBackupOutweighsTheFileInAnother(t *testing.T) {
+	s := newRestorable(t, 3)
+	s.backUp(s.nodes[0])
+	s.do(t, s.nodes[0], putOf("b", "deleted", -1))
+	s.Run(100 * ms)
+	s.backUp(s.nodes[1:]...)
+	s.Run(time.Minute)
+	s.restore(s.nodes...)
+	s.Run(time.Minute)
+	s.salvage()
+	s.expect("kept", true)
+	s.expect("deleted", false)
+}
+
+// Another owner cannot pull, so the route settles only if the server does.
+func TestRecordsAreNotLeftAsideOnceOthersHaveShownUp(t *testing.T) {
+	s := newRestorable(t, 3)
+	n := s.nodes[0]
+	s.backUp(n)
+	s.do(t, n, putOf("b", "deleted", -1))
+	s.Run(time.Minute)
+	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || p.Request.Scan != nil && p.Reply == nil && p.From == "s2" }
+	s.restore(n)
+	s.Run(10 * time.Second)
+	if r := s.config.Route(1); r.Settled != r.Last().Num {
+		t.Fatalf("stuck: the route has not settled\n%s", s.describeRoutes())
+	}
+	s.expect("kept", true)
+}
