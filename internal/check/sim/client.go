@@ -227,6 +227,9 @@ func (s *sim) runGet(n *node, c *call, done then) {
 			s.answer(c, history.OK, record.Version{})
 			err = nil
 		}
+		if errors.Is(err, object.ErrLost) {
+			s.calledLost(n.name, k.Key)
+		}
 		if err != nil {
 			s.Logf("%s: get %v failed: %v", n.name, k.Key, err)
 		}
