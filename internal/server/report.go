@@ -42,6 +42,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
 		report.Usage.Reserved, report.Usage.Behind = report.Usage.Free-s.Store.Room(), r.handover.Behind()
 		report.Old = r.old.Status()
+		report.Files.Lost, report.Files.Garbage = r.audit.Lost(), r.audit.Garbage()
 		report.Usage.EraseLate = s.eraseIsLate(r)
 		if s.Traffic != nil {
 			report.Traffic = s.Traffic()
