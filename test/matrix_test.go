@@ -157,8 +157,8 @@ func (tr trial) run(t *testing.T, start func(*testing.T, local.Options) *cluster
 // busiestHolder returns the candidate that has the most blobs of a bucket's files.
 func (c *cluster) busiestHolder(bucket string, candidates []string) string {
 	u, blobs := c.user(candidates[0]), map[string]int{}
-	must(c.t, u.put(bucket, "spread", content(0, 8<<20))) // so that there is one, whatever sizes the load has drawn
-	page, err := u.sdk.ListObjectsV2(u.ctx, &s3.ListObjectsV2Input{Bucket: &bucket})
+	must(c.t, u.put(bucket, "spread", content(0, 8<<20)))                                                      // so that there is one, whatever sizes the load has drawn
+	page, err := u.sdk.ListObjectsV2(u.ctx, &s3.ListObjectsV2Input{Bucket: &bucket, MaxKeys: new(int32(200))}) // a full fleet has thousands
 	must(c.t, err)
 	for _, file := range page.Contents {
 		at, err := c.operator.Locate(bucket, *file.Key)

@@ -7,13 +7,12 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/server/host"
+	"baton.example/baton/internal/s3"
 )
 
 const (
@@ -55,7 +54,7 @@ func exitSoon(log *slog.Logger) {
 // stopFlags say how a server leaves its clients.
 type stopFlags struct {
 	notice, timeout time.Duration
-	stopping        atomic.Bool
+	stopping        s3.Stop
 }
 
 func (f *stopFlags) register(cmd *cobra.Command) {
@@ -77,5 +76,5 @@ func (f *stopFlags) stop(front *http.Server, cause error, log *slog.Logger) erro
 		notice, timeout = 0, min(timeout, interruptTimeout)
 	}
 	log.Info("stopping", "cause", cause, "notice", notice)
-	return host.Drain(front, &f.stopping, notice, timeout, log)
+	return f.stopping.Drain(front, notice, timeout, log)
 }

@@ -13,8 +13,13 @@ import (
 	"baton.example/baton/client/shared/extension"
 )
 
-// livePath answers for as long as the port is open.
-const livePath = "/-/live"
+const (
+	// livePath answers for as long as the port is open.
+	livePath = "/-/live"
+	// balancerPath is the readiness check of a balancer that breaks off the requests of a server which fails it.
+	// A server that is stopping answers 404 there, since it can still finish its requests.
+	balancerPath = "/-/balancer"
+)
 
 // Kind sorts requests into few enough classes to be a metric's label.
 type Kind uint8
@@ -55,21 +60,26 @@ func (t *trace) id() string { return unsafe.String(&t.idHex[0], len(t.idHex)) } 
 // probe answers a load balancer, and reports whether the request was from one.
 func (q *request) probe() bool {
 	path := q.r.URL.Path
-	if path != extension.ReadyPath && path != livePath || q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
+	if path != extension.ReadyPath && path != livePath && path != balancerPath || q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
 		return false
 	}
 	if signed := q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil; signed && parseHost(q.r.Host, q.root.backend.Config()).bucket != "" {
 		return false // in a bucket that the host names, the path is a key like any other
 	}
-	if path == extension.ReadyPath && (q.stopping() || q.Unfit != nil && q.Unfit()) {
-		_ = q.respond(http.StatusServiceUnavailable)
-	} else {
-		_ = q.respond(http.StatusOK)
+	status := http.StatusOK
+	switch {
+	case path == livePath:
+	case path == balancerPath && q.stopping():
+		status = http.StatusNotFound
+		q.Stopping.watched.Store(true)
+	case q.stopping() || q.Unfit != nil && q.Unfit():
+		status = http.StatusServiceUnavailable
 	}
+	_ = q.respond(status)
 	return true
 }
 
-func (h *handler) stopping() bool { return h.Stopping != nil && h.Stopping.Load() }
+func (h *handler) stopping() bool { return h.Stopping.begun.Load() }
 
 func (q *request) begin() {
 	var id [8]byte

@@ -54,6 +54,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if q.probe() {
 		return
 	}
+	if !h.Stopping.noticed.Load() {
+		h.Stopping.earlier.Add(1)
+		defer h.Stopping.earlier.Add(-1)
+	}
 	q.begin()
 	defer q.end()
 	if r.ContentLength != 0 {

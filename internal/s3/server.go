@@ -2,12 +2,12 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"baton.example/baton/client/shared/sigv4"
@@ -57,8 +57,8 @@ type Options struct {
 	Memory *memory.Plan
 	// Observe is told of every request but those of load balancers.
 	Observe func(Answer)
-	// Stopping, once set, fails the readiness check and ends each connection after its next response.
-	Stopping *atomic.Bool
+	// Stopping, if set, can end the front end gracefully.
+	Stopping *Stop
 	// Unfit, if set, fails the readiness check while it reports true.
 	Unfit func() bool
 	// Refusal, if set, has every request refused while it returns a reason.
@@ -117,6 +117,7 @@ func newServer(o Options, l limits) *http.Server {
 	if o.Credentials.AccessKey == "" || o.Credentials.SecretKey == "" || len(o.ReservationKey) == 0 {
 		panic("s3: credentials and a reservation key are required")
 	}
+	o.Stopping = cmp.Or(o.Stopping, new(Stop))
 	if o.Memory != nil {
 		l.bodyBytes = o.Memory.Bodies
 	}

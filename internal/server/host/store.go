@@ -1,3 +1,5 @@
+// Package host is what a server's process does on a real machine, and the simulator does not run:
+// opening its directory, and sharing out its descriptors.
 package host
 
 import (

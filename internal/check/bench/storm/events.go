@@ -99,6 +99,8 @@ func (s *storm) fail(ctx context.Context) error {
 		begin, end, down, up = s.toggle(inject.Cut), s.toggle(inject.Cut), "is cut off", "is connected again"
 	case Slow:
 		begin, end, down, up = s.toggle(inject.SlowDisk), s.toggle(inject.SlowDisk), "has a slow disk", "has a sound disk again"
+	case Hang:
+		begin, end, down, up = s.toggle(inject.FrozenDisk), s.toggle(inject.FrozenDisk), "has a hung disk", "has a sound disk again"
 	}
 	if err := begin(victim); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -19,15 +20,19 @@ import (
 // Fault is what happens to one server at the boundary.
 type Fault string
 
-// The faults. Plain clients would hang on the victim of the last three, so they use only the other servers.
+// The faults.
 const (
 	NoFault Fault = "none"
 	Kill    Fault = "kill"  // SIGKILL, and a restart after the outage
 	Pause   Fault = "pause" // SIGSTOP for the outage
-	// These two need a build with the tag "inject".
+	// These need a build with the tag "inject".
 	Cut  Fault = "cut"  // it is cut off from the cluster, but not from clients
 	Slow Fault = "slow" // its disk is 100 times slower
+	Hang Fault = "hang" // its disk finishes no sync
 )
+
+// silences reports whether the victim's clients get neither an answer nor an error.
+func (f Fault) silences() bool { return f == Pause || f == Cut }
 
 // Options describe a storm.
 type Options struct {
@@ -40,6 +45,9 @@ type Options struct {
 	Loan        time.Duration // if set, the routes are handed back this long after the boundary
 	Fault       Fault
 	Outage      time.Duration
+	// Balancer, if set, is a file such as deploy/haproxy.cfg. Plain clients then reach the servers through haproxy.
+	// Without it they use every server, but for a victim on which they would hang.
+	Balancer string
 	// AvoidVictim keeps plain clients off the victim whatever the fault.
 	AvoidVictim bool
 	// SecondMove orders another move of a fifth of the routes just after the boundary.
@@ -81,10 +89,12 @@ func Default() Options {
 // Validate names the first option that is out of range.
 func (o Options) Validate() error {
 	switch {
-	case !slices.Contains([]Fault{NoFault, Kill, Pause, Cut, Slow}, o.Fault):
-		return fmt.Errorf("the fault must be %s, %s, %s, %s or %s", Kill, Pause, Cut, Slow, NoFault)
-	case (o.Fault == Cut || o.Fault == Slow) && !inject.Enabled:
+	case !slices.Contains([]Fault{NoFault, Kill, Pause, Cut, Slow, Hang}, o.Fault):
+		return fmt.Errorf("the fault must be %s, %s, %s, %s, %s or %s", Kill, Pause, Cut, Slow, Hang, NoFault)
+	case (o.Fault == Cut || o.Fault == Slow || o.Fault == Hang) && !inject.Enabled:
 		return fmt.Errorf("the fault %s needs a program built with `go build -tags inject`", o.Fault)
+	case o.Balancer != "" && (o.Client != bench.Plain || o.AvoidVictim):
+		return errors.New("a balancer is for plain clients that use every server")
 	case o.Loan < 0 || o.Loan > time.Minute:
 		return errors.New("the loan must be from 0 to a minute")
 	case o.Replace < 0 || o.Replace > 3:
@@ -113,7 +123,14 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	defer hangUp()
 	target := Target(cluster, o.Client)
-	if (o.AvoidVictim || o.Fault != NoFault && o.Fault != Kill) && o.Client == bench.Plain {
+	if o.Balancer != "" {
+		url, stop, err := StartHAProxy(ctx, o.Balancer, filepath.Dir(cluster.File), target.Endpoints)
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+		target.Endpoints, target.Direct = []string{url}, false
+	} else if (o.AvoidVictim || o.Fault.silences()) && o.Client == bench.Plain {
 		target.Endpoints = slices.DeleteFunc(target.Endpoints, func(e string) bool { return e == cluster.Process(victim).Endpoint })
 	}
 	b, err := bench.New(target, o.Workload)

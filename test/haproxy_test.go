@@ -1,0 +1,120 @@
+//go:build browser
+
+package test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/certs"
+)
+
+const haproxyConfig = "../deploy/haproxy.cfg"
+
+func behindHAProxy(t *testing.T, endpoints ...string) string {
+	url, stop, err := storm.StartHAProxy(t.Context(), haproxyConfig, t.TempDir(), endpoints)
+	must(t, err)
+	t.Cleanup(stop)
+	return url
+}
+
+func TestHAProxyTakesTheShippedFile(t *testing.T) {
+	dir := t.TempDir()
+	files := local.CertFiles(dir)
+	must(t, certs.IssueLoopback(files, filepath.Join(dir, "ca.pem")))
+	read := func(path string) string {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		return string(text)
+	}
+	must(t, os.WriteFile(filepath.Join(dir, "baton.pem"), []byte(read(files.Cert)+read(files.Key)), 0o600))
+	check := exec.Command("haproxy", "-c", "-dW", "-f", filepath.Join(dir, "haproxy.cfg")) // it only reads the file
+	must(t, os.WriteFile(check.Args[4], []byte(strings.ReplaceAll(read(haproxyConfig), "/etc/haproxy", dir)), 0o600))
+	if out, err := check.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
+	for _, test := range []struct {
+		method, body   string
+		sent, answered int32
+	}{
+		{http.MethodGet, "", 2, 200}, {http.MethodHead, "", 2, 200}, {http.MethodOptions, "", 2, 200},
+		{http.MethodPut, "small", 1, 502}, {http.MethodPut, "", 1, 502}, {http.MethodDelete, "", 1, 502}, {http.MethodPost, "small", 1, 502},
+	} {
+		t.Run(test.method+" "+test.body, func(t *testing.T) {
+			var sent atomic.Int32
+			dropFirst := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/-/balancer" {
+					return
+				}
+				_, _ = io.Copy(io.Discard, r.Body)
+				if r.RequestURI != oddPath || r.Method != test.method {
+					t.Errorf("it arrived as %s %s", r.Method, r.RequestURI)
+				}
+				if sent.Add(1) == 1 {
+					panic(http.ErrAbortHandler)
+				}
+			})
+			first, second := httptest.NewServer(dropFirst), httptest.NewServer(dropFirst)
+			t.Cleanup(first.Close)
+			t.Cleanup(second.Close)
+			r, err := http.NewRequestWithContext(t.Context(), test.method, behindHAProxy(t, first.URL, second.URL)+oddPath, strings.NewReader(test.body))
+			must(t, err)
+			if status, _ := send(r); sent.Load() != test.sent || int32(status) != test.answered {
+				t.Errorf("it was sent %d times, and answered with %d", sent.Load(), status)
+			}
+		})
+	}
+}
+
+func TestHAProxyLeavesAFrozenServer(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []storm.Fault{storm.Pause, storm.Cut} {
+		t.Run(string(fault), func(t *testing.T) { stormWithSickServer(t, fault, haproxyConfig) })
+	}
+}
+
+func TestHAProxyLetsAStoppingServerFinish(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3, Adjust: withDefaultNotice})
+	must(t, c.user("s1").createBucket("files"))
+	direct := c.Process("s1").Endpoint
+	c.Process("s1").Endpoint = behindHAProxy(t, direct)
+
+	body := content(0, 3<<20)
+	rest, feed := io.Pipe()
+	upload := c.signed("s1", http.MethodPut, "files/slow", io.MultiReader(bytes.NewReader(body[:1<<20]), rest))
+	upload.ContentLength = int64(len(body))
+	answered := make(chan int, 1)
+	go func() {
+		status, _ := send(upload)
+		_ = rest.Close()
+		answered <- status
+	}()
+	_, err := feed.Write(body[1<<20 : 2<<20])
+	must(t, err)
+	time.Sleep(time.Second) // for the balancer to pass it on
+
+	exited := make(chan error, 1)
+	go func() { exited <- c.Terminate("s1") }()
+	c.awaitStatus(c.Process("s1").Endpoint+"/-/live", http.StatusServiceUnavailable) // the balancer has no server for new requests
+	time.Sleep(7 * time.Second)                                                      // past the notice, and long enough for the balancer to find a port closed
+	_, err = feed.Write(body[2<<20:])
+	must(t, errors.Join(err, feed.Close(), <-exited))
+	same(t, "the upload's status", <-answered, http.StatusOK)
+	must(t, c.user("s2").expect("files", "slow", body))
+}
