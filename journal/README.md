@@ -22,6 +22,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [How a holder learns what it lacks](comparing-pieces.md)
 - [Freeing blobs: notes for the common case, and a sweep behind them](releasing-and-sweeping.md)
+- [Finding lost files, and remembering them](finding-lost-files.md)
 - [Fan-out or a chain, and how much to keep in a record](chain-and-inline-limit.md)
 - [An upload reads, hashes and stages side by side](one-large-upload.md)
 

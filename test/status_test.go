@@ -1,6 +1,8 @@
 package test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -69,4 +71,39 @@ func (c *cluster) eventuallyPrints(line, want string) {
 		}
 		return err
 	})
+}
+
+func TestStatusAndLocateShowTheBytesOfADeletedFile(t *testing.T) {
+	share(t)
+	const bucket, size = "bucket", 5<<20 + 100_000
+	c := startCluster(t, local.Options{Servers: 3, Settings: []string{"grace=15s"}})
+	u, body := c.user("s1"), content(1, size)
+	must(t, errors.Join(u.createBucket(bucket), u.put(bucket, "whole", body)))
+	up, err := u.sendParts(bucket, "parts", body[:5<<20], body[5<<20:])
+	must(t, errors.Join(err, u.complete(up)))
+	c.awaitComplete()
+	awaitGarbage := func(want int64) {
+		c.eventually(func() error {
+			if garbage := c.status().Garbage; garbage != want {
+				return fmt.Errorf("status shows %d bytes of garbage, want %d", garbage, want)
+			}
+			return nil
+		})
+	}
+	awaitGarbage(0)
+	must(t, errors.Join(u.delete(bucket, "whole"), u.delete(bucket, "parts")))
+	awaitGarbage(2 * 3 * size)
+	c.prints("status", "about 31 MiB on all disks")
+	for _, key := range []string{"whole", "parts"} {
+		if at := scripted[admin.Location](c, "locate bucket "+key); !at.Deleted || at.Copies != 3 || len(at.Bytes) != 3 || len(at.Blobs) != 6 {
+			t.Errorf("within grace: %+v", at)
+		}
+	}
+	c.prints("locate bucket whole", "s1 s2 s3, in 6 blobs")
+
+	awaitGarbage(0)
+	c.prints("locate bucket whole", "no proof that they have been erased")
+	if at := scripted[map[string]json.RawMessage](c, "locate bucket whole"); at["copies"] != nil || at["erased_by"] == nil {
+		t.Errorf("after grace: %s", at)
+	}
 }

@@ -111,7 +111,7 @@ func Expected() []Mark {
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
 		closedServed, bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
-		serverDrained, serverReplaced,
+		serverDrained, serverReplaced, auditEnded, auditFoundShort,
 		powerLoss, everythingRestarted, restartedWhileFull,
 		diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,
 	}
