@@ -16,11 +16,12 @@ import (
 
 // checksumAhead gives an upload its CRC32 as a header. Over TLS the SDK would wrap the body to add that as a trailer,
 // and no second attempt could read it. The body is read once more for this, as the SDK does without TLS.
-func checksumAhead(o *s3.Options) middleware.BuildMiddleware {
+func checksumAhead(o *s3.Options, stack *middleware.Stack) middleware.BuildMiddleware {
 	return middleware.BuildMiddlewareFunc("BatonChecksum", func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (
 		middleware.BuildOutput, middleware.Metadata, error,
 	) {
-		if r, ok := in.Request.(*smithyhttp.Request); ok && needsCRC32(r.Header, o) {
+		_, presigning := stack.Finalize.Get("PresignHTTPRequest")
+		if r, ok := in.Request.(*smithyhttp.Request); ok && !presigning && needsCRC32(r.Header, o) {
 			if open := replayOf(r.GetStream(), r.ContentLength); open != nil {
 				body, _ := open() // it cannot fail
 				sum := crc32.NewIEEE()

@@ -24,12 +24,13 @@ func (c *Client) Configure(o *s3.Options) {
 	o.HTTPClient = smithyhttp.ClientDoFunc(c.RoundTrip)
 	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
 		if id := stack.ID(); c.servers.seed.Scheme == "https" && (id == "PutObject" || id == "UploadPart") {
-			if err := stack.Build.Add(checksumAhead(o), middleware.After); err != nil {
+			if err := stack.Build.Add(checksumAhead(o, stack), middleware.After); err != nil {
 				return err
 			}
 		}
 		return errors.Join(
 			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("BatonCall", aroundCall), middleware.Before),
+			stack.Build.Add(middleware.BuildMiddlewareFunc("BatonBody", noteBody), middleware.After),
 			stack.Finalize.Add(middleware.FinalizeMiddlewareFunc("BatonTry", aroundTry), middleware.After))
 	})
 }
@@ -41,6 +42,14 @@ func aroundCall(ctx context.Context, in middleware.InitializeInput, next middlew
 	state := new(writeState)
 	out, metadata, err := next.HandleInitialize(context.WithValue(ctx, writeStateKey{}, state), in)
 	return out, metadata, state.markIndeterminate(err)
+}
+
+// noteBody sees the body as the caller gave it, before the SDK wraps it.
+func noteBody(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+	if r, ok := in.Request.(*smithyhttp.Request); ok {
+		ctx.Value(writeStateKey{}).(*writeState).rewindable = r.IsStreamSeekable()
+	}
+	return next.HandleBuild(ctx, in)
 }
 
 // aroundTry runs inside the retry loop, on the signed request.

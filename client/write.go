@@ -40,6 +40,7 @@ type writeState struct {
 	// unreserved means that a new reservation would probably expire too, or that the cluster gives none for this kind of write.
 	// The write is then sent without one, to a single server.
 	unreserved bool
+	rewindable bool  // the SDK can read the body again
 	copied     int64 // the size of a copy's source
 }
 
@@ -117,7 +118,7 @@ func (k *call) writeOnce(state *writeState, reserve bool) (*http.Response, error
 	if reserved {
 		k.request.Header.Set(extension.ReservationHeader, state.token)
 		k.repeatable, k.copied = replayable(k.request), state.copied
-		k.retried = k.request.Context().Value(writeStateKey{}) != nil
+		k.retried = state.rewindable
 	}
 	response, err := k.run()
 	state.uncertain = state.uncertain || slices.ContainsFunc(k.attempts, (*attempt).uncertain)

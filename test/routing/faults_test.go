@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/client"
 )
 
 func TestNoCallFailsWhileEveryOwnerIsDead(t *testing.T) {
@@ -89,9 +91,10 @@ func (w interrupted) Write(p []byte) (int, error) {
 
 func TestADownloadGoesOnFromAnotherServer(t *testing.T) {
 	const content = "0123456789abcdefghijklmnopqrstuvwxyz"
-	for _, event := range []string{"dies", "pauses", "dies as the file is replaced"} {
+	for _, event := range []string{"dies", "pauses", "pauses, and is hedged", "dies as the file is replaced"} {
 		t.Run(event, func(t *testing.T) {
-			c := startWithoutHedges(t)
+			event, hedged := strings.CutSuffix(event, ", and is hedged")
+			c := startWith(t, client.Options{NoHedges: !hedged})
 			c.must(c.put("k", strings.NewReader(content)))
 			var victim atomic.Int64
 			c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {

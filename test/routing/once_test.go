@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
 )
 
 func (c *cluster) create(key, content string) error {
@@ -104,4 +106,20 @@ func TestAnUploadThatCannotBeHedgedLeavesAPausedServer(t *testing.T) {
 	})
 	c.must(c.put("k", seekOnly{strings.NewReader("new")}))
 	c.holds("k", "new")
+}
+
+// A server that is stopping is not ready, and finishes what it has begun. Nobody could send this body again.
+func TestAStreamStaysWithAServerThatIsNotReady(t *testing.T) {
+	c := start(t)
+	c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.URL.Path == extension.ReadyPath {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			front.ServeHTTP(w, r)
+		}
+	})
+	in := &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: struct{ io.Reader }{newTrickle("0123456789")}, ContentLength: new(int64(10))}
+	_, err := c.sdk.PutObject(c.Context(), in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	c.must(err)
+	c.holds("k", "0123456789")
 }
