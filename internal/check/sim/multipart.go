@@ -215,9 +215,11 @@ func (p *prober) sweepUploads() {
 	for _, bucket := range p.buckets() {
 		p.insist("a listing of uploads", func(n *node, done then) {
 			p.on(n, func(co *object.Service) {
+				// One that is aborted while the listing runs may be in it.
+				aborted := slices.DeleteFunc(slices.Clone(p.uploads), func(u *upload) bool { return !u.aborted })
 				open, err := co.Uploads(bucket, "", record.Upload{}, math.MaxUint16)
 				for _, o := range open {
-					if slices.ContainsFunc(p.uploads, func(u *upload) bool { return u.Upload == o.Upload && u.aborted }) {
+					if slices.ContainsFunc(aborted, func(u *upload) bool { return u.Upload == o.Upload }) {
 						p.failf(Uploads, "an aborted upload to %s is listed", o.File)
 					} else if o.ID.Created().After(p.Now()) || p.renewedAhead(bucket, o.Upload) {
 						p.on(n, func(co *object.Service) { _ = co.Abort(bucket, o.Upload) }) // if it fails, tidy does
