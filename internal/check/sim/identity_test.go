@@ -204,6 +204,7 @@ func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
 	s.expectTaken(s.asOfFormat2(s1, "r1"))
 	s.expectLabels(s1)
 
+	s.Run(5 * time.Second)
 	late := s.copyOf(s1)
 	s.ledger.Format = format.Newest
 	s.Run(5 * time.Second)
@@ -236,14 +237,14 @@ func TestADamagedLabelIsNoStrangers(t *testing.T) {
 	}
 }
 
-// The old process learns of its successor while it stores its own copy. With one other holder, that would make two.
+// With the one other holder that it can reach, its own disk would make two.
 func TestAReplacedProcessDoesNotCountItsOwnDisk(t *testing.T) {
 	s := &script{sim: newLabelled(t, 1, format.Newest).sim, t: t, key: &key{Key: history.Key{Bucket: "b", Name: "k"}}}
 	s.pBlob = 1
 	n := s.nodes[0]
 	old := s.replaceMachine(n)
 	s.until("healing", func() bool { return n.serving() && !s.hasLost(n) })
-	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || p.Request.PutCopy != nil && p.To != "s2" }
+	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || p.Request.PutCopy != nil && p.Reply == nil && p.To != "s2" }
 	old.process.Resume()
 	c := s.beginPut(old, false)
 	s.wait(time.Minute)
@@ -272,13 +273,21 @@ func TestASecondProcessWaitsWhileTheFirstReports(t *testing.T) {
 		t.Fatal("identity: a second process has taken the name of one that is reporting")
 	}
 	first.process.Pause()
+	reconnect := s.net.Cut("c1", first.name)
 	s.await("the second process's boot", 10*time.Second, func() bool { return booted })
-	first.process.Resume()
 	s.Run(5 * time.Second)
+	first.process.Resume()
+
+	// A question under the new epoch waits for the config that deposes the process, and must then go unanswered.
+	s.After(10*ms, reconnect)
+	g := s.config.Group(s.config.LastGroup)
 	s.outside.Do(time.Minute, func() {
-		reply, err := wire.Call(s.outside, s.net.From(s.outside), first.name, &wire.Request{AskTime: &wire.AskTime{}}, time.Second)
-		if err != nil || reply.Status != wire.NotReady || !strings.Contains(reply.Problem, "a later process, at elsewhere") {
-			t.Errorf("identity: the first process answers %+v, %v", reply, err)
+		for range 2 {
+			compare := &wire.Request{From: wire.Sender{Server: 2, Config: s.config.Version}, Compare: &wire.Compare{Group: g.ID, Epoch: g.Epoch}}
+			reply, err := wire.Call(s.outside, s.net.From(s.outside), first.name, compare, 5*time.Second)
+			if err != nil || reply.Status != wire.NotReady || !strings.Contains(reply.Problem, "a later process, at elsewhere") {
+				t.Errorf("identity: the first process answers %+v, %v", reply, err)
+			}
 		}
 	})
 	s.must(s.Err())

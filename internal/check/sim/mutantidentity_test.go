@@ -23,15 +23,15 @@ func identityMutants() []scriptedMutant {
 		{"label-unchecked", dir, damaged, "identity: ",
 			one("server/identity/label.go", `string(line[:sumDigits]) == fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) && `, "")},
 
-		{"deposed-ends-its-answers", dir, "TestAReplacedProcessDoesNotCountItsOwnDisk", "synced: ",
+		{"deposed-ends-its-answers", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
 			one("server/deposed.go", "if err = s.Deposed(); err == nil {", "if true {")},
-		{"deposed-answers", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
+		{"deposed-counts-itself", dir, "TestAReplacedProcessDoesNotCountItsOwnDisk", "synced: ",
 			one("server/deposed.go", "case self.Boot == r.peers.Boot:", "case self.Boot >= r.peers.Boot:")},
 		{"boot-deposes-the-living", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
 			one("control/restart.go", "s.Address != boot.Address &&", "false &&")},
 
 		{"rolled-back-records-dropped", dir, restored, "value: ", one(aside, "return !o.othersHold(v)", "return false")},
-		{"config-shows-for-others", dir, restored, "value: ", one(aside, "if o.HasShownUp(v.config, id) {", "if true {")},
+		{"config-shows-for-others", dir, "TestTheOnlyBackupIsKeptWhileTheOtherOwnersAreDown", "value: ", one(aside, "if o.HasShownUp(v.config, id) {", "if true {")},
 		{"rolled-back-pieces-dropped", dir, restored, "bytes: ", one("server/blob/holder/group.go", "case h.isAside(cfg, c):", "case false:")},
 		{"salvage-keeps-the-owners", dir, restored, "value: ", one("control/restored.go", "layout.Assign(p, slot, s.ID)", "_ = slot")},
 		{"backup-beside-a-survivor", dir, "TestRolledBackDisksBringNothingBackWhileAnOwnerSurvives", "value: ",

@@ -36,13 +36,17 @@ func (s restorable) backUp(nodes ...*node) {
 	}
 }
 
-// restore stops the servers, and starts them on their backups one at a time.
+// restore stops the servers, and starts them one at a time: on their backups, or else on empty disks.
 func (s restorable) restore(nodes ...*node) {
 	for _, n := range nodes {
 		s.kill(n)
 	}
 	for _, n := range nodes {
-		s.replaceDisk(n, s.backups[n].Synced(s.Rand))
+		if backup := s.backups[n]; backup != nil {
+			s.replaceDisk(n, backup.Synced(s.Rand))
+		} else {
+			s.replaceDisk(n, nil)
+		}
 		s.boot(n)
 		s.await("a boot", 10*time.Second, n.serving)
 		s.Run(3 * time.Second)
@@ -117,6 +121,16 @@ func TestSalvageUsesRolledBackDisksWhereNobodySurvives(t *testing.T) {
 	}
 }
 
+// When the first server starts, the config still takes the disks of the other two for whole.
+func TestTheOnlyBackupIsKeptWhileTheOtherOwnersAreDown(t *testing.T) {
+	s := newRestorable(t, 3)
+	s.backUp(s.nodes[0])
+	s.Run(time.Minute)
+	s.restore(s.nodes...)
+	s.salvage()
+	s.expect("kept", true)
+}
+
 func TestRolledBackDisksBringNothingBackWhileAnOwnerSurvives(t *testing.T) {
 	s := newRestorable(t, 3)
 	s.backUp(s.nodes...)
@@ -128,19 +142,26 @@ func TestRolledBackDisksBringNothingBackWhileAnOwnerSurvives(t *testing.T) {
 	s.expect("deleted", false)
 }
 
-// Only the newer backups show that the file was deleted, by a tombstone that is older than the floor.
+// Only the newer backup shows that the file was deleted, by a tombstone that is older than the floor.
+// The server with no backup gets the file first.
 func TestATombstoneInOneBackupOutweighsTheFileInAnother(t *testing.T) {
 	s := newRestorable(t, 3)
+	s.do(t, s.nodes[0], putOf("b", "small", 10)) // the release of a blob would read the key, and so spread the tombstone
+	s.Run(time.Second)
 	s.backUp(s.nodes[0])
-	s.do(t, s.nodes[0], putOf("b", "deleted", -1))
+	s.do(t, s.nodes[0], putOf("b", "small", -1))
 	s.Run(100 * ms)
-	s.backUp(s.nodes[1:]...)
+	s.backUp(s.nodes[1])
 	s.Run(time.Minute)
 	s.restore(s.nodes...)
 	s.Run(time.Minute)
+	until := s.Elapsed() + 10*time.Second
+	s.net.Meddle = func(p *world.Packet) {
+		p.Lost = p.Lost || p.Request.Scan != nil && p.To == "s2" && p.Reply == nil && s.Elapsed() < until
+	}
 	s.salvage()
 	s.expect("kept", true)
-	s.expect("deleted", false)
+	s.expect("small", false)
 }
 
 // Another owner cannot pull, so the route settles only if the server does.
