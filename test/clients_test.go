@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -46,10 +47,14 @@ func (w *workplace) run(name string, args ...string) error {
 		"AWS_DEFAULT_REGION=us-east-1", "AWS_ENDPOINT_URL=" + w.endpoint,
 		"RCLONE_S3_PROVIDER=Other", "RCLONE_S3_ENV_AUTH=true", "RCLONE_S3_ENDPOINT=" + w.endpoint,
 		"RESTIC_REPOSITORY=s3:" + w.endpoint + "/" + w.bucket, "RESTIC_PASSWORD=" + w.bucket,
+		"MC_HOST_baton=" + strings.Replace(w.endpoint, "://", "://"+w.c.AccessKey+":"+w.c.SecretKey+"@", 1),
 	}
 	if ca := w.c.CAFile; ca != "" {
-		variable := map[string]string{"aws": "AWS_CA_BUNDLE", "python3": "AWS_CA_BUNDLE", "node": "NODE_EXTRA_CA_CERTS", "rclone": "RCLONE_CA_CERT", "restic": "RESTIC_CACERT"}
-		cmd.Env = append(cmd.Env, variable[name]+"="+ca)
+		variable := map[string]string{
+			"aws": "AWS_CA_BUNDLE", "python3": "AWS_CA_BUNDLE", "node": "NODE_EXTRA_CA_CERTS", "rclone": "RCLONE_CA_CERT", "restic": "RESTIC_CACERT",
+			"mc": "SSL_CERT_FILE", "s3cmd": "SSL_CERT_FILE", "s5cmd": "SSL_CERT_FILE",
+		}
+		cmd.Env = append(cmd.Env, variable[filepath.Base(name)]+"="+ca)
 	}
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s %v: %w\n%s", name, args, err, out[max(0, len(out)-2000):])

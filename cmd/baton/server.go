@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,7 @@ type serverFlags struct {
 	name, zone                    string
 	dirs                          []string
 	listen, peerListen, advertise string
+	region                        string
 	controls, domains             []string
 	cache                         byteSize
 	weight                        float64
@@ -74,6 +76,7 @@ func serverCommand() *cobra.Command {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	flags.StringVar(&f.advertise, "advertise", "", "the host at which others reach both ports (default: the hosts listened on)")
+	flags.StringVar(&f.region, "region", "", "the `NAME` of the S3 region, the same on every server; without it a client may name any")
 	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket on every server, besides localhost and the advertised hosts")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.Var(&f.cache, "cache", "the most memory for the files that are read most (default: 1/8 of what the process may use, up to 1GiB)")
@@ -224,7 +227,7 @@ func (f *serverFlags) serveS3(
 		},
 		ReservationKey: key.Key("reservations"), Now: node.Objects().Peers.ClusterTime, Log: log,
 		Multipart: node.Objects(),
-		Spool:     spooled, Memory: &f.plan,
+		Spool:     spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		Unfit: func() bool { return node.Objects().Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil },
 	})

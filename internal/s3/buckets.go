@@ -49,8 +49,8 @@ func (q *request) createBucket() error {
 	if settings.Unknown != nil {
 		return notImplemented("the element " + settings.Unknown.Local)
 	}
-	if settings.LocationConstraint != "" && settings.LocationConstraint != sigv4.Region {
-		return badRequest("InvalidLocationConstraint", "The only region is "+sigv4.Region+".")
+	if settings.LocationConstraint != "" && !q.takesRegion(settings.LocationConstraint) {
+		return badRequest("InvalidLocationConstraint", "The only region is "+q.region()+".")
 	}
 	if err := q.Backend.CreateBucket(q.bucket); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (q *request) headBucket() error {
 	if err := q.Backend.HeadBucket(q.bucket); err != nil {
 		return err
 	}
-	q.set(regionHeader, sigv4.Region)
+	q.set(regionHeader, q.region())
 	return q.respond(http.StatusOK)
 }
 
@@ -78,10 +78,14 @@ func (q *request) getBucketLocation() error {
 	if err := q.Backend.HeadBucket(q.bucket); err != nil {
 		return err
 	}
-	// S3 writes us-east-1 as no constraint.
-	return q.respondXML(http.StatusOK, struct {
+	location := struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
-	}{})
+		Region  string   `xml:",chardata"`
+	}{}
+	if q.region() != sigv4.Region { // S3 writes us-east-1 as no constraint
+		location.Region = q.region()
+	}
+	return q.respondXML(http.StatusOK, location)
 }
 
 type listedBucket struct{ Name, CreationDate, BucketRegion string }
@@ -114,14 +118,14 @@ func (q *request) listBuckets() error {
 	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
 	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
 	for b := range q.visibleBuckets(cfg, from) {
-		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && region != sigv4.Region {
+		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
 			continue
 		}
 		if paged && len(list.Buckets.Bucket) == limit {
 			list.ContinuationToken = pageToken(b.Name)
 			break
 		}
-		list.Buckets.Bucket = append(list.Buckets.Bucket, listedBucket{b.Name, b.Created.Std().Format(xmlTimeFormat), sigv4.Region})
+		list.Buckets.Bucket = append(list.Buckets.Bucket, listedBucket{b.Name, b.Created.Std().Format(xmlTimeFormat), q.region()})
 	}
 	return q.respondXML(http.StatusOK, list)
 }

@@ -23,7 +23,10 @@ type callers [1 << 17]atomic.Pointer[caller]
 // authenticate sets the caller, and the config by which it is judged. Until the signature has been verified,
 // a request causes no message to another process.
 func (q *request) authenticate() (err error) {
-	id, named := config.ParseKeyID(sigv4.AccessKey(q.r.Header, q.query))
+	if q.form, err = q.readForm(); err != nil {
+		return err
+	}
+	id, named := config.ParseKeyID(q.accessKey())
 	if !named {
 		if err = q.verify(q.root.keyring); err == nil {
 			q.access, q.Backend, q.Multipart = q.root.access, q.root.backend, q.root.multipart

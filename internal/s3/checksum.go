@@ -3,8 +3,10 @@ package s3
 import (
 	"bytes"
 	"cmp"
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"encoding/xml"
 	"hash"
@@ -12,7 +14,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 
 	"baton.example/baton/internal/proto/record"
 )
@@ -33,14 +37,25 @@ type checksumAlgorithm struct {
 	polynomial polynomial // zero unless it is a CRC
 }
 
-func checksumAlgorithms() [5]checksumAlgorithm {
+func checksumAlgorithms() [10]checksumAlgorithm {
 	return [...]checksumAlgorithm{
 		{checksumPrefix + "Crc32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
 		{checksumPrefix + "Crc32c", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
 		{checksumPrefix + "Crc64nvme", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
 		{checksumPrefix + "Sha1", sha1.New, 0},
 		{checksumPrefix + "Sha256", sha256.New, 0},
+		{checksumPrefix + "Sha512", sha512.New, 0},
+		{checksumPrefix + "Md5", md5.New, 0},
+		{checksumPrefix + "Xxhash64", func() hash.Hash { return xxhash.New() }, 0},
+		{checksumPrefix + "Xxhash3", func() hash.Hash { return xxh3.New() }, 0},
+		{checksumPrefix + "Xxhash128", func() hash.Hash { return xxh3.New128() }, 0},
 	}
+}
+
+func knownChecksumHeader(name string) bool {
+	all := checksumAlgorithms()
+	return name == checksumModeHeader || name == checksumTypeHeader || name == algorithmHeader ||
+		slices.ContainsFunc(all[:], func(a checksumAlgorithm) bool { return a.header == name })
 }
 
 func (a checksumAlgorithm) name() string { return strings.ToUpper(a.header[len(checksumPrefix):]) }
@@ -53,7 +68,7 @@ func algorithmNamed(name string) (checksumAlgorithm, error) {
 			return a, nil
 		}
 	}
-	return checksumAlgorithm{}, badRequest("InvalidRequest", "x-amz-checksum-algorithm must be CRC32, CRC32C, CRC64NVME, SHA1 or SHA256.")
+	return checksumAlgorithm{}, badRequest("InvalidRequest", "x-amz-checksum-algorithm must be CRC32, CRC32C, CRC64NVME, SHA1, SHA256, SHA512, MD5, XXHASH64, XXHASH3 or XXHASH128.")
 }
 
 // multipartTypes returns the ways in which S3 makes a file's checksum of its parts', the default first.

@@ -20,7 +20,7 @@ import (
 const (
 	objectSizeHeader = "X-Amz-Mp-Object-Size"
 	// tagsPerPart allows for a part's number, its ETag, and its checksums, of which some clients also send the empty ones.
-	tagsPerPart = 16
+	tagsPerPart = 26
 )
 
 // completion is a CompleteMultipartUpload.
@@ -125,6 +125,9 @@ func (c *completion) assemble(headers []record.Header, stored []object.Part) ([]
 	if c.size != "" && c.size != strconv.FormatInt(size, 10) {
 		return nil, nil, badRequest("InvalidRequest", fmt.Sprintf("The parts have %d bytes, which is not x-amz-mp-object-size.", size))
 	}
+	if s.Algorithm == "" {
+		s = c.lateScheme(stored)
+	}
 	if c.checksumType != "" && !strings.EqualFold(c.checksumType, s.Type) {
 		return nil, nil, badRequest("BadDigest", "The upload was not created with that x-amz-checksum-type.")
 	}
@@ -152,6 +155,17 @@ func (c *completion) assemble(headers []record.Header, stored []object.Part) ([]
 		return nil, nil, badRequest("BadDigest", "The file does not match its "+given.Name+".")
 	}
 	return parts, headers, nil
+}
+
+// lateScheme is for an upload that was created with none. Clients still say FULL_OBJECT, since S3 gives every file such a checksum.
+// One that they give can be checked if it is a CRC that every stored part has too.
+func (c *completion) lateScheme(stored []object.Part) scheme {
+	a, err := algorithmNamed(strings.TrimPrefix(c.checksum.Name, strings.ToLower(checksumPrefix)))
+	lacks := func(p object.Part) bool { return storedChecksum(p.Meta.Headers).Name != c.checksum.Name }
+	if err != nil || a.polynomial == 0 || slices.ContainsFunc(stored, lacks) {
+		return scheme{Type: fullObject}
+	}
+	return scheme{a.name(), fullObject}
 }
 
 // ofParts returns a file's checksum from those of its parts.
@@ -201,10 +215,6 @@ func (q *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	location := url.URL{Scheme: "http", Host: q.r.Host, Path: q.r.URL.Path}
-	if q.r.TLS != nil {
-		location.Scheme = "https"
-	}
 	q.setVersion(file.Origin)
 	return q.respondXML(http.StatusOK, struct {
 		XMLName          xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
@@ -212,5 +222,14 @@ func (q *request) completeUpload() error {
 		Key              exactText
 		ETag             string
 		fileChecksum
-	}{Location: location.String(), Bucket: q.bucket, Key: q.echoedKey(), ETag: quoted(c.etag), fileChecksum: fileChecksumOf(file.Meta)})
+	}{Location: q.location(q.r.URL.Path), Bucket: q.bucket, Key: q.echoedKey(), ETag: quoted(c.etag), fileChecksum: fileChecksumOf(file.Meta)})
+}
+
+// location returns the URL of a path on the host that the client has named.
+func (q *request) location(path string) string {
+	location := url.URL{Scheme: "http", Host: q.r.Host, Path: path}
+	if q.r.TLS != nil {
+		location.Scheme = "https"
+	}
+	return location.String()
 }

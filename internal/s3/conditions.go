@@ -87,7 +87,9 @@ func (q *request) dateHeader(name string) (time.Time, error) {
 		return time.Time{}, nil
 	}
 	t, err := http.ParseTime(value)
-	if err != nil {
+	if err != nil && strings.HasPrefix(name, "If-") {
+		return time.Time{}, nil // HTTP has a read ignore it
+	} else if err != nil {
 		return t, invalidArgument(name + " is not an HTTP date.")
 	}
 	return t, nil

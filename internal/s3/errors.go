@@ -109,8 +109,8 @@ func (q *request) fail(err error) {
 	}
 	if e.code == "AuthorizationHeaderMalformed" {
 		// Clients that guessed another region sign again for this one.
-		document.Region = sigv4.Region
-		q.set(regionHeader, sigv4.Region)
+		document.Region = q.region()
+		q.set(regionHeader, q.region())
 	}
 	_ = q.respondXML(e.status, document) // a struct of strings always marshals
 }

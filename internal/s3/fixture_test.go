@@ -45,6 +45,7 @@ type fixture struct {
 	backend *hooked
 	limits  limits
 	secure  bool
+	region  string
 	spool   *spool.Spool
 	// multipart is nil unless a test brings its own.
 	multipart Multipart
@@ -70,7 +71,7 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
-		Spool: f.spool, SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
+		Region: f.region, Spool: f.spool, SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {

@@ -34,9 +34,9 @@ func (q *request) getObject() error {
 		return err
 	}
 	if d.ranged {
-		if d.span, err = parseRange(q.header("Range")); err != nil {
-			return err
-		}
+		// As in S3, several ranges or a malformed one get the whole file. The status 200 says so.
+		d.span, err = parseRange(q.header("Range"))
+		d.ranged = err == nil
 	}
 	if q.query.Has(partNumberParam) {
 		if d.ranged {

@@ -6,15 +6,32 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 )
 
+// accessKey returns the one that the request seems to name.
+func (q *request) accessKey() string {
+	if q.form != nil {
+		return sigv4.FormAccessKey(q.form.fields)
+	}
+	return sigv4.AccessKey(q.r.Header, q.query)
+}
+
 // verify checks the request's signature, in whichever form it comes.
 func (q *request) verify(keyring *sigv4.Keyring) (err error) {
-	// A legacy URL does not sign a listing's prefix, so its holder could remove the prefix and list everything.
-	if q.key != "" && sigv4.IsLegacyURL(q.r.Header, q.query) {
+	switch {
+	case q.form != nil:
+		if q.payload, err = keyring.VerifyForm(q.form.fields); err == nil {
+			err = q.adoptForm()
+		}
+	case q.key != "" && sigv4.IsLegacyURL(q.r.Header, q.query):
+		// A legacy URL does not sign a listing's prefix, so its holder could remove the prefix and list everything.
 		q.query, err = keyring.VerifyLegacyURL(q.r, q.query, q.host.bucket, q.Now())
 		return err
+	default:
+		q.payload, err = keyring.Verify(q.r, q.query, q.Now())
+		q.dropBlindChecksum()
 	}
-	q.payload, err = keyring.Verify(q.r, q.query, q.Now())
-	q.dropBlindChecksum()
+	if err == nil && !q.takesRegion(q.payload.Region) {
+		return badRequest("AuthorizationHeaderMalformed", "The region '"+q.payload.Region+"' is wrong; expecting '"+q.region()+"'.")
+	}
 	return err
 }
 

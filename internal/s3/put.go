@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"net/http"
 
 	"baton.example/baton/client/shared/extension"
@@ -34,28 +35,39 @@ func (q *request) putObject() error {
 	if err := q.requireLength(); err != nil {
 		return err
 	}
+	if _, err := q.storeFile(nil); err != nil {
+		return err
+	}
+	return q.respond(http.StatusOK)
+}
+
+// storeFile writes a file as the request's headers describe it, and sets the response's. Nil content stands for the request's body.
+func (q *request) storeFile(content io.Reader) (etag string, _ error) {
 	write, err := q.newWrite()
 	if err != nil {
-		return err
+		return "", err
 	}
 	var meta record.Meta
 	if meta.Headers, err = q.headersToStore(); err != nil {
-		return err
+		return "", err
 	}
 	b, err := q.openBody(maxObjectBytes)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer b.close()
+	if content != nil {
+		b.source = content
+	}
 	q.carry(&write, b, &meta)
 	version, err := q.Backend.Write(write)
 	if err != nil {
-		return err
+		return "", err
 	}
 	q.set("ETag", quoted(meta.ETag))
 	q.setVersion(version)
 	q.setChecksum(storedChecksum(meta.Headers), meta)
-	return q.respond(http.StatusOK)
+	return meta.ETag, nil
 }
 
 // carry gives a write its body. Once that has been read and checked, meta is completed and describes it.

@@ -14,9 +14,6 @@ type byteRange struct {
 
 func parseRange(header string) (byteRange, error) {
 	unit, spec, _ := strings.Cut(header, "=")
-	if strings.Contains(spec, ",") {
-		return byteRange{}, notImplemented("several ranges in one request")
-	}
 	from, to, dashed := strings.Cut(strings.TrimSpace(spec), "-")
 	first, firstOK := parseOffset(from, 0)
 	last, lastOK := parseOffset(to, math.MaxInt64)

@@ -27,6 +27,7 @@ type request struct {
 	source      *source // of a copy, once authorize has passed it
 	query       sigv4.Query
 	payload     sigv4.Payload
+	form        *form // nil unless the request is a browser's form
 
 	trace  trace
 	ticket admission.Ticket

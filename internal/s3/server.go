@@ -38,7 +38,7 @@ type Backend interface {
 	Usage(bucket string) (wire.BucketUsage, error)
 }
 
-// Options configure a front end. All but the last five are required.
+// Options configure a front end. Those up to Log are required.
 type Options struct {
 	Backend     Backend
 	Multipart   Multipart
@@ -51,6 +51,8 @@ type Options struct {
 	ReservationKey []byte
 	Now            func() time.Time
 	Log            *slog.Logger
+	// Region, if set, is the cluster's. Without it a client may name any.
+	Region string
 	// Spool holds the bytes of slow clients. Without it they wait in memory.
 	Spool *spool.Spool
 	// Memory, if set, lowers the limits on bodies.

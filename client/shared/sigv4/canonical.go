@@ -138,3 +138,20 @@ func appendValues(b []byte, values []string) []byte {
 	}
 	return b
 }
+
+// withoutTabs returns a copy of r with a space for each tab in its headers, or nil if they have none.
+// Signers disagree: botocore signs a tab as a space, and aws-sdk-go-v2 as it is.
+func withoutTabs(r *http.Request) (spaced *http.Request) {
+	for name, values := range r.Header {
+		for i, v := range values {
+			if !strings.Contains(v, "\t") {
+				continue
+			}
+			if spaced == nil {
+				spaced = r.Clone(r.Context())
+			}
+			spaced.Header[name][i] = strings.ReplaceAll(v, "\t", " ")
+		}
+	}
+	return spaced
+}

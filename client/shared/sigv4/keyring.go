@@ -17,14 +17,15 @@ import (
 	"baton.example/baton/client/shared/concat"
 )
 
-// Region is the only region that signatures may name.
+// Region is the one that Sign names. Verify takes any.
 const Region = "us-east-1"
 
 const (
 	algorithm   = "AWS4-HMAC-SHA256"
-	scopeSuffix = "/" + Region + "/s3/aws4_request"
+	scopeSuffix = "/s3/aws4_request"
 	timeFormat  = "20060102T150405Z"
 	dayLength   = len("20060102")
+	maxRegion   = 64
 
 	dateHeader    = "X-Amz-Date"
 	payloadHeader = "X-Amz-Content-Sha256"
@@ -38,6 +39,7 @@ type Keyring struct {
 	credentials Credentials
 	signers     *sync.Pool // of *signer
 	// days caches signing keys by day number. It has more slots than there are days on which a valid request can have been signed.
+	// Callers that share a key and differ in region only cost deriving it again.
 	days [16]atomic.Pointer[dayKey]
 }
 
@@ -50,9 +52,10 @@ func NewKeyring(c Credentials) *Keyring {
 // keys would cost more memory than the keys, and be empty whenever it was needed.
 func (k *Keyring) With(c Credentials) *Keyring { return &Keyring{credentials: c, signers: k.signers} }
 
-// dayKey is the signing key of one day.
+// dayKey is the signing key of one day and region.
 type dayKey struct {
 	day     int64
+	region  string
 	secret  []byte
 	signers *sync.Pool
 }
@@ -69,19 +72,19 @@ type signature [2 * sha256.Size]byte
 
 func (s *signature) matches(text string) bool { return hmac.Equal(s[:], []byte(text)) }
 
-func (k *Keyring) keyFor(t time.Time) *dayKey {
+func (k *Keyring) keyFor(t time.Time, region string) *dayKey {
 	day := t.Unix() / (24 * 60 * 60)
 	slot := &k.days[uint64(day)%uint64(len(k.days))]
-	if key := slot.Load(); key != nil && key.day == day {
+	if key := slot.Load(); key != nil && key.day == day && key.region == region {
 		return key
 	}
 	secret := []byte("AWS4" + k.credentials.SecretKey)
-	for part := range strings.SplitSeq(t.UTC().Format(timeFormat)[:dayLength]+scopeSuffix, "/") {
+	for part := range strings.SplitSeq(t.UTC().Format(timeFormat)[:dayLength]+"/"+region+scopeSuffix, "/") {
 		mac := hmac.New(sha256.New, secret)
 		mac.Write([]byte(part))
 		secret = mac.Sum(nil)
 	}
-	key := &dayKey{day, secret, k.signers}
+	key := &dayKey{day, strings.Clone(region), secret, k.signers}
 	slot.Store(key)
 	return key
 }
@@ -93,7 +96,7 @@ func (k *dayKey) sign(kind, stamp string, appendRest func([]byte) []byte) (sig s
 	if s.key != k {
 		s.key, s.mac = k, hmac.New(sha256.New, k.secret)
 	}
-	b := concat.Append(s.buf[:0], kind, "\n", stamp, "\n", stamp[:dayLength], scopeSuffix, "\n")
+	b := concat.Append(s.buf[:0], kind, "\n", stamp, "\n", stamp[:dayLength], "/", k.region, scopeSuffix, "\n")
 	b = appendRest(b)
 	s.mac.Reset()
 	s.mac.Write(b)
@@ -131,8 +134,8 @@ func (k *Keyring) Sign(r *http.Request, now time.Time) error {
 	}
 	slices.Sort(names)
 	signed := strings.Join(names, ";")
-	sig := k.keyFor(now).signRequest(r, query, stamp, signed, r.Header.Get(payloadHeader))
-	r.Header.Set("Authorization", algorithm+" Credential="+k.credentials.AccessKey+"/"+stamp[:dayLength]+scopeSuffix+
+	sig := k.keyFor(now, Region).signRequest(r, query, stamp, signed, r.Header.Get(payloadHeader))
+	r.Header.Set("Authorization", algorithm+" Credential="+k.credentials.AccessKey+"/"+stamp[:dayLength]+"/"+Region+scopeSuffix+
 		", SignedHeaders="+signed+", Signature="+string(sig[:]))
 	return nil
 }

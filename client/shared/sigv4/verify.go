@@ -51,6 +51,8 @@ func IsAuthParam(name string) bool {
 
 // Payload is what a verified signature says about the request's body. Checking the body is left to the caller.
 type Payload struct {
+	// Region is the one that the signer named. It may be empty.
+	Region string
 	// Hashed means that the body's SHA-256 must be Hash.
 	Hashed bool
 	Hash   [sha256.Size]byte
@@ -87,8 +89,24 @@ func AccessKey(h http.Header, query Query) string {
 	if header := h["Authorization"]; len(header) > 0 && header[0] != "" {
 		_, credential, _ = strings.Cut(header[0], "Credential=")
 	}
-	key, _, _ := strings.Cut(credential, "/")
+	key, _ := splitCredential(credential)
 	return key
+}
+
+func splitCredential(credential string) (accessKey, scope string) {
+	accessKey, scope, _ = strings.Cut(credential, "/")
+	return accessKey, scope
+}
+
+// regionOf checks a credential's scope against a valid stamp.
+func regionOf(scope, stamp string) (region string, ok bool) {
+	day, rest, _ := strings.Cut(scope, "/")
+	region, ok = strings.CutSuffix(rest, scopeSuffix)
+	return region, ok && day == stamp[:dayLength] && len(region) <= maxRegion && !strings.Contains(region, "/")
+}
+
+func wrongScope(stamp string) string {
+	return "The credential's scope must be " + stamp[:dayLength] + "/REGION" + scopeSuffix + "."
 }
 
 // Verify checks the signature of r, whose parsed query is given. Every error is an *Error.
@@ -101,11 +119,17 @@ func (k *Keyring) Verify(r *http.Request, query Query, now time.Time) (Payload, 
 	if err != nil {
 		return Payload{}, err
 	}
-	if err := cmp.Or(c.checkCredential(k.credentials.AccessKey), c.checkCoverage(r.Header)); err != nil {
+	region, err := c.checkCredential(k.credentials.AccessKey)
+	if err := cmp.Or(err, c.checkCoverage(r.Header)); err != nil {
 		return Payload{}, err
 	}
-	key := k.keyFor(signedAt)
+	key := k.keyFor(signedAt, region)
 	sig := key.signRequest(r, query, c.stamp, c.signedHeaders, c.payload)
+	if !sig.matches(c.signature) {
+		if spaced := withoutTabs(r); spaced != nil {
+			sig = key.signRequest(spaced, query, c.stamp, c.signedHeaders, c.payload)
+		}
+	}
 	if !sig.matches(c.signature) {
 		return Payload{}, mismatch()
 	}
@@ -123,6 +147,7 @@ func (k *Keyring) Verify(r *http.Request, query Query, now time.Time) (Payload, 
 		}
 		p.Hashed = true
 	}
+	p.Region = region
 	return p, nil
 }
 
@@ -197,15 +222,16 @@ func (c *claim) checkTime(now time.Time) (time.Time, error) {
 }
 
 // checkCredential needs a stamp that checkTime has accepted.
-func (c *claim) checkCredential(accessKey string) error {
-	key, scope, _ := strings.Cut(c.credential, "/")
-	if rest, ok := strings.CutPrefix(scope, c.stamp[:dayLength]); !ok || rest != scopeSuffix {
-		return c.malformed("The credential's scope must be " + c.stamp[:dayLength] + scopeSuffix + ": the region is " + Region + ".")
+func (c *claim) checkCredential(accessKey string) (region string, _ error) {
+	key, scope := splitCredential(c.credential)
+	region, ok := regionOf(scope, c.stamp)
+	if !ok {
+		return "", c.malformed(wrongScope(c.stamp))
 	}
 	if key != accessKey {
-		return UnknownKey()
+		return "", UnknownKey()
 	}
-	return nil
+	return region, nil
 }
 
 // checkCoverage makes sure that nobody but the signer chose the host or an x-amz-* header.
