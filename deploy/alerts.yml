@@ -9,6 +9,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} routes have no quorum, and refuse requests."}
 
+      - alert: BatonFilesLost
+        expr: max by (job) (baton_cluster_files_lost) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} files are lost. `baton audit` names them."}
+
       - alert: BatonRequestsFailing
         expr: |
           sum by (job) (rate(baton_s3_requests_total{code=~"5..", code!="501"}[2m]))

@@ -54,6 +54,7 @@ So a page needs no state: any server can check any page, and another takes over 
 A page of large files can take minutes, so the server works on it in the background and the command asks again every second.
 
 A holder that loses its last copy of a piece knows only the blob's id, and cannot tell a lost file from a write that a power loss tore. It asks the controller, which runs the same audit.
+`status` says so meanwhile, and `wait --until complete` waits. The request is kept in memory: it outlasts the controller, but not a restart of every holder that made it. A read or the next audit then finds the file.
 
 An audit's repair fetches by id. Waking the comparisons would do nothing: their cursors have passed the blob, and `TestAnAuditRepairsWhatTheCursorsHavePassed` shows it still missing 5 s later.
 

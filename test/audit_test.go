@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,7 +23,11 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // audit runs the command, and checks that its exit status goes with what it has found.
@@ -129,6 +134,44 @@ func TestALostFileFailsAtOnceAndCountsUntilItIsDeletedOrReplaced(t *testing.T) {
 	c.awaitLost(0)
 	c.awaitComplete()
 	must(t, errors.Join(u.expect(bucket, "small", small), u.expect(bucket, "sound", content(3, 300_000))))
+}
+
+// A holder finds the damage, as its scrubber would. No client reads the file, and no operator asks for an audit.
+func TestABlobWithThreeDamagedCopiesIsFoundAndIsNeverCalledComplete(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	u, body := c.user("s1"), content(1, 300_000)
+	must(t, errors.Join(u.createBucket("bucket"), u.put("bucket", "file", body)))
+	c.awaitComplete()
+	c.rot("bucket", "file", body, 1000, 3)
+	id, err := hex.DecodeString(c.locate("bucket", "file").Blobs[0].ID)
+	must(t, err)
+	key, err := secret.Load(c.SecretFile)
+	must(t, err)
+	network := rpc.NewClient(key.TLS())
+	defer network.Close()
+	read := &wire.Request{GetCopy: &wire.GetCopy{Blob: record.BlobID(id), To: int64(len(body))}}
+	reply, err := wire.Call(env.Real(0), network, c.Process("s1").Address, read, patience)
+	if err != nil || reply.Status != wire.Absent {
+		t.Fatalf("reading the damaged copy gave %+v, %v", reply, err)
+	}
+
+	isComplete := func(s *admin.Status) bool { return s.Awaited.GroupsComplete == 0 && !s.Auditing && s.Lost == 0 }
+	noticed := false
+	c.eventually(func() error {
+		s := c.status()
+		if noticed && isComplete(s) {
+			t.Fatalf("status passes for complete again: %+v", s)
+		}
+		noticed = noticed || s.Auditing || slices.ContainsFunc(s.Servers, func(v admin.Server) bool { return v.MissingPieces > 0 })
+		if s.Lost != 1 || s.Auditing || s.Awaited.GroupsComplete > 0 {
+			return fmt.Errorf("%d files are lost, and auditing is %v", s.Lost, s.Auditing)
+		}
+		return nil
+	})
+	c.fails("wait --until complete --timeout 100ms", "lost files")
+	must(t, u.delete("bucket", "file"))
+	c.awaitComplete()
 }
 
 func TestAnAuditNamesLostFilesAndRepairsShortOnes(t *testing.T) {

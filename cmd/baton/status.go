@@ -47,6 +47,9 @@ func showStatus(w io.Writer, s *admin.Status) {
 	if s.Lost > 0 {
 		fmt.Fprintf(w, "Lost:\t%s; `baton audit` names them, and each counts until it is deleted or written again\n", plural(int(s.Lost), "file"))
 	}
+	if s.Auditing {
+		fmt.Fprintln(w, "Auditing:\ta damaged piece had no other copy, so a file may be lost")
+	}
 	if s.Garbage > 0 {
 		fmt.Fprintf(w, "Garbage:\tabout %s on all disks, of deleted and replaced files that are waiting out grace\n", byteCount(s.Garbage))
 	}

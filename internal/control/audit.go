@@ -40,7 +40,7 @@ func (m *Member) auditWhenWanted() {
 			continue
 		}
 		m.opts.Log.Info("the audit has ended", "checked", found.Checked, "short", found.Short, "lost", len(found.Lost))
-		// Status must count the lost files before their holders stop calling the groups short.
+		// Status must count the lost files before it stops saying that some may be.
 		m.tasks.Sleep(lossesReported)
 		m.audited.Store(int64(began))
 	}
@@ -67,6 +67,7 @@ func (m *Member) countFiles(s *admin.Status, c *config.Config) {
 		b, _ := m.heartbeats.last(server)
 		if isUp(server.ID) {
 			s.Garbage += b.files.Garbage
+			s.Auditing = s.Auditing || m.opts.Operator != nil && b.files.WantsAudit > config.Time(m.audited.Load())
 		}
 		for _, loss := range b.files.Lost {
 			r := c.Route(loss.Route)

@@ -42,7 +42,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
 		report.Usage.Reserved, report.Usage.Behind = report.Usage.Free-s.Store.Room(), r.handover.Behind()
 		report.Old = r.old.Status()
-		report.Files.Lost, report.Files.Garbage = r.audit.Lost(), r.audit.Garbage()
+		report.Files = r.audit.Report(r.holder.TakeUnmended())
 		report.Usage.EraseLate = s.eraseIsLate(r)
 		if s.Traffic != nil {
 			report.Traffic = s.Traffic()
@@ -61,6 +61,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		s.clock.Hear(reply.Time, asked)
 		r.blobs.HearUnfit(reply.Report.Unfit)
 		r.blobs.HearReleasing(reply.Report.Releasing)
+		r.audit.HearAudited(reply.Report.Audited)
 		r.reclaim.HearRoomy(reply.Report.Roomy)
 		all, term = reply.Report.Term != term, reply.Report.Term
 		if !all {

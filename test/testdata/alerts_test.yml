@@ -51,6 +51,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'baton_cluster_routes_refusing{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_files_lost{job="a"}', values: 1x60}
       - {series: 'baton_cluster_routes_short{job="a"}', values: 3x60}
       - {series: 'baton_cluster_routes_full{job="a"}', values: 3x60}
       - {series: 'baton_cluster_groups{job="a"}', values: 30x60}
@@ -76,4 +77,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 18}]
+        exp_samples: [{labels: '{}', value: 19}]

@@ -131,6 +131,8 @@ type Status struct {
 	Awaited  Awaited           `json:"awaited"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
+	// Auditing says that a damaged piece had no other copy, and that the controller has yet to find out whether a file is lost.
+	Auditing bool `json:"auditing"`
 	// Garbage is about how much the copies of deleted and replaced files take on all disks, while they wait out grace.
 	Garbage int64 `json:"garbage_bytes"`
 

@@ -141,6 +141,8 @@ func (s *Status) holdUp(until State) error {
 	case routes+groups > 0:
 		return fmt.Errorf("%d of %d routes and %d of %d groups are not %s (%s)",
 			routes, s.Routes.Total, groups, s.Groups.Total, until, strings.Join(s.causes(), "; "))
+	case until == Complete && s.Auditing:
+		return errors.New("a damaged piece had no other copy, and an audit is looking for files that are lost")
 	case until == Complete && s.Lost > 0:
 		return fmt.Errorf("lost files, which `baton audit` names, have yet to be deleted or written again: %d", s.Lost)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/object"
@@ -37,6 +38,7 @@ type Auditor struct {
 	Options
 	lost    atomic.Pointer[[]wire.RouteLoss]
 	garbage atomic.Int64
+	wanted  config.Time
 
 	mu    sync.Mutex
 	pages map[uint64]*page

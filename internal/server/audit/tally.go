@@ -36,12 +36,22 @@ func (a *Auditor) Start() {
 	}
 }
 
-// Lost returns the routes in which this server's records mark files as lost. It does not block.
-func (a *Auditor) Lost() []wire.RouteLoss { return *a.lost.Load() }
+// Report does not block. With suspect, the server asks for an audit from now on, until HearAudited tells of one.
+// Those two are for one task.
+func (a *Auditor) Report(suspect bool) wire.FileReport {
+	now := config.TimeOf(a.Objects.Now())
+	if suspect && a.Feed.Current().Format >= wire.AuditFormat || a.wanted > now { // the cluster's time may have been put back
+		a.wanted = now
+	}
+	return wire.FileReport{Lost: *a.lost.Load(), Garbage: a.garbage.Load(), WantsAudit: a.wanted}
+}
 
-// Garbage returns the size of the blobs that this server has noted as replaced. It does not block.
-// Three owners note a blob, and three holders store it, so the sum over all servers is about what the disks hold.
-func (a *Auditor) Garbage() int64 { return a.garbage.Load() }
+// HearAudited takes the time at which the controller's last audit began.
+func (a *Auditor) HearAudited(began config.Time) {
+	if began >= a.wanted {
+		a.wanted = 0
+	}
+}
 
 func (a *Auditor) countLost() error {
 	cfg, files := a.Feed.Current(), map[config.RouteID]int64{}
@@ -65,6 +75,8 @@ func (a *Auditor) countLost() error {
 	return nil
 }
 
+// countGarbage adds up this server's notes. Three owners note a blob and three holders store it,
+// so the sum over all servers is about what the disks hold.
 func (a *Auditor) countGarbage() error {
 	var bytes int64
 	err := a.eachNote(func(n *record.Note) { bytes += n.Bytes })

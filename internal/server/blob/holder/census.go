@@ -70,3 +70,14 @@ func (h *Holder) mendShort(q *wire.Mend) *wire.Reply {
 	}
 	return &wire.Reply{}
 }
+
+// TakeUnmended reports whether, since the last call, this server has given up on a damaged piece that no other member has.
+// Only the records can tell whether a file needs it. It does not block.
+func (h *Holder) TakeUnmended() (some bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, g := range h.groups {
+		some, g.unmended = some || g.unmended, false
+	}
+	return some
+}

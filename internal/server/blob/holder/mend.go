@@ -95,6 +95,7 @@ func (m *mending) forgetOne(id record.BlobID) error {
 	}
 	m.mu.Lock()
 	m.needAllAgain(m.group)
+	m.group.unmended = true
 	m.mu.Unlock()
 	return m.Pieces.Drop(id).Wait()
 }
