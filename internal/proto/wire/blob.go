@@ -43,8 +43,6 @@ type GroupProgress struct {
 	// Whole says that it has made good any loss: its disks are back, or it has finished an epoch with no other fault (rule D3).
 	// Format 2 never says so.
 	Whole bool
-	// Unmended counts the pieces that are damaged here, and of which no member has a sound copy. Missing includes them.
-	Unmended int64
 }
 
 // DiskState is one of a server's disks for pieces.

@@ -3104,8 +3104,8 @@ func (z *GroupLag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -3126,7 +3126,6 @@ func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Missing)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendBool(o, z.Whole)
-	o = msgp.AppendInt64(o, z.Unmended)
 	return
 }
 
@@ -3203,14 +3202,6 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Unmended, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unmended")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3225,7 +3216,7 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupProgress) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size
+	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
