@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// A group is closed once a slot takes 1/slotsPerServer of a holder's space, or 1/slotsPerDisk of its smallest disk.
+	// A group is closed once a slot takes 1/slotsPerServer of a holder's space.
 	slotsPerServer = 64
-	slotsPerDisk   = 8
 	// reopenBelow is the share of that limit under which it is opened again, rather than a new group made.
 	// Deletes thin all groups out alike, so a low share would leave many closed groups with room that nobody uses.
 	reopenBelow = 0.875
@@ -73,6 +72,7 @@ func (d *draft) maintainGroups() {
 	if len(d.claimedGroups) == 0 && d.elapsed-t.serversChanged >= joinsSettleAfter {
 		groups.openGroups()
 	}
+	groups.deleteEmptyGroups()
 }
 
 // noteMembers brings up to date which servers the groups need.
@@ -193,7 +193,7 @@ func (d *groupDraft) sizeLimit(g group) int64 {
 	limit := int64(math.MaxInt64)
 	for _, id := range g.Holders {
 		if s := d.space[id]; s.capacity > 0 {
-			limit = min(limit, s.capacity/slotsPerServer, s.smallest/slotsPerDisk)
+			limit = min(limit, s.capacity/slotsPerServer)
 		}
 	}
 	return limit

@@ -139,8 +139,6 @@ type space struct {
 	known          bool // the server has reported its disks
 	capacity, room int64
 	used           int64
-	hasFullDisk    bool  // all its disks are
-	smallest       int64 // the capacity of its smallest disk
 }
 
 func spaceOf(disks []wire.DiskState) space {
@@ -158,12 +156,8 @@ func spaceOf(disks []wire.DiskState) space {
 		if disk.Room > 0 && disk.Room >= min(record.MaxBlobSize, disk.Capacity/100) { // or the next blob may not fit
 			s.room += disk.Room
 		}
-		if s.smallest == 0 || disk.Capacity < s.smallest {
-			s.smallest = disk.Capacity
-		}
 	}
 	s.room = max(s.room, 0)
-	s.hasFullDisk = s.full()
 	return s
 }
 

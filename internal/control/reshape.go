@@ -173,7 +173,7 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 	for s := range c.Servers() {
 		if describeHealth(*t.health.Load(), s.ID) == admin.Down && s.Leaves == 0 {
 			progress.Down = append(progress.Down, s.Name)
-		} else if (reported[s.ID].Full() || spaces[s.ID].hasFullDisk) && s.Leaves == 0 {
+		} else if (reported[s.ID].Full() || spaces[s.ID].full()) && s.Leaves == 0 {
 			progress.Full = append(progress.Full, s.Name)
 		}
 	}

@@ -44,7 +44,7 @@ func (d *groupDraft) newSlotMover() *slotMover {
 		}
 		// A move that cannot finish must not keep others waiting.
 		counts := len(g.Former) > 0 && g.bytes > smallGroup && len(m.unheard(g)) == 0 &&
-			!slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return d.space[id].hasFullDisk })
+			!slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return d.space[id].full() })
 		for _, id := range g.Holders {
 			m.lacking[id] += float64(g.bytes - g.on(id).Bytes)
 			if counts {
@@ -107,10 +107,10 @@ func (m *slotMover) isGone(id config.ServerID) bool {
 	return m.dead[id] && m.config.Settings.ReplaceRoutes > 0
 }
 
-// needsRepair reports whether a holder is gone, or has a full disk and has long fetched none of the pieces that it misses.
+// needsRepair reports whether a holder is gone, or is full and has long fetched none of the pieces that it misses.
 func (m *slotMover) needsRepair(g group, id config.ServerID) bool {
 	s := m.config.Settings
-	if m.space[id].hasFullDisk && m.health[id] == place.Up && s.ReplaceRoutes > 0 {
+	if m.space[id].full() && m.health[id] == place.Up && s.ReplaceRoutes > 0 {
 		if r := g.on(id); r.Missing > 0 && m.elapsed-r.progressed >= s.ReplaceAfter {
 			return true
 		}

@@ -4,8 +4,9 @@ package sim_test
 
 import "slices"
 
-// groupMutants break the controller's part of rules B7 and D2 to D4.
+// groupMutants break the controller's part of rules B7 and D2 to D5.
 func groupMutants() []scriptedMutant {
+	const lateBlob, lostBlob = "TestAGroupThatGetsABlobAsItIsSealedIsKept", "(synced|bytes): "
 	return []scriptedMutant{
 		{"complete-not-latest", "control", "TestFinishingAnEarlierEpochCompletesNothing", "wait for the latest epoch",
 			one("control/epochs.go", "g.on(id).Finished == g.Epoch", "g.on(id).Finished > g.Complete")},
@@ -34,5 +35,14 @@ func groupMutants() []scriptedMutant {
 			one("control/holdings.go", "len(g.wipedBut(0)) == 0 && ", "")},
 		{"destroy-early", "control", "TestADrainReturnsOnlyOnceItsServerIsNoMember", "may be destroyed",
 			one("control/groupstatus.go", "g.HasMember(plan.Server)", "g.HasHolder(plan.Server)")},
+
+		{"seal-begins-no-epoch", "check/sim", lateBlob, lostBlob,
+			one("proto/config/seal.go", "g.Epoch, g.Closed, g.Sealed = Epoch(e.Version), true, true", "g.Closed, g.Sealed = true, true")},
+		{"delete-beside-a-late-blob", "check/sim", lateBlob, lostBlob,
+			one("control/deletegroups.go", "d.movesForFree(g) && g.isEmpty()", "(g.Sealed || d.movesForFree(g) && g.isEmpty())")},
+		{"delete-on-an-old-report", "control", "TestAReportFromBeforeTheSealDeletesNoGroup", "kept for a late blob",
+			one("control/deletegroups.go", " && g.countFinished() == len(g.Holders)", "")},
+		{"sealed-group-takes-copies", "server/blob/holder", "TestASealedGroupTakesNoCopyAndADeletedOneLeavesNoPiece", "acknowledged a copy",
+			one("server/blob/holder/answer.go", "if g.Sealed {", "if false {")},
 	}
 }

@@ -1,0 +1,88 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+const groupGrace = time.Minute
+
+// withClosedGroups runs a test on the groups of s1, which are empty. A drain that is far off has closed them.
+func withClosedGroups(t *testing.T, test func(*cluster, *admin.Moved)) {
+	settings := config.DefaultSettings()
+	settings.Grace = groupGrace
+	withCluster(t, 6, Options{Settings: settings}, func(c *cluster) {
+		c.create(1)
+		c.work(true)
+		quiesce()
+		test(c, must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{In: 10 * groupGrace}}))(c))
+	})
+}
+
+func (c *cluster) setStored(id record.GroupID, bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stored[id] = bytes
+}
+
+func TestClosedGroupsThatStayEmptyAreDeleted(t *testing.T) {
+	withClosedGroups(t, func(c *cluster, drain *admin.Moved) {
+		held := c.groups(func(g *config.Group) bool { return g.HasHolder(1) })
+		c.setStored(held[len(held)-1].ID, gib)
+		time.Sleep(groupGrace / 2)
+		equal(c, "its groups before grace", c.memberships(1), len(held))
+		open := c.groupCounts().Open
+		time.Sleep(groupGrace)
+		equal(c, "its groups after grace", c.memberships(1), 1)
+		equal(c, "open groups", c.groupCounts().Open, open)
+
+		c.failOver()
+		time.Sleep(9 * groupGrace)
+		c.follow(drain)
+		equal(c, "bytes that the drain copied, with the first three copies", c.takeCopied(), 4*gib)
+		c.cancel(drain)
+		c.complete()
+	})
+}
+
+// sealWithALateBlob returns a group that got a blob from a stale writer just before its holders heard that it was sealed.
+func (c *cluster) sealWithALateBlob() *config.Group {
+	c.stall(true, c.serverIDs()...)
+	time.Sleep(2 * groupGrace)
+	sealed := c.groups(func(g *config.Group) bool { return g.Sealed })
+	equal(c, "groups that wait for their sealed epoch", len(sealed), c.memberships(1))
+	c.setStored(sealed[0].ID, mib)
+	c.stall(false, c.serverIDs()...)
+	quiesce()
+	equal(c, "groups kept for a late blob", c.memberships(1), 1)
+	return c.config().Group(sealed[0].ID)
+}
+
+func TestASealedGroupStaysUntilItsLateBlobIsDead(t *testing.T) {
+	withClosedGroups(t, func(c *cluster, _ *admin.Moved) {
+		c.setStored(c.sealWithALateBlob().ID, 0)
+		quiesce()
+		equal(c, "groups once the blob is dead", c.memberships(1), 0)
+	})
+}
+
+func TestAReportFromBeforeTheSealDeletesNoGroup(t *testing.T) {
+	withClosedGroups(t, func(c *cluster, _ *admin.Moved) {
+		g := c.sealWithALateBlob()
+		c.silence(true, g.Holders...)
+		c.failOver()
+		for range 20 {
+			time.Sleep(reportEvery)
+			for _, id := range g.Holders {
+				late := &wire.Report{Term: 1, Clock: config.TimeOf(time.Now()), Groups: []wire.GroupProgress{{Group: g.ID, Finished: g.Epoch - 1}}}
+				c.call(&wire.Request{From: wire.Sender{Server: id, Boot: c.config().Server(id).Boot}, Report: late})
+			}
+		}
+		equal(c, "groups kept for a late blob", c.memberships(1), 1)
+	})
+}
