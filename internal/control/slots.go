@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -219,7 +220,8 @@ func (m *slotMover) groupLayout() *place.Layout {
 	}
 	m.layout = place.NewLayout(placer)
 	m.layout.TriplePenalty = fullerForTriple
-	for triple := range m.term.triples {
+	// The order decides ties, and a simulation must replay exactly.
+	for _, triple := range slices.SortedFunc(maps.Keys(m.term.triples), func(a, b config.Owners) int { return slices.Compare(a[:], b[:]) }) {
 		m.layout.Prefer(triple)
 	}
 	for _, p := range m.delta.Plan {
