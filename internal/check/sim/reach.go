@@ -63,6 +63,7 @@ const (
 	forgotInGrace   Mark = "tombstone forgotten after a grace period"
 
 	copyRedirected Mark = "copy refused under an old epoch"
+	groupDeleted   Mark = "group deleted"
 	slotMoved      Mark = "slot of a group moved"
 	memberGivenUp  Mark = "member of a group given up"
 
@@ -107,7 +108,7 @@ func Expected() []Mark {
 		indeterminateWrite, refusedAsFull, pagedListing, loneRecord, abandonedAfterItsCheck, blobReleased,
 		listedRoutes, listingMetSplit, tombstonesHidden, tombstonesAsked,
 		uploadCompleted, completedTwice, uploadAborted, abortLost, uploadLeft, partsRead, fileCopied,
-		redirected, belowMark, belowImplied, belowPromise, writeBack, copyRedirected, slotMoved, memberGivenUp, partialScan, pagedScan, collected,
+		redirected, belowMark, belowImplied, belowPromise, writeBack, copyRedirected, slotMoved, groupDeleted, memberGivenUp, partialScan, pagedScan, collected,
 		cursorSurvived, cursorVoided, plannedPreCopy, configFromPeer, configSnapshot, forgotTombstone, forgotInGrace,
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
 		closedServed, bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
@@ -159,6 +160,7 @@ func (s *sim) countWrite(c *call) {
 
 func (s *sim) countDelta(before *config.Config, d *config.Delta) {
 	s.reachIf(floorRose, len(d.Complete) > 0 && s.storming)
+	s.reachIf(groupDeleted, len(d.DeleteGroups) > 0)
 	s.reachIf(vouch, len(d.Vouch) > 0)
 	s.reachIf(bucketDeleted, len(d.DeleteBuckets) > 0)
 	s.reachIf(bucketRemade, len(d.CreateBuckets) > 0 && int(s.config.LastBucket) > len(s.buckets()))
