@@ -16,13 +16,19 @@ type backup struct {
 }
 
 // backups returns those of the servers that are up, by route, with the newest first.
-func (d *draft) backups() map[config.RouteID][]backup {
+// It waits for a server that has booted and has yet to report, whose backups the salvage would otherwise leave to be dropped.
+func (d *draft) backups() (map[config.RouteID][]backup, error) {
 	byRoute := map[config.RouteID][]backup{}
 	for s := range d.config.Servers() {
-		if b, ok := d.term.member.heartbeats.last(s); ok && d.health[s.ID] == place.Up {
-			for _, reported := range b.backups {
-				byRoute[reported.Route] = append(byRoute[reported.Route], backup{s.ID, reported})
-			}
+		if d.health[s.ID] != place.Up {
+			continue
+		}
+		b, hasReported := d.term.member.heartbeats.last(s)
+		if !hasReported {
+			return nil, errUnmeasured
+		}
+		for _, reported := range b.backups {
+			byRoute[reported.Route] = append(byRoute[reported.Route], backup{s.ID, reported})
 		}
 	}
 	for _, all := range byRoute {
@@ -30,7 +36,7 @@ func (d *draft) backups() map[config.RouteID][]backup {
 			return cmp.Or(cmp.Compare(b.Finished, a.Finished), cmp.Compare(b.Files, a.Files))
 		})
 	}
-	return byRoute
+	return byRoute, nil
 }
 
 // restore gives a route that has no survivor to the servers with its newest backups, and returns their names.

@@ -26,7 +26,11 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 	kept := func(id config.ServerID) bool { return !slices.Contains(delta.GiveUp, id) }
 	result := &admin.Salvaged{Servers: append([]string{}, order.Servers...), Routes: []admin.LostRoute{}, Done: order.Confirm}
 	var items []*place.Item
-	layout, backups := d.routeLayout(), d.backups()
+	backups, err := d.backups()
+	if err != nil {
+		return nil, err
+	}
+	layout := d.routeLayout()
 	for r := range d.config.Routes() {
 		if serves(d.config, r, kept) {
 			continue

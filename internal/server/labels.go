@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
@@ -117,8 +119,32 @@ func (s *Server) takeFolders(cfg *config.Config) error {
 	if err := self.Check(all); err != nil {
 		return err
 	}
+	if err := s.checkPieces(all[1:], cfg); err != nil {
+		return err
+	}
 	if err := s.label(folders, cfg); err != nil {
 		s.Log.Warn("cannot label a directory yet", "error", err) // a disk that is full must still start
+	}
+	return nil
+}
+
+// checkPieces is for folders of pieces that have no label. They record little that could tell one cluster from another,
+// but a group or an era that this cluster has yet to reach does.
+func (s *Server) checkPieces(folders []identity.Folder, cfg *config.Config) error {
+	var unlabelled []string
+	for _, f := range folders {
+		if _, labelled := f.Label(); !labelled {
+			unlabelled = append(unlabelled, f.Path)
+		}
+	}
+	if len(unlabelled) == 0 {
+		return nil
+	}
+	for _, g := range s.Pieces.Groups() {
+		later, _ := s.Pieces.List(g, record.NewBlobID(g, cfg.Era()+1, 0), 1) // a disk that cannot be read shows nothing
+		if g > cfg.LastGroup || len(later) > 0 {
+			return identity.Stranger(strings.Join(unlabelled, " or "), "holds pieces of another cluster")
+		}
 	}
 	return nil
 }

@@ -188,14 +188,23 @@ func TestAServerRefusesAnotherClustersDisks(t *testing.T) {
 }
 
 func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
-	s, theirs := newLabelled(t, 1, 2), newLabelled(t, 2, 2).nodes[0]
-	s1 := s.nodes[0]
+	s, other := newLabelled(t, 1, 2), newLabelled(t, 2, 2)
+	s1, theirs := s.nodes[0], other.nodes[0]
 	s.kill(s1)
 	wrong := s.asOfFormat2(s.renamed(s1, "s1.example.com"), "s1")
 	s.expectRefusal(wrong, `belongs to the server "s1"`, wrong.disks()...)
 	wrong = s.asOfFormat2(s.renamed(s1, "s1.example.com"), "")
 	s.expectRefusal(wrong, `s1.example.com/records belongs to the server "s1"`, wrong.bays[0].disk)
 	s.expectRefusal(s.asOfFormat2(s.adopt(theirs), "s1"), "holds the config of another cluster")
+
+	for i := range 50 { // the other cluster gets far ahead in its eras
+		other.do(t, theirs, func(c *object.Service) error { return c.CreateBucket(fmt.Sprint("more", i)) })
+		other.do(t, theirs, putOf("b", fmt.Sprint(i), 20<<10))
+	}
+	other.Run(time.Second)
+	mixed := s.copyOf(s1)
+	mixed.bays = s.asOfFormat2(s.adopt(theirs), "s1").bays
+	s.expectRefusal(mixed, "s1/1/pieces holds pieces of another cluster")
 
 	// The names s1 and s3 are one bit apart, and so are s1 and r1, which no server has.
 	swapped := s.asOfFormat2(s.copyOf(s1), "s1")

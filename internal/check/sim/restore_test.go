@@ -20,10 +20,11 @@ type restorable struct {
 	*sim
 	t       *testing.T
 	backups map[*node]*disk.Mem
+	gap     time.Duration // between the starts of restored servers
 }
 
 func newRestorable(t *testing.T, servers int) restorable {
-	s := restorable{scripted(t, servers, 5*time.Second, "b"), t, map[*node]*disk.Mem{}}
+	s := restorable{scripted(t, servers, 5*time.Second, "b"), t, map[*node]*disk.Mem{}, 3 * time.Second}
 	s.do(t, s.nodes[0], putOf("b", "kept", 20<<10))
 	s.do(t, s.nodes[0], putOf("b", "deleted", 20<<10))
 	s.Run(time.Second)
@@ -49,7 +50,7 @@ func (s restorable) restore(nodes ...*node) {
 		}
 		s.boot(n)
 		s.await("a boot", 10*time.Second, n.serving)
-		s.Run(3 * time.Second)
+		s.Run(s.gap)
 	}
 }
 
@@ -92,8 +93,8 @@ func (s restorable) expect(name string, present bool) {
 	}
 }
 
-// The route and the blob have left every server that had them when the backups were made.
-func TestSalvageUsesRolledBackDisksWhereNobodySurvives(t *testing.T) {
+// movedSinceBackups returns a cluster whose route and blob have left every server that had them when the backups were made.
+func movedSinceBackups(t *testing.T) restorable {
 	s := newRestorable(t, 9)
 	s.backUp(s.nodes...)
 	owners := s.config.Route(1).Last().Owners
@@ -111,6 +112,21 @@ func TestSalvageUsesRolledBackDisksWhereNobodySurvives(t *testing.T) {
 		})
 	}
 	s.Run(20 * time.Second)
+	return s
+}
+
+func TestSalvageWaitsForTheRestoredServersReports(t *testing.T) {
+	s := movedSinceBackups(t)
+	s.gap = 0
+	until := s.Elapsed() + time.Second
+	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || p.Request.Report != nil && s.Elapsed() < until }
+	s.restore(s.nodes...)
+	s.salvage()
+	s.expect("kept", true)
+}
+
+func TestSalvageUsesRolledBackDisksWhereNobodySurvives(t *testing.T) {
+	s := movedSinceBackups(t)
 	s.restore(s.nodes...)
 	s.Run(time.Minute)
 	done := s.salvage()

@@ -72,6 +72,9 @@ func (o *Owner) Backups() (backups []wire.Backup) {
 	if !o.mayHaveBackups.Load() {
 		return nil
 	}
+	for _, id := range o.Held() {
+		o.ApplyConfig(id) // so that the first report has the halves of routes that have been split
+	}
 	left := false
 	for _, id := range o.Held() {
 		o.mu.Lock()
