@@ -13,6 +13,8 @@ var (
 	ErrNoSpace error = syscall.ENOSPC
 	// ErrIO is the device's report that it could not read or sync.
 	ErrIO error = syscall.EIO
+	// ErrNoHoles means that the file system cannot Punch.
+	ErrNoHoles error = syscall.EOPNOTSUPP
 	// ErrCorrupt means that stored bytes fail their checksum.
 	ErrCorrupt = errors.New("stored data is corrupt")
 )
@@ -49,6 +51,8 @@ type File interface {
 	Allocate(size int64) error
 	// Punch turns a range into zeros, and gives the whole pages in it back to the device. The size stays.
 	Punch(off, length int64) error
+	// Renew precedes a write to a range whose bytes are no longer needed, so that a later Punch gives all of it back.
+	Renew(off, length int64) error
 	// Uncache takes a range out of the page cache, as far as it is synced. Like NoReadAhead, it is only advice.
 	Uncache(off, length int64)
 	// NoReadAhead makes each read fetch only the pages that it asks for.

@@ -29,6 +29,8 @@ type device struct {
 	syncTime time.Duration
 	onSync   func()
 	failSync bool
+	refuses  float64
+	punchErr error
 	folders  []*Mem
 }
 
@@ -102,6 +104,20 @@ func (m *Mem) losePower() {
 // FailSync makes the next sync of a file fail. As on Linux, the writes that it covered stay readable, and no later
 // sync stores them unless they are written again.
 func (m *Mem) FailSync() { m.locked(func() { m.failSync = true }) }
+
+// RefuseRoom makes a share of all writes, punches and syncs fail with ErrNoSpace, whatever is free, as under a quota on
+// a file system that copies on write. Such a sync loses writes as after FailSync.
+func (m *Mem) RefuseRoom(share float64) { m.locked(func() { m.refuses = share }) }
+
+func (d *device) refusal() error {
+	if d.refuses > 0 && d.rand.Float64() < d.refuses {
+		return ErrNoSpace
+	}
+	return nil
+}
+
+// ForbidHoles makes Punch fail with ErrNoHoles.
+func (m *Mem) ForbidHoles() { m.locked(func() { m.punchErr = ErrNoHoles }) }
 
 // SetCapacity sets the size of the device. Below what is in use, it is as if someone else had filled the disk.
 func (m *Mem) SetCapacity(bytes int64) { m.locked(func() { m.capacity = bytes }) }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"io/fs"
 	"maps"
@@ -118,6 +119,9 @@ func (f memFile) ReadAt(b []byte, off int64) (n int, err error) {
 
 func (f memFile) WriteAt(off int64, buffers ...[]byte) error {
 	return f.mount.do(func(m *Mem) error {
+		if err := m.refusal(); err != nil {
+			return err
+		}
 		e := extent{int(off), int(off)}
 		for _, b := range buffers {
 			e.to += len(b)
@@ -155,7 +159,10 @@ func (f memFile) Allocate(size int64) error {
 }
 
 func (f memFile) Punch(off, length int64) error {
-	return f.mount.do(func(*Mem) error {
+	return f.mount.do(func(m *Mem) error {
+		if err := cmp.Or(m.punchErr, m.refusal()); err != nil {
+			return err
+		}
 		n := f.inode
 		e := extent{min(int(off), len(n.cached)), min(int(off+length), len(n.cached))}
 		n.noteWrite(e)
@@ -208,6 +215,10 @@ func (f memFile) Sync() error {
 			m.failSync, n.dirty = false, nil
 			return ErrIO
 		}
+		if len(n.dirty) > 0 && m.refusal() != nil {
+			n.dirty = nil
+			return ErrNoSpace
+		}
 		n.synced = resized(n.synced, len(n.cached))
 		for len(n.dirty) > 0 && n.dirty[0].number <= covered {
 			n.store(n.dirty[0].extent)
@@ -217,6 +228,7 @@ func (f memFile) Sync() error {
 	})
 }
 
-func (f memFile) Uncache(_, _ int64) {}
-func (f memFile) NoReadAhead()       {}
-func (f memFile) Close() error       { return nil }
+func (f memFile) Renew(_, _ int64) error { return nil }
+func (f memFile) Uncache(_, _ int64)     {}
+func (f memFile) NoReadAhead()           {}
+func (f memFile) Close() error           { return nil }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,8 +19,9 @@ import (
 const maxBuffers = 1024
 
 type osDir struct {
-	dir    *os.File
-	device uint64
+	dir     *os.File
+	device  uint64
+	isBtrfs bool
 }
 
 // OpenDir creates a directory if need be, and locks it against other processes until Close.
@@ -35,10 +37,11 @@ func OpenDir(path string) (FS, error) {
 		return nil, errors.Join(fmt.Errorf("locking %s, which another process may be using: %w", path, err), dir.Close())
 	}
 	var s unix.Stat_t
-	if err := call("stat", dir, func(fd int) error { return unix.Fstat(fd, &s) }); err != nil {
+	var of unix.Statfs_t
+	if err := call("stat", dir, func(fd int) error { return cmp.Or(unix.Fstat(fd, &s), unix.Fstatfs(fd, &of)) }); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
-	return osDir{dir, s.Dev}, nil
+	return osDir{dir, s.Dev, of.Type == unix.BTRFS_SUPER_MAGIC}, nil
 }
 
 // makeDir is os.MkdirAll with every new name synced.
@@ -73,7 +76,7 @@ func (d osDir) List() ([]string, error) {
 func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
 func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
 func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
-func (d osDir) SyncDir() error                   { return d.dir.Sync() }
+func (d osDir) SyncDir() error                   { return quotaAsFull(d.dir.Sync()) }
 func (d osDir) Close() error                     { return d.dir.Close() }
 
 func (d osDir) open(name string, flags int) (File, error) {
@@ -81,7 +84,7 @@ func (d osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, quotaAsFull(err)
 	}
-	return osFile{f}, nil
+	return osFile{f, d.isBtrfs}, nil
 }
 
 func (d osDir) Space() (free, total int64, err error) {
@@ -98,7 +101,10 @@ func spaceOf(s unix.Statfs_t) (free, total int64) {
 
 func (d osDir) Device() uint64 { return d.device }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	onBtrfs bool
+}
 
 func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
 	for len(buffers) > 0 {
@@ -138,6 +144,37 @@ func (f osFile) Punch(off, length int64) error {
 	return call("punch", f.File, func(fd int) error {
 		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
 	})
+}
+
+// Renew gives the range an extent of its own. btrfs frees an extent only once all of it is unused, and would put
+// neighbours that are synced together in one.
+func (f osFile) Renew(off, length int64) error {
+	if !f.onBtrfs {
+		return nil
+	}
+	if err := f.Punch(off, length); err != nil {
+		return err
+	}
+	return call("allocate", f.File, func(fd int) error { return unix.Fallocate(fd, unix.FALLOC_FL_KEEP_SIZE, off, length) })
+}
+
+// CheckHoles fails with ErrNoHoles if the file system of a directory, which need not exist yet, is known not to punch.
+func CheckHoles(dir string) error {
+	for ; filepath.Dir(dir) != dir; dir = filepath.Dir(dir) {
+		if _, err := os.Stat(dir); err == nil {
+			break
+		}
+	}
+	f, err := os.CreateTemp(dir, "holes")
+	if err != nil {
+		return nil //nolint:nilerr // whoever opens the directory meets that too
+	}
+	defer f.Close()
+	_ = os.Remove(f.Name()) // it is empty
+	if err := (osFile{File: f}).Punch(0, PageSize); errors.Is(err, ErrNoHoles) {
+		return err
+	}
+	return nil
 }
 
 func (f osFile) Uncache(off, length int64) { f.advise(off, length, unix.FADV_DONTNEED) }

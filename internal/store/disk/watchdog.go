@@ -87,7 +87,7 @@ func (p *probe) write() error {
 			return err
 		}
 	}
-	file := osFile{p.file}
+	file := osFile{File: p.file}
 	if err := file.WriteAt(0, []byte{1}); err != nil {
 		return err
 	}

@@ -96,7 +96,9 @@ func (s *Store) nextMove() (move, bool) {
 	defer s.mu.Unlock()
 	var groups []*group
 	for _, id := range s.groupIDs(func(g *group) bool { return g.failure() == nil }) {
-		groups = append(groups, s.groups[id])
+		if g := s.groups[id]; !slices.ContainsFunc(g.parts, part.isStuck) {
+			groups = append(groups, g)
+		}
 	}
 	for _, choose := range []func(*group, []taker) (move, bool){s.vacate, gather} {
 		for _, g := range groups {
@@ -131,7 +133,7 @@ func gather(g *group, takers []taker) (move, bool) {
 	to := bestHome(g, takers)
 	for _, p := range g.parts {
 		// A part that has no pieces and is not the home is about to go.
-		if to != nil && p.volume != to && !p.status().Stalled && (g.sizeOn(p.volume) > 0 || p.volume == g.home()) {
+		if to != nil && p.volume != to && (g.sizeOn(p.volume) > 0 || p.volume == g.home()) {
 			return move{g, p.volume, to}, true
 		}
 	}

@@ -3,6 +3,7 @@ package pieces
 import (
 	"time"
 
+	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -17,7 +18,11 @@ func (v *volume) runCommitter() error {
 		return len(batch) > 0 && v.unflushed() < v.data.LogPages-1
 	}) {
 		ops, taken := fillFrame(batch)
-		if err := v.commit(ops); err != nil {
+		if err := v.commit(ops); disk.IsFull(err) {
+			v.shedPuts()
+			v.awaitRoom()
+			continue
+		} else if err != nil {
 			return err
 		}
 		v.finish(taken)
@@ -68,9 +73,10 @@ func (v *volume) finish(count int) {
 		return // stop has answered them
 	}
 	q := &v.queue
+	v.space.logRefused = false
 	for _, c := range q.changes[:count] {
 		q.count(c, -1)
-		c.ticket.finish(c.err)
+		c.answer(c.err)
 		c.piece = Piece{} // the queue's array may outlive the caller's need of the bytes
 	}
 	q.changes, q.written = q.changes[count:], q.written-count

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,8 +19,15 @@ type Disk interface {
 	name() string
 	openFiles() (disk.FS, error)
 	// openIndex follows openFiles. With discard it must succeed whatever damage the index has.
+	openIndex(discard bool, user indexUser) (disk.Index, error)
+}
+
+// indexUser is what an index needs of its volume.
+type indexUser struct {
+	log *slog.Logger
 	// fail is told of a failure that no call returns.
-	openIndex(discard bool, log *slog.Logger, fail func(error)) (disk.Index, error)
+	fail      func(error)
+	awaitRoom func() bool
 }
 
 // Memory mounts a disk in memory, which the store must have to itself.
@@ -39,7 +45,7 @@ type memoryDisk struct {
 func (d memoryDisk) name() string                { return d.title }
 func (d memoryDisk) openFiles() (disk.FS, error) { return d.files, nil }
 
-func (d memoryDisk) openIndex(bool, *slog.Logger, func(error)) (disk.Index, error) {
+func (d memoryDisk) openIndex(bool, indexUser) (disk.Index, error) {
 	return d.index, nil
 }
 
@@ -49,8 +55,6 @@ const (
 	defaultIndexCache = 128 << 20
 	// leastIndexCache leaves each index room for its memtables.
 	leastIndexCache = 8 << 20
-	// indexRoom is the free space that the index waits for, once the device has refused it.
-	indexRoom = 1 << 20
 )
 
 // Directories are real disks. The store keeps to a folder "pieces" in each, which it locks.
@@ -96,7 +100,7 @@ func (d *realDisk) openFiles() (_ disk.FS, err error) {
 	return d.files, nil
 }
 
-func (d *realDisk) openIndex(discard bool, log *slog.Logger, fail func(error)) (disk.Index, error) {
+func (d *realDisk) openIndex(discard bool, user indexUser) (disk.Index, error) {
 	path := filepath.Join(d.dir, piecesDir, indexDir)
 	if discard {
 		if err := os.RemoveAll(path); err != nil {
@@ -104,17 +108,10 @@ func (d *realDisk) openIndex(discard bool, log *slog.Logger, fail func(error)) (
 		}
 	}
 	cache := max(cmp.Or(d.all.IndexCache, defaultIndexCache)/int64(len(d.all.Paths)), leastIndexCache)
-	return disk.OpenPebble(vfs.OnDiskFull(vfs.Default, d.awaitRoom), path, cache, log, func(err error) {
-		fail(err)
+	return disk.OpenPebble(disk.AwaitingRoom(vfs.Default, user.awaitRoom), path, cache, user.log, func(err error) {
+		user.fail(err)
 		if !errors.Is(err, ErrCorrupt) {
 			select {} // Pebble would panic if this returned, and the other disks must go on
 		}
 	})
-}
-
-// awaitRoom holds up a write of Pebble's, which tries it only once more.
-func (d *realDisk) awaitRoom() {
-	for free, _, err := d.files.Space(); err == nil && free < indexRoom; free, _, err = d.files.Space() {
-		time.Sleep(tick)
-	}
 }

@@ -20,6 +20,9 @@ func (v *volume) runEraser() error {
 		if err := errors.Join(v.measure(), v.punchWhile(func() bool { return v.space.hasExcess(v.state.Used) })); err != nil {
 			return err
 		}
+		if err := v.keepBallast(); err != nil {
+			return err
+		}
 		if v.isVacant() {
 			return v.leave()
 		}
@@ -115,7 +118,8 @@ func (v *volume) punchAndUnlock(set *extentSet, e extent) error {
 	defer v.mu.Unlock()
 	v.space.punching -= warm
 	if err != nil {
-		v.space.release([]extent{e}, 0)
+		v.space.release([]extent{e}, v.space.passSince)
+		v.space.noteRefusal(v.rt.Elapsed())
 	} else {
 		v.space.cold.add(e)
 	}

@@ -2,7 +2,6 @@ package pieces
 
 import (
 	"errors"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +18,8 @@ type faults struct {
 	rows, reads int
 	readTime    time.Duration
 	flushTime   time.Duration
-	badPage     page // cannot be read, unless it is 0
+	badPage     page  // cannot be read, unless it is 0
+	sizeLimit   int64 // no write goes beyond it, unless it is 0
 	indexErr    error
 }
 
@@ -38,8 +38,8 @@ func (f *faults) openFiles() (disk.FS, error) {
 	return faultyDir{dir, f}, err
 }
 
-func (f *faults) openIndex(discard bool, log *slog.Logger, fail func(error)) (disk.Index, error) {
-	index, err := f.Disk.openIndex(discard, log, fail)
+func (f *faults) openIndex(discard bool, user indexUser) (disk.Index, error) {
+	index, err := f.Disk.openIndex(discard, user)
 	return faultyIndex{index, f}, err
 }
 
@@ -67,6 +67,13 @@ func (f faultyFile) ReadAt(b []byte, off int64) (int, error) {
 		return 0, disk.ErrIO
 	}
 	return f.File.ReadAt(b, off)
+}
+
+func (f faultyFile) WriteAt(off int64, buffers ...[]byte) error {
+	if limit := f.faults.sizeLimit; limit > 0 && off >= limit {
+		return disk.ErrNoSpace
+	}
+	return f.File.WriteAt(off, buffers...)
 }
 
 type faultyIndex struct {

@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 type dataFiles struct {
 	label
 	files []*dataFile
+	// warnOfHoles is called whenever the file system refuses to punch.
+	warnOfHoles func()
 }
 
 type dataFile struct {
@@ -177,7 +180,38 @@ func cut(buffers [][]byte, size int) (before, after [][]byte) {
 func (d *dataFiles) punch(e extent) error {
 	f, offset := d.locate(e.Start)
 	defer f.dirty.Store(true)
-	return f.Punch(offset, e.Pages.bytes())
+	err := f.Punch(offset, e.Pages.bytes())
+	if errors.Is(err, disk.ErrNoHoles) {
+		d.warnOfHoles()
+		return d.zero(e)
+	}
+	return err
+}
+
+// zero erases pages where holes cannot be punched. It leaves alone those that are zeros, which may have no blocks.
+func (d *dataFiles) zero(e extent) error {
+	for at := e.Start; at < e.end(); at += scanPages {
+		part := extent{at, min(scanPages, e.end()-at)}
+		b, err := d.readAround(part)
+		if err == nil && bytes.Count(b, []byte{0}) < len(b) {
+			clear(b)
+			err = d.write([]extent{part}, b)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *dataFiles) renew(extents []extent) error {
+	for _, e := range extents {
+		f, offset := d.locate(e.Start)
+		if err := f.Renew(offset, e.Pages.bytes()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // uncache precedes an overwrite. The page cache holds a large write in large folios, and a later write to part of one

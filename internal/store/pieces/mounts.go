@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/store/disk"
 )
 
 // A disk that did not mount leaves an empty directory. So each disk remembers which others there are, and where they were mounted.
@@ -46,16 +48,23 @@ func (known mounts) checkPresent(dir string, first bool) error {
 	return nil
 }
 
-// CheckDirs refuses a list of directories with which a server must not start. It writes nothing.
+// CheckDirs refuses a list of directories with which a server must not start. It leaves them as they are.
 // records is the folder that only the first may have. A disk that hangs passes, and fails when it is opened.
 func CheckDirs(dirs []string, records string) error {
-	seen := map[string]string{}
+	seen, known := map[string]string{}, knownMounts(dirs)
 	for i, dir := range dirs {
 		resolved := cmp.Or(promptly(func() string { return resolve(dir) }), absolute(dir))
 		if earlier, twice := seen[resolved]; twice {
 			return fmt.Errorf("%s and %s are the same directory", earlier, dir)
 		}
 		seen[resolved] = dir
+		// One that has pieces must start, so that it can be drained.
+		isNew := func() bool {
+			return !exists(filepath.Join(dir, piecesDir, dataName(0))) && known.checkPresent(dir, i == 0) == nil
+		}
+		if promptly(func() bool { return isNew() && disk.CheckHoles(absolute(dir)) != nil }) {
+			return fmt.Errorf("the file system of %s cannot punch holes, so deleted files would never give their space back: use ext4, XFS or btrfs", dir)
+		}
 		if i == 0 {
 			continue
 		}
@@ -63,7 +72,7 @@ func CheckDirs(dirs []string, records string) error {
 			return fmt.Errorf("%s holds a server's records, so it must come first", dir)
 		}
 	}
-	return knownMounts(dirs).checkPresent(dirs[0], true)
+	return known.checkPresent(dirs[0], true)
 }
 
 // PeekFile returns a small file of a folder that is not open. It returns nil if the file is missing, or its disk fails or hangs.

@@ -157,7 +157,7 @@ func (s *Store) tidy() {
 func (s *Store) tidyGroup(g *group) {
 	all, release := s.occupy(g)
 	defer release()
-	if slices.ContainsFunc(all, func(p part) bool { return p.status().Stalled }) {
+	if slices.ContainsFunc(all, part.isStuck) {
 		return
 	}
 	for _, p := range all {

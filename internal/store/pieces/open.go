@@ -14,7 +14,11 @@ func (v *volume) open(tuning Tuning) error {
 	if err := v.watched(func() error { return v.openFiles(tuning) }); err != nil {
 		return err
 	}
-	frames, err := v.settleLog()
+	var frames []frame
+	err := disk.Insist(v.awaitRoom, func() (err error) {
+		frames, err = v.settleLog()
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -59,16 +63,16 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
 	}
-	if err := v.data.open(v.dir, v.space.capacity); err != nil {
-		return err
-	}
-	return v.data.writeLabel()
+	return v.data.open(v.dir, v.space.capacity)
 }
 
 // settleLog returns the log's frames once they are on the device. The last run may have failed to sync the last frame
 // or its pieces, and the page cache would still show them, so they are written again.
 func (v *volume) settleLog() (frames []frame, _ error) {
 	err := v.watched(func() (err error) {
+		if err := v.data.writeLabel(); err != nil {
+			return err
+		}
 		if frames, err = v.data.readLog(); err != nil {
 			return err
 		}
@@ -144,7 +148,7 @@ func (v *volume) load() error {
 	if slices.Contains(names, rebuildName) {
 		return fmt.Errorf("%w: the last run found the index damaged", ErrCorrupt)
 	}
-	if v.index, err = v.disk.openIndex(false, v.log, v.onIndexFailure); err != nil {
+	if v.index, err = v.disk.openIndex(false, v.asIndexUser()); err != nil {
 		return err
 	}
 	var state stateRow
@@ -180,6 +184,14 @@ func (v *volume) reset(state stateRow, epochs record.Epochs, groups map[record.G
 	}
 }
 
+func (v *volume) asIndexUser() indexUser {
+	return indexUser{v.log, v.onIndexFailure, func() bool {
+		v.locked(func() { v.space.indexWaits++ })
+		defer v.locked(func() { v.space.indexWaits-- })
+		return v.awaitRoom()
+	}}
+}
+
 // onIndexFailure leaves damage to recovery until the volume has started, since the index can still be rebuilt.
 func (v *volume) onIndexFailure(err error) {
 	if v.opened.IsOpen() || !errors.Is(err, ErrCorrupt) {
@@ -198,7 +210,7 @@ func (v *volume) begin(torn []op) error {
 		if err := v.checkpoint(); err != nil {
 			return err
 		}
-		if err := v.commit(ops); err != nil {
+		if err := disk.Insist(v.awaitRoom, func() error { return v.commit(ops) }); err != nil {
 			return err
 		}
 	}

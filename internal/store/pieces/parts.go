@@ -64,6 +64,9 @@ func (s *Store) reorder(before, after parts) parts {
 	return after
 }
 
+// isStuck reports whether a change would wait long, and hold up the mover.
+func (p part) isStuck() bool { return p.status().Stalled || p.jammed() }
+
 func (all parts) on(v *volume) bool {
 	return slices.ContainsFunc(all, func(p part) bool { return p.volume == v })
 }
@@ -181,7 +184,7 @@ func (s *Store) occupy(g *group) (_ parts, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for g.busy != nil {
-		s.awaitUnlocked(g.busy)
+		s.awaitUnlocked(g.busy, env.Forever)
 	}
 	ended := &env.Latch{}
 	g.busy = ended
@@ -224,6 +227,9 @@ func (s *Store) turn(g *group, to *volume) error {
 
 // overflow gives a group another home, since a piece has not fitted in this one. It reports whether to try again.
 func (s *Store) overflow(g *group, full *volume, p Piece) bool {
+	if full.jammed() {
+		return false // it could not record the change
+	}
 	all, release := s.occupy(g)
 	defer release()
 	if all[len(all)-1].volume != full {

@@ -17,6 +17,14 @@ type change struct {
 	err error
 }
 
+// answer ends the change for its caller, unless that has been done. The caller holds the volume's mu.
+func (c *change) answer(err error) {
+	if c.ticket != nil {
+		c.ticket.finish(err)
+		c.ticket = nil
+	}
+}
+
 // queue is the changes that have not been applied, in the order in which they will be.
 type queue struct {
 	changes []*change
@@ -65,9 +73,10 @@ func (q *queue) drops(g record.GroupID) map[record.BlobID]int {
 }
 
 func (v *volume) submit(c *change) *Ticket {
-	c.ticket = newTicket(v.rt)
+	t := newTicket(v.rt)
+	c.ticket = t
 	v.enqueue(c)
-	return c.ticket
+	return t
 }
 
 // submitUnder adds the change to a ticket, which its caller keeps from ending meanwhile.
@@ -93,6 +102,9 @@ func (v *volume) enqueue(c *change) {
 func (v *volume) refusal(c *change) error {
 	if v.err != nil {
 		return v.err
+	}
+	if c.op.Kind == opPut && v.isJammed() {
+		return ErrFull
 	}
 	var busy bool
 	full := len(v.queue.changes) >= maxQueued

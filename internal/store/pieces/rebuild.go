@@ -58,7 +58,7 @@ func (v *volume) emptyIndex(state stateRow) (err error) {
 	if v.index != nil {
 		_ = v.index.Close() // it is damaged, and about to be deleted
 	}
-	if v.index, err = v.disk.openIndex(true, v.log, v.onIndexFailure); err != nil {
+	if v.index, err = v.disk.openIndex(true, v.asIndexUser()); err != nil {
 		return err
 	}
 	v.reset(state, nil, map[record.GroupID]groupRow{}, newExtentSet())

@@ -32,6 +32,15 @@ type space struct {
 	// retiring is as in the index. vacated is set once no group has a part here, nor can get one.
 	retiring, vacated bool
 
+	// A device that has refused a write is not believed for a while. Until doubtUntil it takes only what has been freed since.
+	doubtUntil time.Duration
+	freedSince int64
+	// logRefused is true from when the device refuses a commit until one succeeds. logRefusals counts those refusals.
+	logRefused  bool
+	logRefusals int
+	startWaits  int
+	indexWaits  int // the index's writes that wait for room
+
 	free, capacity int64 // of the device
 	reserve, slack int64
 	stored         int64 // the Bytes of all groups
@@ -49,8 +58,14 @@ func (s *space) room() int64 {
 	if s.retiring || s.vacated {
 		return 0
 	}
-	return max(s.free+(s.warm.pages+s.punching).bytes()-s.reserve, 0)
+	room := s.free + (s.warm.pages + s.punching).bytes() - s.reserve
+	if s.doubtUntil != 0 {
+		room = min(room, s.freedSince)
+	}
+	return max(room, 0)
 }
+
+func (s *space) noteRefusal(now time.Duration) { s.doubtUntil, s.freedSince = now+doubtFor, 0 }
 
 // allocate returns nil if the disk is full, or if its room is all in warm pages that are too scattered.
 func (s *space) allocate(pages page) []extent {
@@ -58,6 +73,7 @@ func (s *space) allocate(pages page) []extent {
 		return nil
 	}
 	if extents := s.warm.take(pages, maxExtents); extents != nil {
+		s.freedSince -= pages.bytes()
 		return extents
 	}
 	if s.free+s.punching.bytes()-pages.bytes() < s.reserve {
@@ -65,6 +81,7 @@ func (s *space) allocate(pages page) []extent {
 	}
 	extents := s.cold.take(pages, maxExtents)
 	s.free -= totalPages(extents).bytes()
+	s.freedSince -= totalPages(extents).bytes()
 	return extents
 }
 
@@ -74,6 +91,7 @@ func (s *space) release(extents []extent, freedAt time.Duration) {
 			panic(fmt.Sprintf("%+v was freed twice", e))
 		}
 	}
+	s.freedSince += totalPages(extents).bytes()
 	if !s.unerased {
 		s.unerased, s.warmSince = true, freedAt
 	}
@@ -91,7 +109,7 @@ func (s *space) unpin(oldestCall uint64) (released bool) {
 // hasExcess reports whether warm pages should go back to the file system now, whatever their age.
 // Together with the pieces' padding, they may take a tenth of the pieces' bytes.
 func (s *space) hasExcess(used page) bool {
-	if s.free < s.reserve+s.reserve/4 {
+	if s.free < s.reserve+s.reserve/4 || s.doubtUntil != 0 {
 		return s.warm.pages > 0
 	}
 	return s.warm.pages.bytes() > max(s.stored+s.stored/10-used.bytes(), 0)+s.slack

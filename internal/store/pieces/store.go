@@ -172,7 +172,9 @@ func (s *Store) queuePut(p Piece) (*group, *volume, *Ticket) {
 	defer s.mu.Unlock()
 	g := s.groupOrNew(p.ID.Group())
 	for ; g.turning != nil; g = s.groupOrNew(g.id) {
-		s.awaitUnlocked(g.turning)
+		if !s.awaitUnlocked(g.turning, stalledTicks*tick) {
+			return g, nil, s.failed(fmt.Errorf("%w: the group is changing disks", ErrBusy))
+		}
 	}
 	if err := g.failure(); err != nil {
 		return g, nil, s.failed(err)
@@ -181,10 +183,10 @@ func (s *Store) queuePut(p Piece) (*group, *volume, *Ticket) {
 }
 
 // awaitUnlocked lets go of mu while it waits.
-func (s *Store) awaitUnlocked(l *env.Latch) {
+func (s *Store) awaitUnlocked(l *env.Latch, timeout time.Duration) bool {
 	s.mu.Unlock()
 	defer s.mu.Lock()
-	l.Wait(s.options.Runtime, env.Forever)
+	return l.Wait(s.options.Runtime, timeout)
 }
 
 // Drop does not block. Unless the queue is full, no later call shows the pieces, whether held or lost.

@@ -14,6 +14,9 @@ type Tuning struct {
 	// Reserve is the free space that pieces leave on a device: 1/20 of it, between 48 MiB and 3 GiB.
 	// That is half as much again as the record store leaves, so records go on when pieces have stopped.
 	Reserve int64
+	// Ballast is the size of a file that is given up when the device refuses the log or the index: 1/64 of the device, up to 16 MiB.
+	// A negative size stands for none.
+	Ballast int64
 	// Slack is the free space that a disk keeps for overwriting, beyond 1.1 times its pieces: 32 MiB.
 	Slack int64
 	// QueueBytes bounds the pieces that wait for one disk: 64 MiB.
@@ -24,7 +27,7 @@ type Tuning struct {
 
 // Small returns a tuning for a disk in memory, on which opening should cost next to nothing.
 func Small() Tuning {
-	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Slack: 256 << 10}
+	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Ballast: -1, Slack: 256 << 10}
 }
 
 func (t Tuning) withDefaults(capacity int64) Tuning {
@@ -32,6 +35,7 @@ func (t Tuning) withDefaults(capacity int64) Tuning {
 		LogSize:    cmp.Or(t.LogSize, min(max(capacity/128, 8*pageSize), 16<<20)),
 		FileSize:   cmp.Or(t.FileSize, 8<<40),
 		Reserve:    cmp.Or(t.Reserve, min(max(capacity/20, 48<<20), 3<<30)),
+		Ballast:    cmp.Or(t.Ballast, min(capacity/64, 16<<20)),
 		Slack:      cmp.Or(t.Slack, 32<<20),
 		QueueBytes: cmp.Or(t.QueueBytes, 64<<20),
 		Scrub:      cmp.Or(t.Scrub, 24*time.Hour),

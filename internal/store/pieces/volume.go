@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -33,6 +34,8 @@ type volume struct {
 	wakeWriter, wakeCommitter, wakeCheckpoint, wakeEraser, wakeReaper env.Signal
 	opened, stopped, closed                                           env.Latch
 	closeErr                                                          error // set before closed opens
+
+	hasBallast atomic.Bool
 
 	// free is the index's free extents. It belongs to whoever applies ops: recovery, and then the committer.
 	free *extentSet
@@ -62,6 +65,9 @@ func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
 	for _, wake := range []*env.Signal{&v.wakeWriter, &v.wakeCommitter, &v.wakeCheckpoint, &v.wakeEraser, &v.wakeReaper} {
 		*wake = v.tasks.NewSignal()
 	}
+	v.data.warnOfHoles = sync.OnceFunc(func() {
+		v.log.Error("the file system cannot punch holes, so deleting files gives no space back: drain this disk or its server")
+	})
 	v.tasks.Go(v.runWatchdog)
 	v.run(func() error { return v.open(o.Tuning) })
 	v.rt.Go(v.closeOnceStopped)
@@ -96,7 +102,7 @@ func (v *volume) stop(err, cause error) bool {
 	}
 	v.err, v.cause = err, cause
 	for _, c := range v.queue.changes {
-		c.ticket.finish(err)
+		c.answer(err)
 	}
 	v.queue = queue{}
 	v.stopped.Open()
@@ -192,6 +198,9 @@ func (v *volume) measure() error {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.space.free, v.space.capacity = free, capacity
+		if v.rt.Elapsed() >= v.space.doubtUntil {
+			v.space.doubtUntil = 0
+		}
 		return err
 	})
 }

@@ -18,12 +18,17 @@ func (v *volume) runWriter() error {
 			return err
 		}
 		for _, c := range batch {
+			var refusals int
+			v.locked(func() { refusals = v.space.logRefusals })
 			if c.op.Kind == opPut {
 				if err := v.watched(func() error { return v.writePiece(c) }); err != nil {
 					return err
 				}
 			}
 			v.mu.Lock()
+			if v.space.logRefusals != refusals || v.isJammed() {
+				v.shed(c)
+			}
 			v.queue.written++
 			v.mu.Unlock()
 		}
@@ -48,12 +53,15 @@ func (v *volume) writePiece(c *change) error {
 		return err
 	}
 	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
-	err = v.data.write(h.Extents, sealed, p.Data, make([]byte, int(pages.bytes())-len(sealed)-len(p.Data)))
+	if err = v.data.renew(h.Extents); err == nil {
+		err = v.data.write(h.Extents, sealed, p.Data, make([]byte, int(pages.bytes())-len(sealed)-len(p.Data)))
+	}
 	if errors.Is(err, disk.ErrNoSpace) {
 		c.settled, c.err = true, ErrFull
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.space.release(h.Extents, v.rt.Elapsed())
+		v.space.noteRefusal(v.rt.Elapsed())
 		return nil
 	}
 	c.op.Row = h.row(len(sealed))

@@ -19,9 +19,6 @@ const (
 	indexDir = "index" // within storeDir
 )
 
-// indexRoom is the free space that the index waits for, once the device has refused it.
-const indexRoom = 1 << 20
-
 // OpenDir opens the store in dir on the real disk, and locks it against other processes.
 // If the disk fails later, the store logs why and ends the process.
 func OpenDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Store, error) {
@@ -44,11 +41,9 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit f
 		condemn(files, err, log)
 		exit(err)
 	}
-	// Pebble retries a write once after this returns, and cannot survive some of its writes failing.
-	indexFiles := vfs.OnDiskFull(vfs.Default, func() {
-		for free, _, err := files.Space(); err == nil && free < indexRoom; free, _, err = files.Space() {
-			awaitRoom(rt, files, log)
-		}
+	indexFiles := disk.AwaitingRoom(vfs.Default, func() bool {
+		awaitRoom(rt, files, log)
+		return true
 	})
 	index, err := disk.OpenPebble(indexFiles, filepath.Join(dir, storeDir, indexDir), cmp.Or(tuning.IndexCache, 256<<20), log, fatal)
 	if err != nil {

@@ -113,7 +113,7 @@ func (s *Store) recover(tuning Tuning) error {
 }
 
 func (s *Store) logOptions(id laneID) seglog.Options {
-	return seglog.Options{Files: s.disk, Name: id.String(), Step: s.tuning.SegmentSize / 8, Random: s.rt.Uint64}
+	return seglog.Options{Files: s.disk, Name: id.String(), Step: s.tuning.SegmentSize / 8, Random: s.rt.Uint64, AwaitRoom: s.awaitRoom}
 }
 
 // create flushes the index before any frame is written. So frames without an index mean that it was lost.

@@ -31,6 +31,7 @@ type space struct {
 	unmeasured atomic.Int64 // written since the last measurement
 	copied     atomic.Int64 // by compaction, since segments were last unlinked
 	ballast    atomic.Int64 // its size if it was there at the last measurement that found the reserve in use
+	refusals   atomic.Int64 // the writes that wait for a device that has refused them
 	closing    atomic.Bool
 
 	mu      sync.Mutex
@@ -60,7 +61,12 @@ func (p *space) refusesEssential() bool {
 }
 
 // room returns what will be free once the queued writes are on disk.
-func (p *space) room() int64 { return p.free.Load() - p.unmeasured.Load() - p.queued.Load() }
+func (p *space) room() int64 {
+	if p.refusals.Load() > 0 {
+		return 0
+	}
+	return p.free.Load() - p.unmeasured.Load() - p.queued.Load()
+}
 
 // offered is room as new writes see it. Compaction's copies come out of the reserve, so that making room refuses no one.
 func (p *space) offered() int64 { return p.room() + min(p.copied.Load(), p.tuning.Reserve/4) }
@@ -125,6 +131,14 @@ func (p *space) keepBallast() error {
 		return err
 	}
 	return errors.Join(f.Allocate(size), f.Close())
+}
+
+// awaitRoom reports whether to try again. Until then the disk counts as full, whatever it says is free.
+func (s *Store) awaitRoom() bool {
+	s.space.refusals.Add(1)
+	defer s.space.refusals.Add(-1)
+	awaitRoom(s.rt, s.disk, s.log)
+	return !s.space.closing.Load()
 }
 
 // awaitRoom answers a device that has refused to allocate. It gives up the ballast, or else waits a while.

@@ -130,7 +130,7 @@ func (s *Store) blank(r *seglog.Reader, frames []seglog.Pos) error {
 			return err
 		}
 	}
-	if err := r.Sync(); err != nil {
+	if err := disk.Insist(s.awaitRoom, r.Sync); err != nil {
 		return s.fail(err) // a second try would find zeros in the page cache, and write nothing
 	}
 	return nil

@@ -21,6 +21,7 @@ func (r *Reader) Blank(frame Pos) error {
 			return nil
 		}
 		clear(b)
+		r.blanked = append(r.blanked, span{at, len(b)})
 		return r.file.WriteAt(at, b)
 	}
 	// The data is taken apart from the meta, so that a hole in its place is not filled.
@@ -28,8 +29,24 @@ func (r *Reader) Blank(frame Pos) error {
 	return errors.Join(r.each(at+FrameOverhead, data, blank), r.each(data, at+h.size(), blank))
 }
 
-// Sync makes the work of Blank durable.
-func (r *Reader) Sync() error { return r.file.Sync() }
+type span struct {
+	at     int64
+	length int
+}
+
+// Sync makes the work of Blank durable. After a failure it may be repeated: it then writes the zeros again.
+func (r *Reader) Sync() error {
+	for i := 0; r.syncFailed && i < len(r.blanked); i++ {
+		if err := r.file.WriteAt(r.blanked[i].at, make([]byte, r.blanked[i].length)); err != nil {
+			return err
+		}
+	}
+	err := r.file.Sync()
+	if r.syncFailed = err != nil; err == nil {
+		r.blanked = nil
+	}
+	return err
+}
 
 // FrameOf returns the place of the frame whose whole data is the length bytes at a place. It searches backwards, so it
 // reads little more than that frame.

@@ -20,6 +20,10 @@ var errNoFrame = errors.New("no frame")
 
 // Reader parses one segment.
 type Reader struct {
+	// blanked is what Blank has written since the last Sync that succeeded.
+	blanked    []span
+	syncFailed bool
+
 	file    disk.File
 	name    string
 	segment uint32

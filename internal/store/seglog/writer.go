@@ -23,6 +23,8 @@ type Options struct {
 	// Step is how many bytes to allocate ahead of the writes.
 	Step   int64
 	Random func() uint64
+	// AwaitRoom, if set, is called when the device refuses what it had allocated room for. It returns whether to try again.
+	AwaitRoom func() bool
 }
 
 // Writer appends to a log, for one task. After any error but ErrNoRoom it must not be used again.
@@ -68,13 +70,13 @@ func create(o Options, segment uint32, room int64) (*Writer, error) {
 		err = o.Files.SyncDir()
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(noRoom(err), file.Close())
 	}
 	return w, nil
 }
 
 func noRoom(err error) error {
-	if errors.Is(err, disk.ErrNoSpace) {
+	if errors.Is(err, disk.ErrNoSpace) && !errors.Is(err, ErrNoRoom) {
 		return fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	return err
@@ -120,13 +122,12 @@ func (w *Writer) roll(room int64) error {
 		return err
 	}
 	at := w.pos.Offset()
-	err = w.file.WriteAt(at, w.salt.appendHeader(nil, at, frameHeader{group: uint32(at), dataLen: endMark}))
-	if err == nil {
-		err = w.file.Truncate(at + FrameOverhead)
-	}
-	if err == nil {
-		err = w.file.Sync()
-	}
+	err = w.persist(func() error {
+		if err := w.file.WriteAt(at, w.salt.appendHeader(nil, at, frameHeader{group: uint32(at), dataLen: endMark})); err != nil {
+			return err
+		}
+		return w.file.Truncate(at + FrameOverhead)
+	})
 	err = errors.Join(err, w.Close())
 	next.meanGroup = w.meanGroup
 	*w = *next
@@ -148,17 +149,25 @@ func (w *Writer) Append(group []*Frame) error {
 		}
 	}
 	buffers = append(buffers, heads[listed:])
-	err := w.file.WriteAt(start, buffers...)
-	clear(buffers)
+	defer clear(buffers)
 	w.heads, w.buffers = heads, buffers
 	w.meanGroup += (w.pos.Offset() - start - w.meanGroup) / 8
-	if err == nil && w.meanGroup <= smallGroup {
-		err = w.prewrite()
-	}
-	if err != nil {
-		return err
-	}
-	return w.file.Sync()
+	return w.persist(func() error {
+		if err := w.file.WriteAt(start, buffers...); err != nil || w.meanGroup > smallGroup {
+			return err
+		}
+		return w.prewrite()
+	})
+}
+
+// persist writes and syncs, and does both again if the device has no room. The frames stay the same, since some may be there.
+func (w *Writer) persist(write func() error) error {
+	return disk.Insist(func() bool { return w.o.AwaitRoom != nil && w.o.AwaitRoom() }, func() error {
+		if err := write(); err != nil {
+			return err
+		}
+		return w.file.Sync()
+	})
 }
 
 // prewrite fills the blocks ahead with zeros once the log has reached their end. Syncing a block for the first time
