@@ -106,9 +106,7 @@ func (s *sim) appended(encoded []byte) {
 		s.registered(b)
 	}
 	s.reachIf(slotMoved, len(d.MoveSlots) > 0)
-	for _, m := range d.GiveUpMembers {
-		s.gaveUp(m)
-	}
+	s.followFaults(before, &d)
 	for _, v := range d.Vouch {
 		s.vouched(v)
 	}

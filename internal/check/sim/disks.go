@@ -12,14 +12,15 @@ import (
 type bay struct {
 	disk *disk.Mem
 	size int64
-	// absent says that a server which starts now does not find the disk.
-	absent bool
+	// absent says that a server which starts now does not find the disk, and gone that none ever will.
+	absent, gone bool
+	backup       *disk.Mem
 }
 
-// addBays gives a new server its further disks, each of another size.
+// addBays gives a new server its further disks, each larger than the last.
 func (s *sim) addBays(n *node) {
 	for i := range s.furtherDisks {
-		b := &bay{size: n.size / int64(2+i)}
+		b := &bay{size: n.size * int64(2+i)}
 		n.bays = append(n.bays, b)
 		s.load(n, b, disk.NewMem(s.Rand))
 	}

@@ -35,6 +35,8 @@ const (
 	restartEverything
 	misconfigure
 	wakeOldProcess
+	delayDisks
+	damageDisk
 	numFaults
 )
 
@@ -162,6 +164,10 @@ func (s *sim) inject(f fault) {
 			s.elect(true)
 			mend = s.mend(func() { s.ledger.Leaders = s.ledger.Leaders[:1] })
 		}
+	case delayDisks:
+		s.delayDisks()
+	case damageDisk:
+		s.damageDisk(n)
 	case misconfigure:
 		s.misconfigure(n)
 	case wakeOldProcess:

@@ -25,6 +25,7 @@ type losses struct {
 	// lostAt is the version that registered the last loss, and hiddenAt the last that passed the disk check all the same.
 	lostAt, hiddenAt config.Version
 	lostStep         int
+	pieceLoss        pieceLoss
 }
 
 // loss is a disk that has gone back in time.
@@ -49,7 +50,7 @@ func (s *sim) hasLost(n *node) bool {
 		return true
 	}
 	for g := range s.config.Groups() {
-		if n.unhealed(g) {
+		if g.HasMember(n.id) && config.Epoch(n.lostAt) > g.Complete || s.lostPiecesOf(n, g) {
 			return true
 		}
 	}
@@ -65,18 +66,27 @@ func (s *sim) lacksRecords(n *node) bool {
 	return false
 }
 
-// degraded returns a server that has such a loss, or nil. One that has lost records comes before one that a group has
-// only given up: taking the latter out would leave their routes with two faults.
+// degraded returns a server that has such a loss, or that a group has given up, or nil. The worst comes first: taking
+// another out would leave its routes or groups with two faults.
 func (s *sim) degraded() *node {
-	if i := slices.IndexFunc(s.nodes, s.lacksRecords); i >= 0 {
-		return s.nodes[i]
-	}
-	if i := slices.IndexFunc(s.nodes, s.hasLost); i >= 0 {
-		return s.nodes[i]
+	for _, test := range []func(*node) bool{s.lacksRecords, s.hasLost, s.isGivenUp} {
+		if i := slices.IndexFunc(s.nodes, test); i >= 0 {
+			return s.nodes[i]
+		}
 	}
 	return nil
 }
 
+func (s *sim) isGivenUp(n *node) bool {
+	for g := range s.config.Groups() {
+		if slices.Contains(g.GivenUp, n.id) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayLose does not count a server that is only given up, or whose disks are late. Those come back with all that they had.
 func (s *sim) mayLose(n *node) bool {
 	return !slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && s.hasLost(other) })
 }
@@ -94,6 +104,11 @@ func (s *sim) backUp(n *node) {
 		n.backups = slices.Delete(n.backups, 1, 2) // the oldest stays
 	}
 	n.backups = append(n.backups, n.disk.Clone(s.Rand))
+	for _, b := range n.bays {
+		if b.backup == nil || s.Chance(0.5) {
+			b.backup = b.disk.Clone(s.Rand)
+		}
+	}
 }
 
 // loseDisk gives a server that is down an empty disk or an old one.

@@ -178,7 +178,7 @@ func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 			s.inSyncedPieces(n, func(st *pieces.Store) { ok = readable(st, b, c.content, offset) })
 			if ok {
 				found++
-			} else if n.rotten || n.lostStep > began {
+			} else if n.rotten || max(n.lostStep, n.pieceLoss.step) > began || n.pieceLoss.process == n.process {
 				excused = 1
 			}
 		}
@@ -214,26 +214,6 @@ func (s *sim) threePieces(k record.Key, file *record.Record) error {
 		}
 	}
 	return nil
-}
-
-// unhealed reports whether a server has lost pieces of a group, or has been given up, and the group has not made that good.
-func (n *node) unhealed(g *config.Group) bool {
-	lost := n.rotten || n.unregistered != nil || config.Epoch(n.lostAt) > g.Complete
-	return g.HasMember(n.id) && lost || slices.Contains(g.GivenUp, n.id)
-}
-
-// gaveUp ends the run if the controller has given up on one member while another has lost a disk that it cannot know of.
-// Those are two faults.
-func (s *sim) gaveUp(m config.GroupMember) {
-	s.reach(memberGivenUp)
-	g := s.config.Group(m.Group)
-	for _, n := range s.nodes {
-		unknown := n.rotten || n.unregistered != nil || config.Epoch(n.hiddenAt) > g.Complete
-		if unknown && g.HasMember(n.id) && n.id != m.Server {
-			s.reach(knownLimit)
-			s.Fail(errKnownLimit)
-		}
-	}
 }
 
 func blobText(id record.BlobID) string {

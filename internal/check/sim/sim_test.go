@@ -24,6 +24,7 @@ const (
 	teamSeeds     = 100
 	redeploySeeds = 100
 	downloadSeeds = 50
+	diskSeeds     = 60
 )
 
 type options struct {
@@ -91,6 +92,10 @@ func TestDownloads(t *testing.T) {
 	runSeeds(t, sim.RunDownloads, seedsOr(downloadSeeds), sim.ExpectedOfDownloads(), "TestTraceDownloads")
 }
 
+func TestDisks(t *testing.T) {
+	runSeeds(t, sim.RunDisks, seedsOr(diskSeeds), sim.ExpectedOfDisks(), "TestTraceDisks")
+}
+
 // seedsOr returns -seeds if it was given.
 func seedsOr(usual uint64) uint64 {
 	seeds := usual
@@ -136,6 +141,7 @@ func TestReplay(t *testing.T)         { trace(t, sim.Run) }
 func TestTraceTeams(t *testing.T)     { trace(t, sim.RunTeams) }
 func TestTraceRedeploy(t *testing.T)  { trace(t, sim.RunRedeploy) }
 func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
+func TestTraceDisks(t *testing.T)     { trace(t, sim.RunDisks) }
 
 func trace(t *testing.T, run simulation) {
 	if flags.replay == 0 {
@@ -157,6 +163,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 				run = sim.RunTeams
 			case seed%7 == 0:
 				run = sim.RunRedeploy
+			case seed%6 == 0:
+				run = sim.RunDisks
 			case seed%11 == 0:
 				run = sim.RunDownloads
 			}

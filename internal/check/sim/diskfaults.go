@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
+)
+
+// dataFile has all the pieces of a simulated disk.
+const dataFile = "data-0"
+
+// The marks of disks that hold only pieces.
+const (
+	diskLate       Mark = "disk late at a start"
+	diskGone       Mark = "disk missing for good"
+	diskEmptied    Mark = "disk for pieces emptied"
+	diskCut        Mark = "disk cut short while stopped"
+	diskCutRunning Mark = "disk cut short while running"
+	diskRolledBack Mark = "disk for pieces rolled back"
+	twoFaults      Mark = "group with two faults"
+	memberHealed   Mark = "lost disk stopped counting"
+	memberRecalled Mark = "given-up member compared with again"
+)
+
+// pieceLoss is the last loss of pieces from a server that has kept its records.
+type pieceLoss struct {
+	// process is the run of the server in which, or after which, it happened. It is nil once a later run serves,
+	// and at is then a version by which every group that may have lost pieces has a new epoch.
+	process *world.Process
+	at      config.Version
+	step    int
+	// hidden says that the server may never notice: the disk went back, perhaps by less than its inventory lags.
+	hidden bool
+}
+
+// lostPiecesOf reports whether that loss may have touched a group, and no complete epoch has made it good.
+func (s *sim) lostPiecesOf(n *node, g *config.Group) bool {
+	l := &n.pieceLoss
+	if l.process != nil && l.process != n.process && n.serving() {
+		l.process, l.at = nil, s.config.Server(n.id).Boot
+	}
+	return g.HasMember(n.id) && (l.process != nil || config.Epoch(l.at) > g.Complete)
+}
+
+// startWithout restarts a server without some of its further disks. They lose nothing, so any number of servers may do this at once.
+func (s *sim) startWithout(n *node, late []*bay) (mend func()) {
+	set := func(absent bool) {
+		for _, b := range late {
+			b.absent = absent || b.gone
+		}
+		if n.up() {
+			s.kill(n)
+			s.boot(n)
+		}
+	}
+	s.Logf("%d disks of %s are late", len(late), n.name)
+	s.reach(diskLate)
+	set(true)
+	return s.mend(func() {
+		s.Logf("the disks of %s are back", n.name)
+		set(false)
+	})
+}
+
+// delayDisks has some servers start without further disks, and later again with them.
+func (s *sim) delayDisks() {
+	for _, i := range s.Perm(len(s.nodes))[:world.Pick(s.World, 1, 2, 3, 4, len(s.nodes))] {
+		n := s.nodes[i]
+		if late := n.bays[s.IntN(max(len(n.bays), 1)):]; len(late) > 0 {
+			s.during(s.UpTo(s.long)+s.Between(0, s.long), s.startWithout(n, late))
+		}
+	}
+}
+
+// damageDisk destroys pieces of a server for good, if the budget of faults allows, and restarts it.
+func (s *sim) damageDisk(n *node) {
+	if !n.serving() || !s.mayLose(n) {
+		return
+	}
+	n.pieceLoss = pieceLoss{process: n.process, step: s.Steps(), hidden: n.pieceLoss.hidden}
+	n.frozenPieces, s.changed = nil, true
+	mark, down := diskCut, s.UpTo(s.long)
+	if len(n.bays) > 0 {
+		mark = world.Pick(s.World, diskCut, diskCutRunning, diskEmptied, diskGone, diskRolledBack)
+	}
+	s.Logf("%s: %s", n.name, mark)
+	s.reach(mark)
+	if mark == diskCutRunning {
+		world.Pick(s.World, n.bays...).disk.Folder(piecesFolder).CutShort(dataFile)
+		s.during(down+s.UpTo(4*time.Second), s.mend(func() {
+			s.kill(n)
+			s.boot(n)
+		}))
+		return
+	}
+	s.kill(n)
+	if mark == diskCut {
+		s.someDisk(n).Folder(piecesFolder).CutShort(dataFile)
+	} else {
+		s.replaceBay(n, world.Pick(s.World, n.bays...), mark)
+	}
+	s.during(down, func() { s.boot(n) })
+}
+
+func (s *sim) replaceBay(n *node, b *bay, how Mark) {
+	if how == diskRolledBack && b.backup != nil {
+		n.pieceLoss.hidden = true
+		s.load(n, b, b.backup.Synced(s.Rand))
+		return
+	}
+	s.load(n, b, disk.NewMem(s.Rand))
+	b.gone = how == diskGone
+	b.absent = b.gone
+}
+
+// followFaults sees each change to the groups, with the config before it.
+func (s *sim) followFaults(before *config.Config, d *config.Delta) {
+	for _, m := range d.GiveUpMembers {
+		s.reach(memberGivenUp)
+		s.didWithout(before, m.Group, m.Server)
+	}
+	for _, m := range d.HealMembers {
+		s.reach(memberHealed)
+		s.didWithout(before, m.Group, m.Server)
+	}
+	for _, c := range d.CompleteGroups {
+		for _, id := range before.Group(c.Group).Faults() {
+			s.didWithout(before, c.Group, id)
+		}
+	}
+	s.reachIf(memberRecalled, len(d.RecallMembers) > 0)
+	s.reachIf(twoFaults, slices.ContainsFunc(d.LostDisks, func(m config.GroupMember) bool { return len(s.config.Group(m.Group).Faults()) > 1 }))
+}
+
+// didWithout ends the run if a group has gone on without what one member had, while another has a loss that nobody can know of.
+// Those are two faults.
+func (s *sim) didWithout(before *config.Config, id record.GroupID, member config.ServerID) {
+	g := before.Group(id)
+	for _, n := range s.nodes {
+		// A disk that has gone back may yet pass the disk check.
+		unknown := n.rotten || n.unregistered != nil && n.unregistered.left != nil || config.Epoch(n.hiddenAt) > g.Complete ||
+			n.pieceLoss.hidden && s.lostPiecesOf(n, g)
+		if unknown && g.HasMember(n.id) && n.id != member {
+			s.reach(knownLimit)
+			s.Fail(errKnownLimit)
+		}
+	}
+}
