@@ -115,6 +115,12 @@ func (s *sim) replaceBay(n *node, b *bay, how Mark) {
 	s.load(n, b, disk.NewMem(s.Rand))
 	b.gone = how == diskGone
 	b.absent = b.gone
+	if b.gone && s.diskSize != 0 { // the server's other disks have no room for its pieces, so it gets a new one in the end
+		s.mend(func() {
+			b.gone, b.absent = false, false
+			s.kill(n)
+		})
+	}
 }
 
 // followFaults sees each change to the groups, with the config before it.

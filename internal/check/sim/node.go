@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -80,14 +81,19 @@ func (s *sim) nodeNamed(name string) *node {
 
 // startNodes boots the servers one by one, so that server n has the id n.
 func (s *sim) startNodes() {
-	for i := range s.servers {
-		n := &node{id: config.ServerID(i + 1), name: fmt.Sprint("s", i+1), skew: s.Between(0, s.skew) - s.skew/2, size: roomy}
-		s.nodes = append(s.nodes, n)
-		s.insertDisk(n, disk.NewMem(s.Rand))
-		s.addBays(n)
-		s.boot(n)
-		s.await("the first boot", 5*time.Second, n.serving)
+	for range s.servers {
+		s.addNode()
 	}
+}
+
+func (s *sim) addNode() {
+	id := len(s.nodes) + 1
+	n := &node{id: config.ServerID(id), name: fmt.Sprint("s", id), skew: s.Between(0, s.skew) - s.skew/2, size: cmp.Or(s.diskSize, roomy)}
+	s.nodes = append(s.nodes, n)
+	s.insertDisk(n, disk.NewMem(s.Rand))
+	s.addBays(n)
+	s.boot(n)
+	s.await("the first boot", 5*time.Second, n.serving)
 }
 
 func (s *sim) insertDisk(n *node, d *disk.Mem) {

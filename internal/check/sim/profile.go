@@ -20,7 +20,8 @@ type profile struct {
 	isDrill bool
 
 	servers, zones, controls int
-	furtherDisks             int // in each server
+	furtherDisks             int   // in each server
+	diskSize                 int64 // of a server's first disk; zero is roomy
 	settings                 config.Settings
 	tuning                   records.Tuning
 	scanPage, compactEvery   int

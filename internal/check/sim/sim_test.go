@@ -24,6 +24,7 @@ const (
 	teamSeeds     = 100
 	redeploySeeds = 100
 	downloadSeeds = 50
+	livedInSeeds  = 12
 	diskSeeds     = 60
 )
 
@@ -96,6 +97,10 @@ func TestDisks(t *testing.T) {
 	runSeeds(t, sim.RunDisks, seedsOr(diskSeeds), sim.ExpectedOfDisks(), "TestTraceDisks")
 }
 
+func TestLivedIn(t *testing.T) {
+	runSeeds(t, sim.RunLivedIn, seedsOr(livedInSeeds), sim.ExpectedOfLivedIn(), "TestTraceLivedIn")
+}
+
 // seedsOr returns -seeds if it was given.
 func seedsOr(usual uint64) uint64 {
 	seeds := usual
@@ -142,6 +147,7 @@ func TestTraceTeams(t *testing.T)     { trace(t, sim.RunTeams) }
 func TestTraceRedeploy(t *testing.T)  { trace(t, sim.RunRedeploy) }
 func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
 func TestTraceDisks(t *testing.T)     { trace(t, sim.RunDisks) }
+func TestTraceLivedIn(t *testing.T)   { trace(t, sim.RunLivedIn) }
 
 func trace(t *testing.T, run simulation) {
 	if flags.replay == 0 {
