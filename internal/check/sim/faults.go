@@ -65,7 +65,7 @@ func (s *sim) storm() {
 	// On every disk at once, the slowest syncs cannot keep up with a storm's writes. That is a fault, and it ends too.
 	s.syncTime = min(s.syncTime, healthySync)
 	for _, n := range s.nodes {
-		if n.failing { // the sync that fails must not come after the storm, and a copy of the disk has no such fault
+		if n.failing || n.hadFailure { // the sync that fails must not come after the storm, and a copy of the disk has no such fault
 			s.kill(n)
 			s.connect(n, n.disk.Clone(s.Rand))
 			for _, b := range n.bays {
@@ -145,7 +145,7 @@ func (s *sim) inject(f fault) {
 	case failSync:
 		s.Logf("the next sync of %s fails", n.name)
 		s.someDisk(n).FailSync()
-		n.failing = true
+		n.failing, n.hadFailure = true, len(n.bays) > 0
 	case rot:
 		s.rot(n)
 	case fillDisk:

@@ -35,8 +35,10 @@ type node struct {
 	disk    *disk.Mem // the first, which has the records
 	size    int64     // of that disk
 	bays    []*bay
-	failing bool // a sync has been set to fail, and has not yet
-	backups []*disk.Mem
+	failing bool // a sync has been set to fail, and has not yet stopped the server
+	// hadFailure says that some disk may still have such a sync to come, or be out of use after one, whatever became of the first disk.
+	hadFailure bool
+	backups    []*disk.Mem
 	losses
 
 	// These belong to one run of the server. store, pieces and coord are nil until it has come that far.
