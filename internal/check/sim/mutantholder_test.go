@@ -43,10 +43,12 @@ func holderMutants() []scriptedMutant {
 
 		{"loss-while-stopped-unnoticed", dir, lateDisk, "faults: ", in("loss.go", "h.stock.Wiped = wiped", "h.stock.Wiped, h.stock.Shelves = wiped, nil")},
 		{"first-piece-unlisted", dir, lateDisk, "faults: ", in("answer.go", "return h.awaitListed(p.ID.Group())", "return nil")},
-		{"healed-by-a-restart", dir, lateDisk, "faults: ", in("loss.go", "bool { return hasDisk(present, mark) })", "bool { return true })")},
+		{"healed-by-a-restart", dir, lateDisk, "faults: ", in("loss.go", "l.Awaited, isBack)", "l.Awaited, func(record.Position) bool { return true })")},
 		{"healed-beside-another-fault", dir, lateDisk, "faults: ", in("loss.go", " && len(c.Faults()) == 1", "")},
 		{"older-disk-continues", dir, "TestADiskThatComesBackOlderOrWithoutItsStandInIsStillAFault", "faults: ",
 			one("store/pieces/shelves.go", "s.history.Continues(mark, s.Mark.Seq)", "s.history.Continues(record.Position{Epoch: mark.Epoch}, s.Mark.Seq)")},
+		{"moved-group-goes-unnoticed", dir, "TestAGroupThatMovedToTheMissingDiskUnseenIsAFault", "faults: ",
+			in("loss.go", "append(refused, moved...)", "append(refused, moved[:0]...)")},
 		{"lost-records-come-back", dir, "TestLostRecordsAreNotHealedByADiskThatReturns", "faults: ",
 			in("loss.go", "h.lose(cfg, c.ID, record.Position{}).Epoch--", "")},
 		{"answer-before-the-loss-is-known", dir, "TestAMemberAnswersNothingUntilTheConfigShowsItsLoss", "silence: ",

@@ -32,7 +32,9 @@ type inventory struct {
 	// Wiped is the last boot that failed the disk check, of those that Losses allows for.
 	Wiped   config.Version
 	Shelves []shelf
-	Losses  map[record.GroupID]*loss
+	// Away has the last marks of the disks that have gone, until they are back or no disk is missing.
+	Away   []record.Position
+	Losses map[record.GroupID]*loss
 }
 
 // shelf is a disk, as it was last seen.

@@ -39,7 +39,12 @@ func (h *Holder) lose(cfg *config.Config, id record.GroupID, marks ...record.Pos
 	if earlier := h.stock.Losses[id]; earlier != nil {
 		l = earlier
 	}
-	l.Epoch, l.Awaited = cfg.Group(id).Epoch, append(l.Awaited, marks...)
+	l.Epoch = cfg.Group(id).Epoch
+	for _, mark := range marks {
+		if !slices.Contains(l.Awaited, mark) {
+			l.Awaited = append(l.Awaited, mark)
+		}
+	}
 	if len(l.Awaited) > maxAwaited {
 		l.Awaited = []record.Position{{}}
 	}
@@ -60,12 +65,11 @@ func (h *Holder) takeLosses(cfg *config.Config, refused []record.GroupID, presen
 		h.stock.unsaved = h.stock.unsaved || over
 		return over
 	})
-	var gone []record.Position
 	for _, s := range h.stock.Shelves {
 		if hasDisk(present, s.Mark) {
 			continue
 		}
-		gone = append(gone, s.Mark)
+		h.stock.Away = append(h.stock.Away[max(len(h.stock.Away)+1-maxAwaited, 0):], s.Mark)
 		for _, id := range s.Groups {
 			h.lose(cfg, id, s.Mark)
 		}
@@ -76,14 +80,18 @@ func (h *Holder) takeLosses(cfg *config.Config, refused []record.GroupID, presen
 	}
 	h.restock(present)
 	for _, id := range refused {
-		if h.stock.Losses[id] != nil && (len(gone) == 0 || h.isSilent(cfg.Group(id))) {
-			continue
+		if h.stock.Losses[id] == nil {
+			h.loseUnlisted(cfg, id)
 		}
-		if len(gone) == 0 {
-			h.lose(cfg, id, record.Position{})
-		} else {
-			h.lose(cfg, id, gone...) // it was too new to be on that shelf
-		}
+	}
+}
+
+// loseUnlisted is lose, for a group that had come to a disk since the shelves were last seen. That may be any that is away.
+func (h *Holder) loseUnlisted(cfg *config.Config, id record.GroupID) {
+	if len(h.stock.Away) == 0 {
+		h.lose(cfg, id, record.Position{})
+	} else {
+		h.lose(cfg, id, h.stock.Away...)
 	}
 }
 
@@ -95,8 +103,10 @@ func hasDisk(present []pieces.Shelf, mark record.Position) bool {
 func (h *Holder) takeLossesAtStart(first bool) {
 	refused, present, cfg := h.Pieces.LostGroups(), h.Pieces.Shelves(), h.Peers.Feed.Current()
 	allPresent := len(present) == len(h.Pieces.Disks())
+	isBack := func(mark record.Position) bool { return hasDisk(present, mark) }
+	h.stock.Away = slices.DeleteFunc(h.stock.Away, func(mark record.Position) bool { return allPresent || isBack(mark) })
 	maps.DeleteFunc(h.stock.Losses, func(_ record.GroupID, l *loss) bool {
-		l.Awaited = slices.DeleteFunc(l.Awaited, func(mark record.Position) bool { return hasDisk(present, mark) })
+		l.Awaited = slices.DeleteFunc(l.Awaited, isBack)
 		l.Unmarked = l.Unmarked && !allPresent
 		return len(l.Awaited) == 0 && !l.Unmarked
 	})
@@ -111,7 +121,20 @@ func (h *Holder) takeLossesAtStart(first bool) {
 		}
 	}
 	h.stock.Wiped = wiped
-	h.takeLosses(cfg, refused, present)
+	// The store moves groups between disks from when it opens, even in a run that never gets as far as saving an inventory.
+	var moved []record.GroupID
+	for _, s := range h.stock.Shelves {
+		if isBack(s.Mark) {
+			moved = append(moved, slices.DeleteFunc(slices.Clone(s.Groups), func(id record.GroupID) bool { return isShelved(present, id) })...)
+		}
+	}
+	h.takeLosses(cfg, nil, present)
+	if !allPresent || len(h.stock.Away) > 0 {
+		refused = append(refused, moved...)
+	}
+	for _, id := range refused {
+		h.loseUnlisted(cfg, id)
+	}
 }
 
 // healIfAlone follows this server's finishing an epoch. Every blob was acknowledged by two holders, so unless the group has

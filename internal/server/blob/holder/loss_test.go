@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 
@@ -181,5 +182,21 @@ func TestAnOfferedPieceIsNotDroppedOnceItsSlotHasComeBack(t *testing.T) {
 	lift()
 	r.within(aWhile, "the offer", func() bool { return r.delayed > 0 })
 	r.move(a)
+	r.finish()
+}
+
+// The inventory has the group on the disk that it has since left, as after a run that never got as far as booting.
+func TestAGroupThatMovedToTheMissingDiskUnseenIsAFault(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.fill(3, a, b, c)
+	r.wait(aWhile)
+	var stale inventory
+	r.must(json.Unmarshal(a.inventory.value, &stale))
+	stale.Shelves[0].Groups, stale.Shelves[1].Groups = stale.Shelves[1].Groups, stale.Shelves[0].Groups
+	a.inventory.value, _ = json.Marshal(stale)
+	plugIn := r.unplug(a)
+	r.unplug(b)
+	r.expectFaults(a, b)
+	plugIn()
 	r.finish()
 }
