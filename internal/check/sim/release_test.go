@@ -33,8 +33,8 @@ func newReleaseScript(t *testing.T, grace time.Duration) (*script, *record.Recor
 	return s, s.shows(a)
 }
 
-func TestOneOwnerReleasesEachBlobInBatches(t *testing.T) {
-	const overwrites = 60
+func TestEachOwnerReleasesEachBlobOnceAndInBatches(t *testing.T) {
+	const overwrites, owners = 60, 3
 	s, _ := newReleaseScript(t, time.Second)
 	writer, replaced := s.outsider(), []*record.Record{}
 	a, _, _ := s.owners()
@@ -60,7 +60,7 @@ func TestOneOwnerReleasesEachBlobInBatches(t *testing.T) {
 	}
 	// An owner's calls to itself do not cross the network.
 	t.Logf("%d questions in %d messages, and %d drops", questions, messages, dropped)
-	if questions > 2*overwrites || dropped > config.Copies*overwrites || messages > overwrites/2 || reads > 0 {
+	if questions > owners*2*overwrites || dropped > owners*config.Copies*overwrites || messages > overwrites/2 || reads > 0 {
 		t.Errorf("%d overwrites cost %d questions in %d messages, %d drops and %d reads", overwrites, questions, messages, dropped, reads)
 	}
 }

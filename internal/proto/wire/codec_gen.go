@@ -4500,24 +4500,14 @@ func (z *Mend) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Notes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Released"
-	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Released)))
-	for za0001 := range z.Released {
-		o, err = z.Released[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Released", za0001)
-			return
-		}
-	}
+	// map header, size 1
 	// string "Adopt"
-	o = append(o, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
+	o = append(o, 0x81, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Adopt)))
-	for za0002 := range z.Adopt {
-		o, err = z.Adopt[za0002].MarshalMsg(o)
+	for za0001 := range z.Adopt {
+		o, err = z.Adopt[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Adopt", za0002)
+			err = msgp.WrapError(err, "Adopt", za0001)
 			return
 		}
 	}
@@ -4546,49 +4536,26 @@ func (z *Notes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Released":
+		case "Adopt":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Released")
+				err = msgp.WrapError(err, "Adopt")
 				return
 			}
 			if zb0002 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Released) >= int(zb0002) {
-				z.Released = (z.Released)[:zb0002]
+			if cap(z.Adopt) >= int(zb0002) {
+				z.Adopt = (z.Adopt)[:zb0002]
 			} else {
-				z.Released = make([]record.BlobID, zb0002)
+				z.Adopt = make([]record.Note, zb0002)
 			}
-			for za0001 := range z.Released {
-				bts, err = z.Released[za0001].UnmarshalMsg(bts)
+			for za0001 := range z.Adopt {
+				bts, err = z.Adopt[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Released", za0001)
-					return
-				}
-			}
-		case "Adopt":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Adopt")
-				return
-			}
-			if zb0003 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Adopt) >= int(zb0003) {
-				z.Adopt = (z.Adopt)[:zb0003]
-			} else {
-				z.Adopt = make([]record.Note, zb0003)
-			}
-			for za0002 := range z.Adopt {
-				bts, err = z.Adopt[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Adopt", za0002)
+					err = msgp.WrapError(err, "Adopt", za0001)
 					return
 				}
 			}
@@ -4606,13 +4573,9 @@ func (z *Notes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Notes) Msgsize() (s int) {
-	s = 1 + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.Released {
-		s += z.Released[za0001].Msgsize()
-	}
-	s += 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Adopt {
-		s += z.Adopt[za0002].Msgsize()
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Adopt {
+		s += z.Adopt[za0001].Msgsize()
 	}
 	return
 }
@@ -7773,10 +7736,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Notes == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.Notes.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Notes")
-					return
+				// map header, size 1
+				// string "Adopt"
+				o = append(o, 0x81, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Notes.Adopt)))
+				for za0004 := range z.Notes.Adopt {
+					o, err = z.Notes.Adopt[za0004].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Notes", "Adopt", za0004)
+						return
+					}
 				}
 			}
 		}
@@ -7843,10 +7812,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Groups"
 				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
-				for za0004 := range z.Arrived.Groups {
-					o, err = z.Arrived.Groups[za0004].MarshalMsg(o)
+				for za0005 := range z.Arrived.Groups {
+					o, err = z.Arrived.Groups[za0005].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Arrived", "Groups", za0004)
+						err = msgp.WrapError(err, "Arrived", "Groups", za0005)
 						return
 					}
 				}
@@ -7862,10 +7831,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
-				for za0005 := range z.HasPieces.Blobs {
-					o, err = z.HasPieces.Blobs[za0005].MarshalMsg(o)
+				for za0006 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0006].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0006)
 						return
 					}
 				}
@@ -7907,10 +7876,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Mend.Blobs)))
-				for za0006 := range z.Mend.Blobs {
-					o, err = z.Mend.Blobs[za0006].MarshalMsg(o)
+				for za0007 := range z.Mend.Blobs {
+					o, err = z.Mend.Blobs[za0007].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Mend", "Blobs", za0006)
+						err = msgp.WrapError(err, "Mend", "Blobs", za0007)
 						return
 					}
 				}
@@ -8758,10 +8727,54 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Notes == nil {
 					z.Notes = new(Notes)
 				}
-				bts, err = z.Notes.UnmarshalMsg(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Notes")
 					return
+				}
+				if zb0014 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0014 > 0 {
+					zb0014--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Notes")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Adopt":
+						var zb0015 uint32
+						zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Notes", "Adopt")
+							return
+						}
+						if zb0015 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Notes.Adopt) >= int(zb0015) {
+							z.Notes.Adopt = (z.Notes.Adopt)[:zb0015]
+						} else {
+							z.Notes.Adopt = make([]record.Note, zb0015)
+						}
+						for za0004 := range z.Notes.Adopt {
+							bts, err = z.Notes.Adopt[za0004].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Notes", "Adopt", za0004)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Notes")
+							return
+						}
+					}
 				}
 			}
 		case "Compare":
@@ -8775,18 +8788,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Compare == nil {
 					z.Compare = new(Compare)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Compare")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0016 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Compare")
@@ -8831,18 +8844,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FetchPiece == nil {
 					z.FetchPiece = new(FetchPiece)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FetchPiece")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FetchPiece")
@@ -8881,18 +8894,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+				if zb0018 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Arrived")
@@ -8900,25 +8913,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Groups":
-						var zb0017 uint32
-						zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0019 uint32
+						zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Arrived", "Groups")
 							return
 						}
-						if zb0017 > zf88ce922limitArrays {
+						if zb0019 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Arrived.Groups) >= int(zb0017) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0017]
+						if cap(z.Arrived.Groups) >= int(zb0019) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0019]
 						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0017)
+							z.Arrived.Groups = make([]record.GroupID, zb0019)
 						}
-						for za0004 := range z.Arrived.Groups {
-							bts, err = z.Arrived.Groups[za0004].UnmarshalMsg(bts)
+						for za0005 := range z.Arrived.Groups {
+							bts, err = z.Arrived.Groups[za0005].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Arrived", "Groups", za0004)
+								err = msgp.WrapError(err, "Arrived", "Groups", za0005)
 								return
 							}
 						}
@@ -8942,18 +8955,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0018 > zf88ce922limitMaps {
+				if zb0020 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -8961,25 +8974,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0019 uint32
-						zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0021 uint32
+						zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0019 > zf88ce922limitArrays {
+						if zb0021 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0019) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0019]
+						if cap(z.HasPieces.Blobs) >= int(zb0021) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0021]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0019)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0021)
 						}
-						for za0005 := range z.HasPieces.Blobs {
-							bts, err = z.HasPieces.Blobs[za0005].UnmarshalMsg(bts)
+						for za0006 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0006].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0006)
 								return
 							}
 						}
@@ -9037,18 +9050,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Mend == nil {
 					z.Mend = new(Mend)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mend")
 					return
 				}
-				if zb0020 > zf88ce922limitMaps {
+				if zb0022 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Mend")
@@ -9056,25 +9069,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0021 uint32
-						zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0023 uint32
+						zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Mend", "Blobs")
 							return
 						}
-						if zb0021 > zf88ce922limitArrays {
+						if zb0023 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Mend.Blobs) >= int(zb0021) {
-							z.Mend.Blobs = (z.Mend.Blobs)[:zb0021]
+						if cap(z.Mend.Blobs) >= int(zb0023) {
+							z.Mend.Blobs = (z.Mend.Blobs)[:zb0023]
 						} else {
-							z.Mend.Blobs = make([]record.BlobID, zb0021)
+							z.Mend.Blobs = make([]record.BlobID, zb0023)
 						}
-						for za0006 := range z.Mend.Blobs {
-							bts, err = z.Mend.Blobs[za0006].UnmarshalMsg(bts)
+						for za0007 := range z.Mend.Blobs {
+							bts, err = z.Mend.Blobs[za0007].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Mend", "Blobs", za0006)
+								err = msgp.WrapError(err, "Mend", "Blobs", za0007)
 								return
 							}
 						}
@@ -9098,18 +9111,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retire == nil {
 					z.Retire = new(Retire)
 				}
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				if zb0022 > zf88ce922limitMaps {
+				if zb0024 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Retire")
@@ -9171,18 +9184,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -9215,18 +9228,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0024 > zf88ce922limitMaps {
+				if zb0026 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -9271,18 +9284,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0025 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -9315,18 +9328,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0026 > zf88ce922limitMaps {
+				if zb0028 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -9399,18 +9412,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0027 > zf88ce922limitMaps {
+				if zb0029 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0029 > 0 {
+					zb0029--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -9437,18 +9450,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0028 > zf88ce922limitMaps {
+				if zb0030 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0028 > 0 {
-					zb0028--
+				for zb0030 > 0 {
+					zb0030--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -9617,7 +9630,10 @@ func (z *Request) Msgsize() (s int) {
 	if z.Notes == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Notes.Msgsize()
+		s += 1 + 6 + msgp.ArrayHeaderSize
+		for za0004 := range z.Notes.Adopt {
+			s += z.Notes.Adopt[za0004].Msgsize()
+		}
 	}
 	s += 8
 	if z.Compare == nil {
@@ -9636,8 +9652,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0004 := range z.Arrived.Groups {
-			s += z.Arrived.Groups[za0004].Msgsize()
+		for za0005 := range z.Arrived.Groups {
+			s += z.Arrived.Groups[za0005].Msgsize()
 		}
 	}
 	s += 10
@@ -9645,8 +9661,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0005 := range z.HasPieces.Blobs {
-			s += z.HasPieces.Blobs[za0005].Msgsize()
+		for za0006 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0006].Msgsize()
 		}
 	}
 	s += 8
@@ -9666,8 +9682,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0006 := range z.Mend.Blobs {
-			s += z.Mend.Blobs[za0006].Msgsize()
+		for za0007 := range z.Mend.Blobs {
+			s += z.Mend.Blobs[za0007].Msgsize()
 		}
 	}
 	s += 7

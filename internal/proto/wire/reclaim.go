@@ -66,10 +66,5 @@ type FileHold struct {
 	First record.BlobID // the file's first blob
 }
 
-// Notes is news of notes, from one server's reclaiming to another's.
-type Notes struct {
-	// Released has the first blob of each note that the sender has seen through. The receiver may forget its own.
-	Released []record.BlobID
-	// Adopt are those of a server that is being drained. OK says that the receiver has synced them.
-	Adopt []record.Note
-}
+// Notes gives away the notes of a server that is being drained. OK says that the receiver has synced them.
+type Notes struct{ Adopt []record.Note }

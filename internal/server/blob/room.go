@@ -15,18 +15,23 @@ const (
 
 // roomWatch decides whether a blob that no group has room for should wait for garbage to be released.
 type roomWatch struct {
-	releasing atomic.Bool
-	// noGarbageAt is when the controller last said that nothing waits to be released. It is a time.Duration.
-	noGarbageAt atomic.Int64
-	waiting     atomic.Int32
+	// garbageAt and noGarbageAt are when the controller last said that something waits to be released, and that nothing does.
+	garbageAt, noGarbageAt atomic.Int64 // each a time.Duration
+	waiting                atomic.Int32
 }
 
 // HearReleasing takes the controller's word on whether any server has replaced blobs that are about to be released.
 func (c *Client) HearReleasing(releasing bool) {
-	c.room.releasing.Store(releasing)
-	if !releasing {
-		c.room.noGarbageAt.Store(int64(c.Runtime.Elapsed()))
+	if now := int64(c.Runtime.Elapsed()); releasing {
+		c.room.garbageAt.Store(now)
+	} else {
+		c.room.noGarbageAt.Store(now)
 	}
+}
+
+// quietSince reports whether there has been no garbage since a time, for long enough for the news of any, or of its room, to arrive.
+func (w *roomWatch) quietSince(t time.Duration) bool {
+	return time.Duration(w.noGarbageAt.Load()) >= max(t, time.Duration(w.garbageAt.Load()))+adviceLag
 }
 
 // waitForRoom follows a refusal as full. It returns nil while a release may yet make room.
@@ -34,7 +39,7 @@ func (s *staging) waitForRoom() error {
 	if s.fullSince == 0 {
 		s.fullSince = s.Runtime.Elapsed()
 		if s.room.waiting.Add(1) > maxWaitingForRoom {
-			if s.room.releasing.Load() {
+			if !s.room.quietSince(0) {
 				return fmt.Errorf("%w: too many writes are waiting for room", ErrUnavailable)
 			}
 			return s.errFull()
@@ -43,8 +48,8 @@ func (s *staging) waitForRoom() error {
 	switch {
 	case s.lastTry:
 		return s.errFull()
-	case time.Duration(s.room.noGarbageAt.Load()) >= s.fullSince+adviceLag:
-		s.lastTry = true // the last of the garbage may have gone since the refusal
+	case s.room.quietSince(s.fullSince):
+		s.lastTry = true // the refusal may be older than the last release
 		s.sendMissing()
 	case s.Runtime.Elapsed() >= s.restUntil:
 		s.sendMissing()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -211,22 +212,12 @@ func (s *staging) reconsider() error {
 
 // release drops blobs that no record has named (rule B4). A member that misses the message drops them in its sweep.
 func (c *Client) release(blobs []record.Blob) {
-	cfg := c.Feed.Current()
-	var members []config.ServerID
-	drops := map[config.ServerID]*wire.Drop{}
-	for _, b := range blobs {
-		g := cfg.Group(b.ID.Group())
-		if g == nil {
-			continue // its former holders drop all that they have of a deleted group
-		}
-		for _, id := range g.Members() {
-			if drops[id] == nil {
-				members, drops[id] = append(members, id), new(wire.Drop)
-			}
-			drops[id].Blobs = append(drops[id].Blobs, b.ID)
-		}
+	ids := make([]record.BlobID, len(blobs))
+	for i, b := range blobs {
+		ids[i] = b.ID
 	}
-	for _, id := range members {
-		c.Peers.Send(id, wire.Request{Drop: drops[id]}, dropTimeout, func(*wire.Reply, error) {})
+	drops := wire.Drops(c.Feed.Current(), ids)
+	for _, member := range slices.Sorted(maps.Keys(drops)) {
+		c.Peers.Send(member, drops[member], dropTimeout, func(*wire.Reply, error) {})
 	}
 }

@@ -64,7 +64,6 @@ func (o Options) sleepGrace(least time.Duration) bool {
 type Reclaimer struct {
 	Options
 	calls    caller
-	released released
 	refused  refusals
 	grace    grace
 	progress progress

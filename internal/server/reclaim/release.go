@@ -14,23 +14,18 @@ import (
 const (
 	// pageBlobs bounds a page of notes, and so each message. One large file's note may go past it.
 	pageBlobs = 2048
-	// takeOver is how long the two other owners leave a note to the one in charge of its key.
-	takeOver = 3 * time.Second
 	// longestRetry is the usual wait before notes that are left over are tried again.
 	longestRetry = 5 * time.Second
 	// retryShare is the least ratio of that wait to the time that trying them took.
 	retryShare = 10
 )
 
-// releaser is the loop that sees notes through. Three cursors follow each other through the notes, which are in order of age.
+// releaser acts on each note once it has waited out grace, and tries again those that it could not finish.
 //
-// All three owners note the same blobs. So that only one does the work, each key has an owner in charge, who acts first
-// and tells the other two. They act only on what they have not heard of by then.
+// All three owners of a key note the same blobs, and each releases them. The repeats are cheap, and no owner relies on another.
 type releaser struct {
 	*Reclaimer
-	// inCharge and rest are the last notes that were taken up for the owner in charge, and for any.
-	inCharge, rest owner.NoteID
-	nextRetry      time.Duration
+	nextRetry time.Duration
 }
 
 func (r *releaser) run() {
@@ -46,30 +41,18 @@ func (r *releaser) step() (err error) {
 	if err := r.handOverNotes(cfg); err != nil {
 		return err
 	}
-	due := r.Owner.NoteClock() - r.grace.length(cfg, r.Runtime.Elapsed())
-	if r.inCharge, err = r.walk(r.inCharge, due, r.isInCharge); err != nil {
-		return err
-	}
+	ended := *r.grace.ended.Load()
 	if began := r.Runtime.Elapsed(); began >= r.nextRetry {
-		if _, err := r.walk(owner.NoteID{}, r.rest.Written+1, r.worthRetrying()); err != nil {
+		if _, err := r.walk(owner.NoteID{}, ended.Written+1, r.worthRetrying()); err != nil {
 			return err
 		}
 		now := r.Runtime.Elapsed()
 		r.nextRetry = now + env.Jitter(r.Runtime, max(min(longestRetry, cfg.Settings.RenewalPeriod()), retryShare*(now-began)))
 	}
-	r.rest, err = r.walk(r.rest, due-min(takeOver, cfg.Settings.LongestGrace()), func(*config.Config, *record.Note) bool { return true })
-	r.grace.ended.Store(new(r.rest))
+	due := r.Owner.NoteClock() - r.grace.length(cfg, r.Runtime.Elapsed())
+	ended, err = r.walk(ended, due, func(*config.Config, *record.Note) bool { return true })
+	r.grace.ended.Store(&ended)
 	return err
-}
-
-// isInCharge reports whether this server is the first to act on a note.
-func (r *releaser) isInCharge(cfg *config.Config, n *record.Note) bool {
-	route := cfg.RouteOf(n.Key)
-	if n.State != record.Displaced || route == nil {
-		return true
-	}
-	owners := route.Current(r.Peers.Now(), 0).Owners
-	return owners[n.Blobs[0][len(n.Blobs[0])-1]%uint8(len(owners))] == r.Self
 }
 
 // worthRetrying passes over the dead blobs that wait for a silent member, and asks each such member once whether it is back.
@@ -119,20 +102,13 @@ func (r *Reclaimer) page(after owner.NoteID, before time.Duration) (page []owner
 // settle takes each of some notes as far as it can go now. One that it leaves as it is will be tried again.
 func (r *releaser) settle(cfg *config.Config, page []owner.Note) error {
 	var deleted []owner.NoteID
-	var open, written, condemned []owner.Note
-	for _, n := range page {
-		if n.State == record.Displaced && r.released.take(n.ID.First) {
-			deleted = append(deleted, n.ID)
-		} else {
-			open = append(open, n)
-		}
-	}
-	notes := make([]*record.Note, len(open))
-	for i := range open {
-		notes[i] = &open[i].Note
+	var written, condemned []owner.Note
+	notes := make([]*record.Note, len(page))
+	for i := range page {
+		notes[i] = &page[i].Note
 	}
 	outcomes := r.examine(cfg, notes)
-	for i, n := range open {
+	for i, n := range page {
 		switch o := outcomes[notes[i]]; {
 		case o.verdict == live:
 			deleted = append(deleted, n.ID) // whatever displaces that record will make a new note
@@ -145,7 +121,6 @@ func (r *releaser) settle(cfg *config.Config, page []owner.Note) error {
 		}
 	}
 	gone, left := r.drop(condemned)
-	r.tellOwners(cfg, gone)
 	for _, n := range gone {
 		r.progress.released.Add(int64(len(n.Blobs)))
 		deleted = append(deleted, n.ID)
@@ -168,24 +143,12 @@ func awaitedMembers(g *config.Group) []config.ServerID {
 // done with, and what is left of the others. A blob is left unless all its members answer this time, because repair
 // copies it back from any that has kept it.
 func (r *releaser) drop(notes []owner.Note) (gone, left []owner.Note) {
-	cfg, requests := r.Feed.Current(), map[config.ServerID]wire.Request{}
+	var blobs []record.BlobID
 	for _, n := range notes {
-		for _, id := range n.Blobs {
-			g := cfg.Group(id.Group())
-			if g == nil {
-				continue
-			}
-			for _, member := range g.Members() {
-				if requests[member].Drop == nil {
-					requests[member] = wire.Request{Drop: &wire.Drop{}}
-				}
-				drop := requests[member].Drop
-				drop.Blobs = append(drop.Blobs, id)
-			}
-		}
+		blobs = append(blobs, n.Blobs...)
 	}
-	replies := r.calls.gather(requests)
-	cfg = r.Feed.Current() // a member that has joined meanwhile may have copied a blob
+	replies := r.calls.gather(wire.Drops(r.Feed.Current(), blobs))
+	cfg := r.Feed.Current() // a member that has joined meanwhile may have copied a blob
 	for _, n := range notes {
 		kept := slices.DeleteFunc(slices.Clone(n.Blobs), func(id record.BlobID) bool {
 			g := cfg.Group(id.Group())
@@ -199,23 +162,4 @@ func (r *releaser) drop(notes []owner.Note) (gone, left []owner.Note) {
 		}
 	}
 	return gone, left
-}
-
-// tellOwners spares the keys' other owners the work on notes that this server has seen through.
-func (r *releaser) tellOwners(cfg *config.Config, gone []owner.Note) {
-	released := map[config.ServerID][]record.BlobID{}
-	for _, n := range gone {
-		route := cfg.RouteOf(n.Key)
-		if n.State != record.Displaced || route == nil {
-			continue
-		}
-		for _, id := range route.Current(r.Peers.Now(), 0).Owners {
-			if id != r.Self {
-				released[id] = append(released[id], n.ID.First)
-			}
-		}
-	}
-	for _, id := range inOrder(released) {
-		r.calls.tell(id, wire.Request{Notes: &wire.Notes{Released: released[id]}})
-	}
 }

@@ -226,7 +226,7 @@ func (s *sweeper) test(ids []record.BlobID) (notLive []record.Note, err error) {
 	}
 	env.Each(s.Runtime, reads, readers, func(r *read) {
 		info, err := s.Pieces.Stat(r.Blobs[0])
-		r.Key, r.err = info.Key, err
+		r.Key, r.Bytes, r.err = info.Key, int64(info.Size), err
 	})
 	var notes []*record.Note
 	for _, r := range reads {

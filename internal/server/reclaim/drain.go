@@ -3,7 +3,6 @@ package reclaim
 import (
 	"errors"
 	"slices"
-	"sync"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -12,39 +11,8 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// keptReleases covers takeOver at 10,000 overwrites a second on one server. Past that, some work is done twice.
-const keptReleases = 1 << 15
-
-// released has at least the last keptReleases notes that other owners have seen through, and at most twice as many.
-type released struct {
-	mu           sync.Mutex
-	newer, older map[record.BlobID]bool
-}
-
-func (r *released) add(firsts []record.BlobID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, id := range firsts {
-		if r.newer == nil || len(r.newer) >= keptReleases {
-			r.older, r.newer = r.newer, map[record.BlobID]bool{}
-		}
-		r.newer[id] = true
-	}
-}
-
-// take reports whether a note has been seen through, once. Another note on the same blob means that it has come back.
-func (r *released) take(first record.BlobID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	found := r.newer[first] || r.older[first]
-	delete(r.newer, first)
-	delete(r.older, first)
-	return found
-}
-
-// Hear takes another server's news of notes.
+// Hear adopts the notes of a server that is being drained.
 func (r *Reclaimer) Hear(news *wire.Notes) *wire.Reply {
-	r.released.add(news.Released)
 	switch {
 	case len(news.Adopt) == 0:
 		return &wire.Reply{}
