@@ -215,3 +215,19 @@ func TestTheFirstPassWritesNoNoteOnALivePiece(t *testing.T) {
 		}
 	}
 }
+
+// Each window takes longer to complete than the renewal period. So a floor is the open window only for as long as the
+// controller fixes the next one ahead, which is half of that period.
+func TestTheSweepGetsItsMarkBetweenWindowsThatCompleteLate(t *testing.T) {
+	s := newSwept(t, 5, config.Settings{RenewEvery: 400 * ms, Grace: time.Second})
+	s.loseReleases()
+	for _, n := range s.nodes {
+		s.slowDown(n, 100*ms)
+	}
+	s.Run(aWhile)
+	s.each(5, -1)
+	s.Run(time.Minute)
+	if held := s.count(s.nodes[0]); held > 0 {
+		t.Errorf("%d dead pieces are left", held)
+	}
+}
