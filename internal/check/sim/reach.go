@@ -113,7 +113,7 @@ func Expected() []Mark {
 		floorRose, hastyWindow, disjointOwners, loanFixed, cancelledPlan, handedBack, windowClosed, bucketReopened,
 		closedServed, bucketDeleted, bucketRemade, vouch, twoControllers, routeSplit, splitUnsettled, splitWhileDown,
 		serverDrained, serverReplaced, auditEnded, auditFoundShort,
-		powerLoss, everythingRestarted, restartedWhileFull,
+		powerLoss, everythingRestarted, restartedWhileFull, strangerRefused,
 		diskErrorStoppedServer, bitRot, emptyDisk, oldDisk, rollbackSeenByWitness,
 	}
 }
