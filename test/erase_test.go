@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -187,6 +188,21 @@ func TestDeletedFilesAreErasedAcrossARedeploy(t *testing.T) {
 	must(t, run.Wait())
 	e.logf("the redeploy has ended")
 	e.expectErased(deadline)
+}
+
+// The backup has every deleted file, and the releases of their blobs are long over.
+func TestDeletedFilesAreErasedFromAServerThatIsRestored(t *testing.T) {
+	e := startErasure(t, 3)
+	e.awaitFloorRise(erasureBucket)
+	backup := e.copyDisk("s3")
+	e.expectErased(e.deleteFiles())
+	e.kill("s3")
+	e.wipe("s3")
+	must(t, os.CopyFS(e.Process("s3").Dir, os.DirFS(backup)))
+	e.expectFound(e.doomed)
+	e.restart("s3")
+	e.expectErased(time.Now().Add(eraseWithin))
+	e.expectOnTime()
 }
 
 // An upload that was never completed goes with its bucket.
