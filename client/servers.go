@@ -203,7 +203,8 @@ func (s *server) watchedProbe() bool {
 			} else if witness := s.pool.choose(nil, func(other *server) bool { return other == s }); witness != nil {
 				asked = true
 				go func() {
-					if sent := time.Now(); witness.ready() {
+					sent := time.Now()
+					if witness.ready() {
 						witnessed <- time.Since(sent)
 					}
 				}()

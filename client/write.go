@@ -109,7 +109,8 @@ func (k *call) write() (*http.Response, error) {
 
 func (k *call) writeOnce(state *writeState, reserve bool) (*http.Response, error) {
 	if reserve && state.token == "" {
-		if refusal, err := k.reserve(state); state.token == "" && !state.unreserved {
+		refusal, err := k.reserve(state)
+		if state.token == "" && !state.unreserved {
 			closeBody(k.request)
 			return refusal, err
 		}

@@ -51,7 +51,8 @@ func TestTheGoClientTakesEveryWriteToAnotherServer(t *testing.T) {
 				"copy":     func(u user, key string, n int) error { return u.copyAndDelete(bucket, key, n) },
 			})
 			time.Sleep(2 * time.Second)
-			switch victim := c.owners(bucket)[0]; f {
+			victim := c.owners(bucket)[0]
+			switch f {
 			case paused:
 				must(t, c.Pause(victim))
 				time.Sleep(outage)
@@ -100,7 +101,8 @@ func keepDoing(t *testing.T, u user, keys int, jobs map[string]func(u user, key 
 					began := time.Now()
 					err := job(user{u.sdk, ctx}, fmt.Sprint(name, i), round)
 					cancel()
-					if longest = max(longest, time.Since(began)); err != nil {
+					longest = max(longest, time.Since(began))
+					if err != nil {
 						t.Errorf("%s %d, round %d: %v", name, i, round, err)
 						return
 					}

@@ -98,7 +98,8 @@ func TestBtrfsFillsUpAndGivesBackWhatIsDeleted(t *testing.T) {
 	again, rounds := 0, 0
 	c.eventually(func() error {
 		rounds++
-		if again += len(fillUp(t, u, fmt.Sprint("new", rounds, "-"))); again < len(old)/2*8/10 {
+		again += len(fillUp(t, u, fmt.Sprint("new", rounds, "-")))
+		if again < len(old)/2*8/10 {
 			return fmt.Errorf("%d files fit where %d were deleted", again, len(old)/2)
 		}
 		return nil

@@ -24,7 +24,8 @@ func drainDir(
 		order.Order = o
 		return client.DrainDir(order)
 	})
-	if result.Dir = order.Dir; err != nil || order.DryRun {
+	result.Dir = order.Dir
+	if err != nil || order.DryRun {
 		return result, err
 	}
 	say := newsTo(cmd.ErrOrStderr())

@@ -49,7 +49,8 @@ func (m *Member) auditWhenWanted() {
 // wantsAudit returns the latest time from which a server that is up wants an audit to begin, or zero.
 func (r *heartbeats) wantsAudit(c *config.Config, health place.Healths) (latest config.Time) {
 	for s := range c.Servers() {
-		if b, _ := r.last(s); describeHealth(health, s.ID) == admin.Up {
+		b, _ := r.last(s)
+		if describeHealth(health, s.ID) == admin.Up {
 			latest = max(latest, b.files.WantsAudit)
 		}
 	}

@@ -68,7 +68,8 @@ func (m *slotMover) shed(plan *config.Plan, from config.ServerID, bytes int64) i
 		}
 		item := groupItem(g, holders)
 		next := holders
-		if next[slot] = layout.Emptiest(item, slot); next[slot] != 0 && m.sets.Clashes(next) <= m.sets.Clashes(holders) {
+		next[slot] = layout.Emptiest(item, slot)
+		if next[slot] != 0 && m.sets.Clashes(next) <= m.sets.Clashes(holders) {
 			layout.Assign(item, slot, next[slot])
 			noteGroup(plan, g, holders, item.Owners)
 			bytes -= g.on(from).Bytes

@@ -202,7 +202,8 @@ func (m *Member) lead() error {
 // adoptConfig writes what a new controller finds missing: its settings, and a format level.
 func (m *Member) adoptConfig() error {
 	var delta config.Delta
-	if level := m.Config().Format; m.Config().Version == 0 {
+	level := m.Config().Format
+	if m.Config().Version == 0 {
 		delta.Format, delta.Cluster = format.Newest, m.newClusterID(format.Newest)
 	} else if level == 0 {
 		// Format 1 wrote the config. No process of format 1 can connect to this one, so none is waited for.

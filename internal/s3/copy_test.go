@@ -27,7 +27,8 @@ func TestACopyOntoItselfUndoesNoWrite(t *testing.T) {
 			f := start(t, func(f *fixture) {
 				f.backend.write = func(w object.Write) (record.Version, error) {
 					if b, ok := w.Body.(*body); ok && b.pipe != nil {
-						if copies++; copies <= test.rivals {
+						copies++
+						if copies <= test.rivals {
 							f.do(test.method, "/files/k", test.body)
 						}
 					}

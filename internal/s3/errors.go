@@ -102,7 +102,8 @@ func (q *request) fail(err error) {
 		Region        string `xml:",omitempty"`
 		extension.LateStatus
 	}{Code: e.code, Message: e.message, Resource: q.r.URL.Path, RequestID: q.trace.id()}
-	if final := errors.Is(err, coord.ErrNoAttempt) && !errors.Is(err, coord.ErrIndeterminate); q.answerBegun {
+	final := errors.Is(err, coord.ErrNoAttempt) && !errors.Is(err, coord.ErrIndeterminate)
+	if q.answerBegun {
 		document.LateStatus = extension.LateStatus{Status: e.status, Final: final}
 	} else if final {
 		q.set(extension.FinalHeader, "true")

@@ -43,7 +43,8 @@ func (s *script) takeAway(file *record.Record, from ...*node) (taken pieces.Piec
 func (s *script) audit() (found *admin.Audited) {
 	s.t.Helper()
 	s.beginAudit(admin.Audit{}, func(a *admin.Audited, err error) {
-		if found = a; err != nil {
+		found = a
+		if err != nil {
 			s.Fail(err)
 		}
 	})
@@ -61,7 +62,8 @@ func (s *script) beginWholeRead(pause func(env.Runtime)) (outcome func() error) 
 			pause(n.process)
 			return 0, r.Size
 		}})
-		if ended = true; errors.Is(err, object.ErrLost) {
+		ended = true
+		if errors.Is(err, object.ErrLost) {
 			s.calledLost(n.name, s.key.Key)
 		} else if err == nil && file.Body == nil {
 			err = errors.New("the file has no body")
@@ -135,7 +137,8 @@ func TestAFileThatIsReplacedUnderAReaderIsNotLost(t *testing.T) {
 	a, _, _ := s.owners()
 	old, paused := s.shows(a), false
 	outcome := s.beginWholeRead(func(rt env.Runtime) {
-		for paused = true; len(s.holdersOf(old)) > 0; {
+		paused = true
+		for len(s.holdersOf(old)) > 0 {
 			env.Sleep(rt, time.Second)
 		}
 	})

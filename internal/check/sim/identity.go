@@ -153,7 +153,8 @@ func whileInPlace(n *node, p *world.Process, handle wire.Handler) wire.Handler {
 		if n.process == p {
 			n.see(req.From)
 		}
-		if reply := handle(req); n.process == p {
+		reply := handle(req)
+		if n.process == p {
 			return reply
 		}
 		return wire.Fail(world.ErrReset)

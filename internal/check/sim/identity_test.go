@@ -116,7 +116,8 @@ func (s labelled) expectTaken(n *node) []identity.Folder {
 	n.refused = func(err error) { s.t.Errorf("identity: %s is refused its own disks: %v", n.name, err) }
 	s.boot(n)
 	s.await("the boot", time.Minute, func() bool { return n.serving() || !n.up() })
-	if s.must(s.Err()); !n.serving() {
+	s.must(s.Err())
+	if !n.serving() {
 		s.t.FailNow()
 	}
 	return s.labelsOf(n)

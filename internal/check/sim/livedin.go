@@ -62,7 +62,8 @@ func (f *fleet) age() {
 	f.createBucket(oldBucket)
 	f.await("creating a bucket", refusalLimit, func() bool { return f.config.BucketNamed(oldBucket) != nil })
 	f.fillUp()
-	for f.servers *= 2; len(f.nodes) < f.servers; {
+	f.servers *= 2
+	for len(f.nodes) < f.servers {
 		f.addNode()
 	}
 	f.Run(2 * time.Second) // until they have reported their disks

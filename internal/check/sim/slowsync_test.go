@@ -30,7 +30,8 @@ func (r *swapRace) ask(request func(co *object.Service, abandoned func() bool) e
 	box, gone := env.NewMailbox[error](r.outside), false
 	r.on(r.coordinator(nil), func(co *object.Service) { box.Put(request(co, func() bool { return gone })) })
 	err, ok := box.Take(r.timeout)
-	if gone = true; !ok {
+	gone = true
+	if !ok {
 		return errTimedOut
 	}
 	return err

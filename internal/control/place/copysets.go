@@ -69,7 +69,8 @@ func shuffle(servers []config.ServerID, random *rand.Rand, leaves func(config.Se
 		deck[i], deck[j] = deck[j], deck[i]
 	}
 	for i := len(deck) - 1; i >= 0; i-- {
-		if last := len(deck) - 1; leaves(deck[i]) {
+		last := len(deck) - 1
+		if leaves(deck[i]) {
 			deck[i], deck = deck[last], deck[:last]
 		}
 	}

@@ -22,7 +22,8 @@ type roomWatch struct {
 
 // HearReleasing takes the controller's word on whether any server has replaced blobs that are about to be released.
 func (c *Client) HearReleasing(releasing bool) {
-	if now := int64(c.Runtime.Elapsed()); releasing {
+	now := int64(c.Runtime.Elapsed())
+	if releasing {
 		c.room.garbageAt.Store(now)
 	} else {
 		c.room.noGarbageAt.Store(now)

@@ -158,7 +158,8 @@ func (s *sweeper) firstPage(id record.GroupID, g *sweptGroup) (notes []record.No
 	if err != nil {
 		return nil, false
 	}
-	if g.waitsFor = page.stoppedAt; page.last {
+	g.waitsFor = page.stoppedAt
+	if page.last {
 		g.Behind = 0
 	}
 	s.Tasks.Sleep(max(time.Duration(page.tested)*firstSweepGap-(s.Runtime.Elapsed()-began), 0))

@@ -40,7 +40,8 @@ func TestTheIndexOutlastsAnyRefusalOfRoom(t *testing.T) {
 		must(t, err)
 		var last string
 		must(t, index.Get([]byte("z"), func(value []byte) { last = string(value) }))
-		if must(t, index.Close()); last != strconv.Itoa(29) || waits.Load() < 30 {
+		must(t, index.Close())
+		if last != strconv.Itoa(29) || waits.Load() < 30 {
 			t.Fatalf("%v: the last value is %q, after %d waits", errno, last, waits.Load())
 		}
 	}

@@ -111,7 +111,8 @@ func (s *Store) copyHome(m move, page []Entry) (drops []op, failure error) {
 			continue
 		}
 		err := t.Wait()
-		if failure = cmp.Or(failure, err); err == nil {
+		failure = cmp.Or(failure, err)
+		if err == nil {
 			drops = append(drops, op{Kind: opDrop, ID: page[i].ID})
 		}
 	}

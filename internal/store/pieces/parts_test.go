@@ -228,7 +228,8 @@ func (w *movingWorkload) crashCopy() error {
 		for _, v := range c.volumes {
 			held, err = append(held, v.groupIDs()...), errors.Join(err, v.audit())
 		}
-		if slices.Sort(held); !slices.Equal(held, c.Groups()) {
+		slices.Sort(held)
+		if !slices.Equal(held, c.Groups()) {
 			return fmt.Errorf("the disks have parts of %v", held)
 		}
 		for g, o := range c.groups {
@@ -304,7 +305,8 @@ func TestAGroupThatLacksPiecesAfterADiskIsMissingOrRolledBackHasNoValue(t *testi
 			old := w.mems[victim].Synced(w.world.Rand)
 			w.world.Run(w.world.UpTo(20 * time.Millisecond))
 			c := w.copyWith()
-			if c.mems[victim] = old.Clone(c.world.Rand); w.world.IntN(3) == 0 {
+			c.mems[victim] = old.Clone(c.world.Rand)
+			if w.world.IntN(3) == 0 {
 				c.mems[victim] = disk.NewMem(c.world.Rand)
 			}
 			must(t, c.boot())

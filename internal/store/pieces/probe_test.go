@@ -140,11 +140,13 @@ func TestErasingThatIsLateIsReported(t *testing.T) {
 	r.must(func() error { return r.Drop(p.ID).Wait() })
 	r.mems[0].SetSyncTime(8 * time.Second)
 	for i, want := range []bool{false, true} {
-		if r.world.Run(1500 * time.Millisecond); r.Disks()[0].EraseLate != want {
+		r.world.Run(1500 * time.Millisecond)
+		if r.Disks()[0].EraseLate != want {
 			t.Fatalf("after %d steps: %+v", i+1, r.Disks())
 		}
 	}
-	if r.world.Run(30 * time.Second); r.Disks()[0].EraseLate {
+	r.world.Run(30 * time.Second)
+	if r.Disks()[0].EraseLate {
 		t.Fatal("it is still late")
 	}
 }

@@ -101,7 +101,8 @@ func TestTheBallastGoesWhenTheLogIsRefusedAndComesBack(t *testing.T) {
 	}{{0, true}, {1, false}, {0, true}} {
 		r.mems[0].RefuseRoom(step.refuses)
 		r.Drop(p.ID)
-		if r.world.Run(2 * doubtFor); r.taken() > r.tuning.Ballast != step.want {
+		r.world.Run(2 * doubtFor)
+		if r.taken() > r.tuning.Ballast != step.want {
 			t.Fatalf("at %+v the files take %d bytes", step, r.taken())
 		}
 	}

@@ -42,7 +42,8 @@ func (r *Reader) Sync() error {
 		}
 	}
 	err := r.file.Sync()
-	if r.syncFailed = err != nil; err == nil {
+	r.syncFailed = err != nil
+	if err == nil {
 		r.blanked = nil
 	}
 	return err
