@@ -35,8 +35,9 @@ type follower struct {
 	tasks *env.Group
 	// newest may not be on disk yet. Requests are coordinated by it, and other processes are told of it.
 	newest *feed.Feed
-	// saver has the feed by which the server answers as an owner or a holder.
-	*saver
+	// feed has what saver has put on disk. The server answers by it as an owner or a holder.
+	feed  *feed.Feed
+	saver *saver
 
 	lagging env.Signal
 	hurry   env.Signal // ends the rest between two watches
@@ -54,7 +55,7 @@ func newFollower(o Options, tasks *env.Group, changed func([]config.RouteID)) (*
 		return nil, err
 	}
 	newest := feed.New(o.Runtime, saver.feed.Current())
-	return &follower{Options: o, tasks: tasks, newest: newest, saver: saver, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}, nil
+	return &follower{Options: o, tasks: tasks, newest: newest, feed: saver.feed, saver: saver, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}, nil
 }
 
 func (f *follower) start() {

@@ -129,5 +129,8 @@ func drawProfile(w *world.World) profile {
 			p.faults = append(p.faults, f)
 		}
 	}
+	if p.isDrill {
+		p.scratchFiles = max(p.scratchFiles, 1) // or too few drills would delete a bucket
+	}
 	return p
 }
