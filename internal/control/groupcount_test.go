@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // overwriter replaces files at random. The replaced ones stay on the disks until it releases them.
@@ -61,17 +62,10 @@ func (o *overwriter) release() {
 	}
 }
 
-// The disks stay all but full, so groups close at their limit, and servers are full by turns.
+// The disks stay all but full, so groups close at their limit.
 func TestOverwritingAddsNoGroupsOnceTheDisksHaveFilled(t *testing.T) {
-	const servers = 6
-	withCluster(t, 0, Options{}, func(c *cluster) {
-		o := overwriter{c, rand.New(rand.NewPCG(1, 1)), map[record.GroupID]int64{}}
-		for id := range config.ServerID(servers) {
-			c.join(id + 1)
-		}
-		c.create(livedInBuckets)
-		c.work(true)
-		c.fill(0.7, o.random)
+	withBoundedGroups(t, 6, 1, func(c *cluster, random *rand.Rand) {
+		o := overwriter{c, random, map[record.GroupID]int64{}}
 		for range 300 {
 			fitted := o.overwrite(0.02)
 			time.Sleep(time.Second)
@@ -80,8 +74,53 @@ func TestOverwritingAddsNoGroupsOnceTheDisksHaveFilled(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 		}
+	})
+}
+
+// cram fills a server's disks with garbage, or drops that.
+func (c *cluster) cram(id config.ServerID, full bool) {
+	c.editHolder(id, func(h *holder) {
+		delete(h.groups, record.MaxGroupID)
+		if full {
+			h.groups[record.MaxGroupID] = wire.GroupProgress{Bytes: h.capacity - h.used()}
+		}
+	})
+}
+
+// Each set of servers that have room asks for groups of its own, and some of those sets lack a zone.
+func TestServersThatAreFullByTurnsAddNoGroups(t *testing.T) {
+	for _, turn := range []time.Duration{time.Second, 2 * fullAfter} {
+		t.Run(turn.String(), func(t *testing.T) {
+			withBoundedGroups(t, 9, 2, func(c *cluster, random *rand.Rand) {
+				for range 40 {
+					for _, id := range c.serverIDs() {
+						c.cram(id, random.IntN(2) == 0)
+					}
+					time.Sleep(turn)
+					for _, g := range c.groups(func(g *config.Group) bool { return !g.Closed }) {
+						c.mu.Lock()
+						c.stored[g.ID] += mib
+						c.mu.Unlock()
+					}
+				}
+			})
+		})
+	}
+}
+
+// withBoundedGroups runs a test on servers that are 70% full, and then allows that multiple of the groups that they need.
+func withBoundedGroups(t *testing.T, servers config.ServerID, allowance float64, test func(*cluster, *rand.Rand)) {
+	withCluster(t, 0, Options{}, func(c *cluster) {
+		random := rand.New(rand.NewPCG(1, 1))
+		for id := range servers {
+			c.join(id + 1)
+		}
+		c.create(livedInBuckets)
+		c.work(true)
+		c.fill(0.7, random)
+		test(c, random)
 		// A server needs enough closed groups to fill it, and the open ones.
-		most := servers * (slotsPerServer/reopenBelow + place.GroupsPerServer) / config.Copies
+		most := allowance * float64(servers) * (slotsPerServer/reopenBelow + place.GroupsPerServer) / config.Copies
 		made := c.config().LastGroup
 		c.Logf("%d groups were made", made)
 		if float64(made) > most {

@@ -17,10 +17,14 @@ const (
 	// reopenBelow is the share of that limit under which it is opened again, rather than a new group made.
 	// Deletes thin all groups out alike, so a low share would leave many closed groups with room that nobody uses.
 	reopenBelow = 0.875
+	// A server has enough groups once they could take this many times its space. So their number is bounded, whatever happens.
+	enoughGroups = 1.5
 	// joinsSettleAfter is how long the servers must stay the same before groups are opened for them.
 	joinsSettleAfter = time.Second
 	// avoidAfter is how long a server may be down before groups are opened without it, if every open group has it.
 	avoidAfter = 2 * time.Second
+	// fullAfter is how long a server must stay full before groups are opened without it. Garbage is dropped sooner than that.
+	fullAfter = 4 * time.Second
 )
 
 // groupDraft is the part of a draft that decides where groups are. Its slices are indexed by server id.
@@ -64,7 +68,7 @@ func (d *draft) maintainGroups() {
 	t.groupsMaintained = d.elapsed
 	t.holdings.forgetDeleted(d.config)
 	groups := d.newGroupDraft()
-	groups.noteMembers()
+	groups.noteServers()
 	if !groups.measured() {
 		return
 	}
@@ -75,11 +79,14 @@ func (d *draft) maintainGroups() {
 	groups.deleteEmptyGroups()
 }
 
-// noteMembers brings up to date which servers the groups need.
-func (d *groupDraft) noteMembers() {
+// noteServers brings up to date which servers the groups need, and which have room.
+func (d *groupDraft) noteServers() {
 	servers := d.term.servers
 	for id := range servers {
 		servers[id].isMember = false
+		if !d.space[id].full() {
+			servers[id].hadRoom = d.elapsed
+		}
 	}
 	for _, g := range d.groups {
 		for _, id := range g.Members() {
@@ -101,6 +108,9 @@ func (d *groupDraft) openGroups() {
 		return
 	}
 	mix := d.sets.NewMix(usable)
+	for id, planned := range d.plannedSpace() {
+		mix.HasEnough[id] = d.space[id].capacity > 0 && planned >= enoughGroups*float64(d.space[id].capacity)
+	}
 	byTriple := map[config.Owners][]group{}
 	var spare []group // empty, and on servers that are no longer a copyset
 	for _, g := range d.groups {
@@ -140,12 +150,24 @@ func (d *groupDraft) openGroups() {
 	}
 }
 
+// plannedSpace returns, by server id, what its groups would take if each were at its limit.
+func (d *groupDraft) plannedSpace() []float64 {
+	planned := make([]float64, len(d.space))
+	for _, g := range d.groups {
+		for _, id := range g.Holders {
+			planned[id] += float64(d.sizeLimit(g))
+		}
+	}
+	return planned
+}
+
 // usableServers says, by server id, which servers new groups may be on. It is nil if there are too few.
 func (d *groupDraft) usableServers() []bool {
 	_, dead := d.departures()
 	lasting := func(id config.ServerID) bool {
 		replaced := d.health[id] == place.Down && !d.term.servers[id].isMember
-		return !dead[id] && !replaced && !d.space[id].full()
+		full := d.space[id].full() && d.elapsed-d.term.servers[id].hadRoom >= fullAfter
+		return !dead[id] && !replaced && !full
 	}
 	working := func(id config.ServerID) bool {
 		return lasting(id) && (d.health[id] != place.Down || d.elapsed-d.term.servers[id].downSince < avoidAfter)

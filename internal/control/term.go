@@ -65,9 +65,10 @@ type serverState struct {
 	heard     bool          // it registered in this term, which is as good as a report
 	health    place.Health
 	downSince time.Duration
-	routes    routeSet // those that name it in any window, fixed or planned
-	load      int      // how many routes it will own once every plan has run
-	isMember  bool     // of any group, as of when the groups were last maintained
+	routes    routeSet      // those that name it in any window, fixed or planned
+	load      int           // how many routes it will own once every plan has run
+	isMember  bool          // of any group, as of when the groups were last maintained
+	hadRoom   time.Duration // when it was last seen to have room for pieces
 }
 
 type routeState struct {

@@ -24,6 +24,9 @@ const (
 // the copysets, because every other triple is one more way for three failures to lose data.
 type Mix struct {
 	*Copysets
+	// HasEnough says, by server id, that no group is to be made for a server's sake. It may still join one that another needs.
+	HasEnough []bool
+
 	usable  []bool
 	target  []float64 // open slots, by server id
 	slots   []int
@@ -59,7 +62,7 @@ func Sorted(o config.Owners) config.Owners {
 func (s *Copysets) NewMix(usable []bool) *Mix {
 	n := len(s.zone)
 	m := &Mix{
-		Copysets: s, usable: usable, target: make([]float64, n), slots: make([]int, n), fewest: make([]int, n),
+		Copysets: s, HasEnough: make([]bool, n), usable: usable, target: make([]float64, n), slots: make([]int, n), fewest: make([]int, n),
 		index: map[config.Owners]*triple{}, of: make([][]*triple, n),
 	}
 	servers := slices.DeleteFunc(slices.Clone(s.Servers), func(id config.ServerID) bool { return !usable[id] })
@@ -190,9 +193,10 @@ func (m *Mix) Changes() (changes []Change) {
 // step opens a group for a server that has too few, or closes one for a server that has too many, if that helps.
 func (m *Mix) step(id config.ServerID) bool {
 	by := cmp.Compare(m.target[id], float64(m.slots[id]))
-	inUse, canReuse := 0, false
+	inUse, hasEnough := 0, m.HasEnough[id]
 	for _, t := range m.of[id] {
-		canReuse = canReuse || t.canReuse()
+		// A closed group with room is enough, even if its other holders do not want it opened.
+		hasEnough = hasEnough || t.canReuse()
 		if t.inUse {
 			inUse++
 		}
@@ -201,8 +205,7 @@ func (m *Mix) step(id config.ServerID) bool {
 	var highest float64
 	for _, t := range m.of[id] {
 		allowed := t.open+by >= 0 && (t.inUse || inUse < copysetsPerServer && m.Separated(t.servers))
-		// A server that has a closed group with room has enough groups, even if that one's other holders do not want it.
-		allowed = allowed && (by < 0 || t.canReuse() || !canReuse)
+		allowed = allowed && (by < 0 || t.canReuse() || !hasEnough)
 		gain := m.gain(t, by)
 		// Groups spread over all of a server's triples, so that many peers share its repair.
 		rank := gain - float64(by*t.open)*2*leastGain
