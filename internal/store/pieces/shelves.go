@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -19,11 +20,11 @@ type Shelf struct {
 // Continues reports whether this is the disk that had come to mark, and is no older than it was then.
 func (s Shelf) Continues(mark record.Position) bool { return s.history.Continues(mark, s.Mark.Seq) }
 
-// Shelves describes the disks that work. It does not block.
+// Shelves describes the disks that work, and those that have been retired, since they have lost nothing. It does not block.
 func (s *Store) Shelves() (shelves []Shelf) {
 	for _, v := range s.volumes {
 		v.mu.Lock()
-		if v.err == nil {
+		if v.err == nil || errors.Is(v.err, ErrRetired) {
 			mark := record.Position{Epoch: v.epochs.Current(), Seq: v.state.Head}
 			shelves = append(shelves, Shelf{mark, slices.Sorted(maps.Keys(v.groups)), v.epochs})
 		}
