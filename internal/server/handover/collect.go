@@ -158,6 +158,12 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 	case reply.Scan == nil || len(reply.Scan.Routes) != len(places) || len(reply.Entries) == 0 || len(reply.Entries) > len(req.Keys):
 		return nil, errMalformed
 	}
+	if slices.ContainsFunc(reply.Entries, h.isMoot) {
+		// The source has failed those entries' routes for want of a body, which may be gone for good. So it is asked again without them.
+		return slices.DeleteFunc(keys, func(k record.Key) bool {
+			return slices.ContainsFunc(reply.Entries, func(e record.Entry) bool { return e.Key == k && h.isMoot(e) })
+		}), nil
+	}
 	for slot, v := range reply.Scan.Routes {
 		if v.Status != wire.OK {
 			p.verdicts[places[slot]] = v
@@ -170,6 +176,16 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 		}
 	}
 	return keys[sources[len(reply.Entries)-1]+1:], h.mergeAll(p, places, entries)
+}
+
+// isMoot reports whether an entry is a small file that has come without its body, and that this server has since replaced.
+// It was asked for only in case it had blobs: see mayHaveMissed.
+func (h *Handover) isMoot(e record.Entry) bool {
+	if !e.Record.LacksInline() {
+		return false
+	}
+	mine, err := h.Owner.LocalEntry(e.Key, false)
+	return err == nil && mine.Record.Version.Above(e.Record.Version) && !e.Promise.Above(mine.Promise)
 }
 
 // mergeAll syncs the entries of the routes at some places in the page. One route's trouble leaves the others alone.
