@@ -127,3 +127,17 @@ func TestAGroupThatHasLostItsDisksIsNotTakenForEmpty(t *testing.T) {
 		t.Error("a group is taken for empty, though a holder reports a lost disk")
 	}
 }
+
+// The config of format 2 can neither heal nor waive a fault, and a dead server keeps the format from rising.
+func TestInARollingUpgradeOnlyReportedLossesHoldUpAGroup(t *testing.T) {
+	d := &draft{config: &config.Config{Format: 2}}
+	g := group{Group: &config.Group{ID: 1, Epoch: 7, Complete: 5, Holders: []config.ServerID{1, 2, 3}, Wiped: []config.ServerID{1, 2}}}
+	g.holdings = []holding{{server: 1, GroupProgress: wire.GroupProgress{Lost: 5}}, {server: 2, GroupProgress: wire.GroupProgress{Lost: 6}}}
+	if !d.isBlocked(g) {
+		t.Error("a group may complete while two disks are away")
+	}
+	g.holdings[0].GroupProgress = wire.GroupProgress{Whole: true}
+	if d.isBlocked(g) {
+		t.Error("a group still waits once one of them is back")
+	}
+}

@@ -54,7 +54,7 @@ func TestStatusNamesTheGroupsThatCannotHeal(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.waitIsHeldUp("groups that need another server with room: 30")
 		c.kill(2)
-		c.waitIsHeldUp("groups with two faults, which need a server back or a salvage: 30")
+		c.waitIsHeldUp("groups with two faults, which need a server or a disk back, or a salvage: 30")
 		equal(c, "writable groups", c.groupCounts().Writable, 0)
 		c.kill(3)
 		equal(c, "unreadable groups", c.groupCounts().Unreadable, 30)

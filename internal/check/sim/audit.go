@@ -48,9 +48,10 @@ func (s *sim) watchMarks(p *world.Packet) {
 	}
 }
 
-// calledLost fails the run, unless a script has destroyed the file and taken its key out of the checks.
+// calledLost fails the run, unless a script has destroyed the file and taken its key out of the checks,
+// or the operator may have salvaged its group while its disks are late.
 func (s *sim) calledLost(by string, k history.Key) {
-	if slices.ContainsFunc(s.keys, func(checked *key) bool { return checked.Key == k }) {
+	if !s.salvaging && slices.ContainsFunc(s.keys, func(checked *key) bool { return checked.Key == k }) {
 		s.failf(Verdict, "%s called %v lost", by, k)
 	}
 }

@@ -88,7 +88,7 @@ func (s *sim) isGivenUp(n *node) bool {
 
 // mayLose does not count a server that is only given up, or whose disks are late. Those come back with all that they had.
 func (s *sim) mayLose(n *node) bool {
-	return !slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && s.hasLost(other) })
+	return !s.salvaging && !slices.ContainsFunc(s.nodes, func(other *node) bool { return other != n && s.hasLost(other) })
 }
 
 func (s *sim) rot(n *node) {

@@ -97,6 +97,12 @@ func (s *sim) membersOf(id record.BlobID) []config.ServerID {
 	return nil
 }
 
+// mustKeep reports whether a server's piece of a blob counts. In a salvaged group anybody's does, since it is offered to the holders.
+func (s *sim) mustKeep(n *node, id record.BlobID) bool {
+	g := s.config.Group(id.Group())
+	return g != nil && (g.Salvaged || g.HasMember(n.id))
+}
+
 // copiesOf counts a part's record like a blob, since nothing else names the part's bytes.
 func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
 	for at, part := range s.partsOf(k, file) {
@@ -109,8 +115,8 @@ func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
 		}
 		for _, b := range part.Blobs {
 			var holders []*node
-			for _, id := range s.membersOf(b.ID) {
-				if n := s.node(id); !s.clearedToStop(n) && s.hasPiece(n, b.ID) {
+			for _, n := range s.nodes {
+				if s.mustKeep(n, b.ID) && !s.clearedToStop(n) && s.hasPiece(n, b.ID) {
 					holders = append(holders, n)
 				}
 			}

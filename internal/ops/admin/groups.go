@@ -24,7 +24,7 @@ type StuckGroups struct {
 // Reasons has a phrase for each cause, with what to do about it.
 func (s StuckGroups) Reasons() (phrases []string) {
 	if s.TwoFaults > 0 {
-		phrases = append(phrases, fmt.Sprint("groups with two faults, which need a server back or a salvage: ", s.TwoFaults))
+		phrases = append(phrases, fmt.Sprint("groups with two faults, which need a server or a disk back, or a salvage: ", s.TwoFaults))
 	}
 	if s.NoSuccessor > 0 {
 		phrases = append(phrases, fmt.Sprint("groups that need another server with room: ", s.NoSuccessor))
