@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -22,12 +23,13 @@ import (
 // markup would run, or at least make an element, if it were ever taken as HTML.
 const markup = `<img src=x onerror="window.ran=1">`
 
-func (c *cluster) startConsole() {
+func (c *cluster) startConsole() *os.Process {
 	cmd := exec.Command(binary, "console", "--cluster", c.File, "--listen", strings.TrimPrefix(c.Console, "http://"))
 	cmd.Stderr = c.t.Output()
 	must(c.t, cmd.Start())
 	c.t.Cleanup(func() { must(c.t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())) })
 	c.awaitStatus(c.Console, http.StatusOK)
+	return cmd.Process
 }
 
 func (b tab) signIn(name, password string) {
@@ -72,6 +74,10 @@ func TestConsole(t *testing.T) {
 	b.enter("#bucket-name", l.hot)
 	b.see("#routes .complete", strings.Join(c.owners(l.hot), ""))
 
+	b.see("#usage", "No quota")
+	b.see("#busiest", l.hot)
+	b.see("#members", "controller")
+
 	b.scheduleMove("99", "1h", "cannot move 99 routes")
 	b.click("#move .close")
 	b.scheduleMove("5", "1h", "This moves 5 routes")
@@ -100,6 +106,9 @@ func TestConsole(t *testing.T) {
 	c.kill("c1", "c2")
 	b.see("#verdict", "No answer from the controller")
 	c.restart("c1", "s2")
+	b.see("#verdict", "1 control member down")
+	b.see("#members", "down")
+	c.restart("c2")
 	b.see("#verdict", "Healthy")
 
 	if evaluate[bool](b, `'ran' in window || Boolean(document.querySelector('img[src=x]'))`) {
@@ -122,8 +131,13 @@ func TestConsole(t *testing.T) {
 
 	b.do(chromedp.Navigate(c.Console))
 	b.see("#changes", "cancel p1")
-	b.click("#sign-out")
-	b.do(chromedp.WaitVisible(chromedp.CSS("#sign-in")))
+	evaluate[chromedp.Void](b, "sessionStorage.clear()")
 	b.do(chromedp.Navigate(other.URL), chromedp.Navigate(c.Console+"/#"+token))
 	b.see("#figures", "6 of 6")
+	b.click("#sign-out")
+	b.do(chromedp.WaitVisible(chromedp.CSS("#sign-in")))
+	status := evaluate[int](b, fmt.Sprintf(`fetch('api/overview', {headers: {Authorization: 'Bearer %s'}}).then(r => r.status)`, token))
+	if status != http.StatusUnauthorized {
+		t.Errorf("after signing out, the token gets %d", status)
+	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -70,6 +71,8 @@ func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tl
 		return "", nil, errors.Join(err, listener.Close())
 	}
 	page := console.New(c.operator(), c.secret.ConsolePassword(), log)
+	watching, stopWatching := context.WithCancel(cmd.Context())
+	go page.Watch(watching)
 	server := page.Server()
 	go func() { _ = server.Serve(tls.secure(netutil.LimitListener(listener, consoleConnections))) }() // it ends with stop
 
@@ -78,5 +81,5 @@ func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tl
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		where = page.Link(url, operatorName())
 	}
-	return where, func() { _ = server.Close(); c.network.Close() }, nil
+	return where, func() { stopWatching(); _ = server.Close(); c.network.Close() }, nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func main() {
@@ -62,5 +63,9 @@ func rootCommand() *cobra.Command {
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand())
 	root.AddCommand(versionCommand())
 	completeNames(root)
+	takeTypedValues(root)
+	root.SetGlobalNormalizationFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		return pflag.NormalizedName(strings.ToLower(name))
+	})
 	return root
 }

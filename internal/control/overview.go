@@ -3,14 +3,16 @@ package control
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
-// overviewChanges is how many of the latest changes an overview has.
-const overviewChanges = 50
+// How many of the latest changes, and of the busiest buckets, an overview has.
+const overviewChanges, overviewBuckets = 50, 5
 
 // Status returns nil unless the member is the controller. It does not ask the ledger, so it may lag.
 func (m *Member) Status() *admin.Status {
@@ -35,7 +37,25 @@ func (m *Member) overview(t *term, c *config.Config) (*admin.Overview, error) {
 		return nil, err
 	}
 	o.Traffic, o.Changes = describeTraffic(&all), *changes
+	o.Busiest = t.busiestBuckets(c)
 	return o, nil
+}
+
+func (t *term) busiestBuckets(c *config.Config) []admin.BusyBucket {
+	ops := map[record.BucketID]float64{}
+	for r := range c.Routes() {
+		if load := t.loads.of(r); load.Ops > 0 {
+			ops[r.Span.Bucket] += load.Ops
+		}
+	}
+	busiest := []admin.BusyBucket{}
+	for id, rate := range ops {
+		if rate >= 1 {
+			busiest = append(busiest, admin.BusyBucket{Name: c.Bucket(id).Name, Ops: rate})
+		}
+	}
+	slices.SortFunc(busiest, func(a, b admin.BusyBucket) int { return cmp.Or(cmp.Compare(b.Ops, a.Ops), cmp.Compare(a.Name, b.Name)) })
+	return busiest[:min(len(busiest), overviewBuckets)]
 }
 
 func describeTraffic(t *wire.Traffic) admin.Traffic {
@@ -161,6 +181,9 @@ func (t *timeline) addPlan(p *config.Plan) {
 	}
 	out := t.row(causeOfPlan(p), p.Start)
 	out.Bytes, out.Cancelled = p.Bytes, p.Cancelled != nil
+	if i := slices.IndexFunc(t.config.Changes, func(c config.Change) bool { return c.Plan == p.ID }); i >= 0 && !strings.HasPrefix(t.config.Changes[i].Order, admin.CommandCancel) {
+		out.Order = t.config.Changes[i].Order
+	}
 	moved, back, backAt := p.Routes, 0, p.End
 	switch {
 	case p.Bucket != 0:

@@ -137,7 +137,8 @@ func (q *request) receiveFile(spooled *spool.Queue) (_ io.Reader, size int64, _ 
 	file, p := bufio.NewReaderSize(q.form.file, step), q.form.policy
 	for {
 		arrived, err := file.Peek(step)
-		switch size += int64(len(arrived)); {
+		size += int64(len(arrived))
+		switch {
 		case size > p.most:
 			return nil, 0, badRequest("EntityTooLarge", fmt.Sprintf("The form allows a file of at most %d bytes.", p.most))
 		case errors.Is(err, io.EOF) && size < p.least:

@@ -15,6 +15,13 @@ type Overview struct {
 	Traffic    Traffic            `json:"traffic"`
 	ByServer   map[string]Traffic `json:"traffic_by_server"`
 	Changes    []Change           `json:"changes"`
+	Busiest    []BusyBucket       `json:"busiest"` // the busiest first
+}
+
+// BusyBucket is one of those whose records are asked for most.
+type BusyBucket struct {
+	Name string  `json:"name"`
+	Ops  float64 `json:"ops"` // queries and commits a second at one owner of each route, added up
 }
 
 // The causes of a Boundary, beside the kinds of plan.
@@ -32,7 +39,8 @@ const (
 type Boundary struct {
 	Plan      string    `json:"plan,omitempty"`
 	Cause     string    `json:"cause"`
-	Start     time.Time `json:"start"` // of the earliest
+	Order     string    `json:"order,omitempty"` // that made the plan, while the record of changes has it
+	Start     time.Time `json:"start"`           // of the earliest
 	Bytes     int64     `json:"bytes,omitempty"`
 	Cancelled bool      `json:"cancelled,omitempty"`
 

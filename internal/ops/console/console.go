@@ -27,13 +27,13 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 type Console struct {
 	operator *admin.Client
 	sessions *sessions
-	overview overviewCache
+	watcher  watcher
 	log      *slog.Logger
 }
 
 // New returns a console that admits whoever knows the password.
 func New(operator *admin.Client, password string, log *slog.Logger) *Console {
-	return &Console{operator: operator, sessions: newSessions(password), log: log}
+	return &Console{operator: operator, sessions: newSessions(password), watcher: watcher{operator: operator}, log: log}
 }
 
 // Server returns a server for a TCP or TLS listener.
@@ -42,10 +42,15 @@ func (c *Console) Server() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("POST /api/session", c.signIn)
+	mux.Handle("POST /api/sign-out", c.signedIn(c.signOut))
 	mux.Handle("GET /api/overview", gzhttp.GzipHandler(c.signedIn(c.getOverview)))
+	mux.Handle("GET /api/samples", gzhttp.GzipHandler(c.signedIn(c.getSamples)))
+	mux.Handle("GET /api/usage", c.signedIn(getUsage))
 	mux.Handle("GET /api/buckets", c.signedIn(getBuckets))
 	mux.Handle("GET /api/routes", c.signedIn(getRoutes))
-	mux.Handle("POST /api/move", c.signedIn(move))
+	mux.Handle("POST /api/move", c.signedIn(planning(move)))
+	mux.Handle("POST /api/drain", c.signedIn(planning(drain)))
+	mux.Handle("POST /api/rebalance", c.signedIn(planning(rebalance)))
 	mux.Handle("POST /api/cancel", c.signedIn(cancel))
 	guarded := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(mux, maxBodyBytes))
 	return &http.Server{

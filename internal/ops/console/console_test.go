@@ -60,10 +60,13 @@ func TestNothingReachesTheControllerWithoutASession(t *testing.T) {
 		expired := r.signIn(t)
 		time.Sleep(sessionLife)
 		valid := r.signIn(t)
-		claim, _, _ := strings.Cut(valid, ".")
-		_, signature, _ := strings.Cut(expired, ".")
-		for _, token := range []string{"", password, expired, claim, claim + "." + signature, newRig().signIn(t)} {
-			for _, route := range []string{"GET /api/overview", "GET /api/buckets", "GET /api/routes?bucket=b", "POST /api/move", "POST /api/cancel"} {
+		ended := r.signIn(t)
+		r.do("POST /api/sign-out", ended, "{}")
+		for _, token := range []string{"", password, expired, ended, valid[1:], valid + "A", newRig().signIn(t)} {
+			for _, route := range []string{
+				"GET /api/overview", "GET /api/samples", "GET /api/buckets", "GET /api/routes?bucket=b", "GET /api/usage?bucket=b",
+				"POST /api/move", "POST /api/drain", "POST /api/rebalance", "POST /api/cancel", "POST /api/sign-out",
+			} {
 				if w := r.do(route, token, "{}"); w.Code != http.StatusUnauthorized {
 					t.Errorf("%s with the token %q: status %d", route, token, w.Code)
 				}
@@ -90,10 +93,13 @@ func TestABadMoveIsExplained(t *testing.T) {
 	r := newRig()
 	token := r.signIn(t)
 	for body, problem := range map[string]string{
-		`{"routes": 1, "in": "10"}`:               "such as 30s",
-		`{"routes": 1, "in": "10s", "for": "0s"}`: "such as 10m",
-		`{"in": "10s"}`:                           "say what to move",
-		`{"rotes": 1}`:                            "unknown field",
+		`{"routes": 1, "in": "10"}`:                               "such as 30s",
+		`{"routes": 1, "in": "10s", "for": "0s"}`:                 "such as 10m",
+		`{"in": "10s"}`:                                           "say what to move",
+		`{"routes": 1e30, "in": "1s"}`:                            "cannot take the number 1e30",
+		`{"from": "s1", "to": "s1", "in": "1s"}`:                  "“Server” and “To server” name the same",
+		`{"routes": 1, "in": "400 days"}`:                         "“Starts in” must be",
+		`{"rotes": 1}`:                                            "unknown field",
 		`{"bucket": "` + strings.Repeat("b", maxBodyBytes) + `"}`: "too large",
 	} {
 		if w := r.do("POST /api/move", token, body); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), problem) {

@@ -1,15 +1,13 @@
 package console
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
-	"encoding/base64"
 	"errors"
 	"net/http"
-	"strconv"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -18,41 +16,62 @@ import (
 
 const (
 	sessionLife = 12 * time.Hour
+	maxSessions = 1000 // one more ends the oldest
 	maxName     = 64
 )
 
-// sessions signs tokens with a key that dies with the process, so restarting the console signs everyone out.
+// sessions live in memory, so restarting the console signs everyone out.
 // The password is 128 random bits, so guesses need no limit.
 type sessions struct {
-	password, key []byte
+	password []byte
+
+	mu   sync.Mutex
+	live []session // oldest first
+}
+
+type session struct {
+	token, name string
+	end         time.Time
+}
+
+func (s session) has(token string) bool {
+	return subtle.ConstantTimeCompare([]byte(s.token), []byte(token)) == 1
 }
 
 func newSessions(password string) *sessions {
 	if password == "" {
 		panic("console: a password is required")
 	}
-	return &sessions{password: []byte(password), key: []byte(rand.Text())}
-}
-
-func (s *sessions) sign(claim []byte) string {
-	mac := hmac.New(sha256.New, s.key)
-	mac.Write(claim)
-	return base64.RawURLEncoding.EncodeToString(claim) + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+	return &sessions{password: []byte(password)}
 }
 
 func (s *sessions) open(name string) (token string) {
-	return s.sign([]byte(strconv.FormatInt(time.Now().Add(sessionLife).Unix(), 10) + " " + name))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	token = rand.Text()
+	s.live = append(s.live[max(0, len(s.live)+1-maxSessions):], session{token, name, time.Now().Add(sessionLife)})
+	return token
 }
 
 func (s *sessions) check(token string) (name string, ok bool) {
-	encoded, _, _ := strings.Cut(token, ".")
-	claim, err := base64.RawURLEncoding.DecodeString(encoded)
-	if err != nil || !hmac.Equal([]byte(s.sign(claim)), []byte(token)) {
-		return "", false
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, known := range s.live {
+		if known.has(token) {
+			return known.name, time.Now().Before(known.end)
+		}
 	}
-	digits, name, _ := strings.Cut(string(claim), " ")
-	end, err := strconv.ParseInt(digits, 10, 64)
-	return name, err == nil && time.Now().Unix() < end
+	return "", false
+}
+
+func (s *sessions) close(token string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.live = slices.DeleteFunc(s.live, func(known session) bool { return known.has(token) })
+}
+
+func tokenOf(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 }
 
 // Link returns a URL that signs in whoever opens it. The token is in the fragment, which browsers do not send.
@@ -74,12 +93,17 @@ func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (c *Console) signOut(w http.ResponseWriter, r *http.Request, _ *admin.Client) {
+	c.sessions.close(tokenOf(r))
+	answer(w, http.StatusOK, struct{}{})
+}
+
 // call answers a request of someone who has signed in. The operator gives orders in their name.
 type call func(w http.ResponseWriter, r *http.Request, operator *admin.Client)
 
 func (c *Console) signedIn(next call) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		name, ok := c.sessions.check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+		name, ok := c.sessions.check(tokenOf(r))
 		if !ok {
 			fail(w, http.StatusUnauthorized, errors.New("sign in first"))
 			return

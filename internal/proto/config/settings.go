@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"baton.example/baton/internal/sys/typed"
 )
 
 //msgp:ignore Overrides
@@ -50,8 +52,8 @@ type unit struct {
 
 func durations() unit {
 	return unit{
-		"a duration such as 10s or 5m", int64(10 * 366 * 24 * time.Hour),
-		func(s string) (int64, error) { d, err := time.ParseDuration(s); return int64(d), err },
+		"a duration such as 10s, 5 min or 7d", int64(10 * 366 * 24 * time.Hour),
+		func(s string) (int64, error) { d, err := typed.Duration(s); return int64(d), err },
 		func(n int64) string { return time.Duration(n).String() },
 	}
 }
@@ -132,6 +134,7 @@ func ParseOverrides(assignments []string) (Overrides, error) {
 	o := Overrides{}
 	for _, a := range assignments {
 		name, text, _ := strings.Cut(a, "=")
+		name, text = strings.ToLower(strings.TrimSpace(name)), strings.TrimSpace(text)
 		i := slices.Index(names, name)
 		if i < 0 {
 			return nil, fmt.Errorf("--set %q: want NAME=VALUE, where NAME is one of %s", a, strings.Join(names, ", "))

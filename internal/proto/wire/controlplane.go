@@ -25,6 +25,9 @@ func NewControlPlane(rt env.Runtime, net Network, members []string) *ControlPlan
 	return &ControlPlane{rt: rt, net: net, members: members}
 }
 
+// Members returns the addresses that it was given.
+func (c *ControlPlane) Members() []string { return c.members }
+
 // Call asks the members in turn, giving each the attempt timeout, until the controller answers or patience runs out.
 // The request may take effect more than once.
 func (c *ControlPlane) Call(req *Request, attempt, patience time.Duration) (*Reply, error) {

@@ -13,9 +13,9 @@ export async function call(path, body) {
     headers: {Authorization: `Bearer ${session.token}`},
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(30e3),
-  });
+  }).catch(() => { throw new Error('The console does not answer.'); });
   if (response.status === 401 && session.token) session.close();
   const answer = await response.json().catch(() => ({error: `the console answered ${response.status}`}));
-  if (!response.ok) throw new Error(answer.error);
+  if (!response.ok) throw Object.assign(new Error(answer.error), {status: response.status});
   return answer;
 }

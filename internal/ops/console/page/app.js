@@ -1,13 +1,13 @@
 import {call, session} from './api.js';
 import {Bucket} from './bucket.js';
 import {$, fill} from './dom.js';
-import {askToCancel, askToMove} from './orders.js';
+import {askToCancel, askToMove, toast} from './orders.js';
 import {Past} from './past.js';
 import {Servers} from './servers.js';
 import {showChanges, showSummary, showVerdict} from './summary.js';
 import {Timeline} from './timeline.js';
 
-const pollEvery = 500, drawEvery = 100;
+const pollEvery = 500, drawEvery = 100, lateAfter = 2500;
 
 function signIn() {
   const form = $('#sign-in');
@@ -25,31 +25,46 @@ function signIn() {
   };
 }
 
-function showProblem(error) {
-  $('#offline').hidden = !error;
-  $('#console').classList.toggle('stale', Boolean(error));
-  if (!error) return;
-  showVerdict('bad', 'No answer from the controller');
-  fill($('#offline'), `What is shown is old. Servers go on serving without the controller. (${error.message})`);
+// showProblem marks what is shown as old. With no arguments it takes the mark away.
+function showProblem(verdict, detail) {
+  $('#offline').hidden = !verdict;
+  $('#console').classList.toggle('stale', Boolean(verdict));
+  if (!verdict) return;
+  showVerdict('bad', verdict);
+  fill($('#offline'), `What is shown is old. ${detail}`);
 }
+
+// askForOverview returns nothing if it fails. An answer that is late is a problem already, long before the call gives up.
+async function askForOverview() {
+  const late = setTimeout(() => $('#offline').hidden && showProblem('No answer', 'The console or the controller has stopped answering.'), lateAfter);
+  try {
+    return await call('overview');
+  } catch (error) {
+    if (error.status === 502) showProblem('No answer from the controller', error.message);
+    else showProblem('No answer from the console', 'Nothing is known of the cluster until the console is back.');
+  } finally {
+    clearTimeout(late);
+  }
+}
+
+// signOut keeps the token if the console has not heard, so that the operator can see that and try again.
+const signOut = () => call('sign-out', {}).then(session.close, error => toast(`You are still signed in. ${error.message}`));
 
 async function watch() {
   const past = new Past(), timeline = new Timeline(past, askToCancel), servers = new Servers(), bucket = new Bucket();
   let latest = {servers: []};
   $('#console').hidden = false;
-  $('#sign-out').onclick = session.close;
-  $('#open-move').onclick = () => askToMove(latest);
+  $('#sign-out').onclick = signOut;
+  $('#open-move').onclick = () => askToMove(() => latest);
   setInterval(() => document.hidden || timeline.draw(past.now()), drawEvery);
+  call('samples').then(samples => past.recall(samples), () => {}); // the loop below says if calls fail
   for (;; await new Promise(wake => setTimeout(wake, pollEvery))) {
-    try {
-      latest = await call('overview');
-    } catch (error) {
-      showProblem(error);
-      continue;
-    }
+    const overview = await askForOverview();
+    if (!overview) continue;
+    latest = overview;
     showProblem();
     past.add(latest);
-    showSummary(latest);
+    showSummary(latest, past.recent());
     showChanges(latest);
     for (const panel of [timeline, servers, bucket]) panel.show(latest);
   }

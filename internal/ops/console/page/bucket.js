@@ -1,7 +1,8 @@
 import {call} from './api.js';
 import {$, el, fill, gauge, options, segment} from './dom.js';
-import {clock, count} from './format.js';
+import {bytes, clock, count, plural} from './format.js';
 
+const measureEvery = 5e3; // a measurement asks the bucket's owners
 const hashes = 2 ** 64;
 const percent = share => `${+(100 * share).toFixed(2)}%`;
 
@@ -27,7 +28,13 @@ function routeItem(route, down) {
   return el('div', 'route', gauge(segment('', to - from, from), words), el('ol', '', ...route.windows.map((w, i, all) => windowItem(w, all[i - 1], down))));
 }
 
+function usageText({bytes: size, files, max_bytes: mostBytes, max_files: mostFiles, certainty}) {
+  const quota = [mostBytes && bytes(mostBytes), mostFiles && plural(mostFiles, 'file')].filter(Boolean).join(' and ');
+  return `${bytes(size)} in ${plural(files, 'file')}${certainty === 'counted' ? '' : ` (${certainty})`}. ${quota ? `Quota: ${quota}.` : 'No quota.'}`;
+}
+
 export class Bucket {
+  #measured = {};
   #down = new Set();
   #asking = false;
   #chosen = false; // by the user, or for them
@@ -40,7 +47,9 @@ export class Bucket {
     };
   }
 
-  async show({servers, buckets}) {
+  async show({servers, buckets, busiest}) {
+    const busy = (busiest ?? []).map(b => el('li', '', el('span', '', b.name), count(b.ops)));
+    fill($('#busiest'), ...busy.length ? busy : [el('li', 'empty', 'No bucket has been busy lately.')]);
     this.#down = new Set(servers.filter(s => s.health === 'down').map(s => s.name));
     if (!this.#chosen && buckets) {
       this.#chosen = true;
@@ -54,10 +63,20 @@ export class Bucket {
     if (this.#asking) return;
     const typed = () => $('#bucket-name').value.trim(), name = typed();
     this.#asking = true;
+    this.#measure(name);
     const items = await this.#describe(name).catch(error => [el('p', 'empty', error.message)]);
     this.#asking = false;
     if (name === typed()) fill($('#routes'), ...items);
     else this.#refresh();
+  }
+
+  async #measure(name) {
+    if (name === this.#measured.name && Date.now() < this.#measured.until) return;
+    if (name !== this.#measured.name) fill($('#usage'));
+    const mine = this.#measured = {name, until: Infinity};
+    const words = name && await call(`usage?bucket=${encodeURIComponent(name)}`).then(([usage]) => usageText(usage), () => '');
+    mine.until = Date.now() + measureEvery;
+    if (mine === this.#measured) fill($('#usage'), ...words ? [words] : []);
   }
 
   async #describe(name) {

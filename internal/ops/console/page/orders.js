@@ -6,7 +6,7 @@ import {bytes, clock, plural} from './format.js';
 
 let toastTimer;
 
-function toast(words) {
+export function toast(words) {
   Object.assign($('#toast'), {textContent: words, hidden: false});
   clearTimeout(toastTimer);
   toastTimer = setTimeout(() => { $('#toast').hidden = true; }, 6000);
@@ -34,40 +34,46 @@ function ask(dialog, order) {
   dialog.showModal();
 }
 
-function describe({routes, start, end, bytes: size}) {
-  const from = clock(Date.parse(start));
-  return end ? `lends ${plural(routes, 'route')} from ${from} until ${clock(Date.parse(end))}.`
-    : `moves ${plural(routes, 'route')} at ${from}, copying about ${bytes(size)}.`;
+function describe({routes, slots, start, end, bytes: size, skipped}) {
+  const from = clock(Date.parse(start)), what = plural(routes, 'route') + (slots ? ` and ${plural(slots, 'slot')}` : '');
+  return (end ? `lends ${what} from ${from} until ${clock(Date.parse(end))}.` : `moves ${what} at ${from}, copying about ${bytes(size)}.`)
+    + (skipped ? ` It leaves ${plural(skipped, 'route')} unmoved, which the “To server” owns already.` : '');
 }
 
-export function askToMove({servers}) {
+// askToMove takes a function that returns the latest overview.
+export function askToMove(latest) {
   const dialog = $('#move'), form = $('form', dialog), fields = form.elements;
-  let order, previewTimer;
+  let path, order, previewTimer;
+  const warning = ({to}) => latest().servers.some(s => s.name === to && s.health !== 'up')
+    ? ` ${to} is down, so these routes will be short of a copy until it is back.` : '';
   const preview = async tried => {
-    const said = await call('move', {...tried, token: 0, dry_run: true})
-      .then(moved => [`This ${describe(moved)}`], error => [error.message, 'problem']);
+    const said = await call(path, {...tried, token: 0, dry_run: true}).then(
+      moved => [`This ${describe(moved)}${warning(tried)}`, moved.skipped || warning(tried) ? 'warn' : ''],
+      error => [error.message, 'problem']);
     if (tried === order) say(dialog, ...said);
   };
   form.oninput = event => {
-    const what = fields.what.value, text = name => fields[name].value.trim();
-    for (const label of form.querySelectorAll('[data-what]')) label.hidden = $('input', label).disabled = label.dataset.what !== what;
-    if (event?.target === fields.bucket) suggestBuckets(text('bucket'));
-    order = {
-      // The token lasts until the order is edited, so submitting it again after a lost answer plans nothing twice.
-      token: 1 + Math.floor(Math.random() * 2 ** 52),
-      [what]: what === 'routes' ? Number(text(what)) : text(what),
-      to: text('to'), replace: Number(text('replace')), in: text('in'), for: text('for'),
-    };
+    const what = fields.what.value;
+    if (event?.target === fields.bucket) suggestBuckets(fields.bucket.value.trim());
+    path = ['drain', 'rebalance'].includes(what) ? what : 'move';
+    // The token lasts until the order is edited, so submitting it again after a lost answer plans nothing twice.
+    order = {token: 1 + Math.floor(Math.random() * 2 ** 52), in: fields.in.value};
+    for (const label of form.querySelectorAll('[data-what]')) {
+      const field = $('input, select', label);
+      label.hidden = field.disabled = !label.dataset.what.split(' ').some(word => word === what || word === path);
+      if (!label.hidden) order[field.name] = ['routes', 'replace'].includes(field.name) ? Number(field.value) : field.value.trim();
+    }
     clearTimeout(previewTimer);
     say(dialog, '…');
     if (form.checkValidity()) previewTimer = setTimeout(preview, 300, order);
   };
+  form.reset();
   fields.bucket.value = $('#bucket-name').value;
-  fill($('#server-names'), ...options(servers.map(s => s.name)));
+  fill($('#server-names'), ...options(latest().servers.map(s => s.name)));
   form.oninput();
   ask(dialog, async () => {
-    const moved = await call('move', order);
-    return `Plan ${moved.plan} ${describe(moved)}`;
+    const moved = await call(path, order);
+    return `Plan ${moved.plan} ${describe(moved)}${warning(order)}`;
   });
 }
 

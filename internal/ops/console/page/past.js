@@ -1,4 +1,4 @@
-// The controller says only what is so now. This is what the page has seen since it was opened.
+// The controller says only what is so now. This is what the page has seen since it was opened, and the waits that the console saw before.
 
 export const stages = [
   {key: 'scheduled', name: 'Scheduled'},
@@ -11,6 +11,7 @@ export const stages = [
 const keptFor = 3600e3;
 const etaFrom = 30e3; // the recent past from which the end of a handover is estimated
 const stalledAfter = 5e3;
+const recentFor = 10e3; // how long a slow or failed second counts against the verdict
 
 export const total = counts => stages.reduce((sum, {key}) => sum + counts[key], 0);
 
@@ -24,9 +25,10 @@ class Track {
     if (!last || stages.some(({key}) => last[key] !== boundary[key])) this.steps.push({...boundary, at});
     while (this.steps[1]?.at < at - keptFor) this.steps.shift();
     this.routes = boundary.plan ? total(boundary) : Math.max(this.routes ?? 0, total(boundary));
-    this.done = boundary.complete === total(boundary);
+    this.slotsLeft = boundary.unfinished && !boundary.cancelled && (boundary.slots > 0 || boundary.cause === 'drain');
+    this.done = boundary.complete === total(boundary) && !this.slotsLeft;
     // Of a boundary that was over before the page saw it, nobody knows how long it took.
-    this.ended = this.done && this.steps.length > 1 ? this.steps.at(-1).at : undefined;
+    this.ended = this.done && this.steps.length > 1 ? this.ended ?? at : undefined;
   }
 
   // remaining estimates the time until all routes are complete, as long as they keep completing.
@@ -41,20 +43,29 @@ class Track {
 export class Past {
   samples = [];
   tracks = new Map();
-  #ahead = 0; // the controller's clock, less this page's
+  #ahead; // the controller's clock, less this page's
 
-  now() { return Date.now() + this.#ahead; }
+  now() { return Date.now() + (this.#ahead ?? 0); }
+
+  recent() { return this.samples.filter(s => s.at > this.samples.at(-1).at - recentFor); }
+
+  recall(samples) { this.samples.unshift(...samples.filter(s => s.at < (this.samples[0]?.at ?? Infinity))); }
 
   add(overview) {
     const at = Date.parse(overview.time);
     if (at === this.samples.at(-1)?.at) return;
     // An answer is only ever late, so a small step back is delay, and not the clock.
     const ahead = at - Date.now();
-    if (!this.samples.length || ahead > this.#ahead || ahead < this.#ahead - 5e3) this.#ahead = ahead;
+    if (this.#ahead === undefined || ahead > this.#ahead || ahead < this.#ahead - 5e3) this.#ahead = ahead;
     this.samples.push({at, ...overview.traffic, down: overview.servers.filter(s => s.health === 'down').length});
     while (this.samples[0].at < at - keptFor) this.samples.shift();
 
-    for (const boundary of overview.boundaries) this.#see(`${boundary.plan ?? ''} ${boundary.cause}`, boundary, at);
+    const plans = new Map(overview.plans.map(p => [p.plan, p]));
+    for (const boundary of overview.boundaries) {
+      // A boundary counts only routes. Its plan may also have slots to move, and routes that it left out.
+      const {skipped, slots, complete} = boundary.cause !== 'hand-back' && plans.get(boundary.plan) || {};
+      this.#see(`${boundary.plan ?? ''} ${boundary.cause}`, {...boundary, skipped, slots, unfinished: complete === false}, at);
+    }
     for (const [key, track] of this.tracks) {
       if (track.seen === at) continue;
       // Without a plan, a boundary is no longer listed once it is complete. A plan that has gone was forgotten or undone.

@@ -5,7 +5,17 @@ import {diskShare, failedDisks, fullDisk} from './servers.js';
 // toleratedSkew is the span of clocks within which no handover is held up.
 const toleratedSkew = 2500;
 
-function verdict({servers, routes, groups, mass_outage: massOutage, lost_files: lost}, down) {
+// slowWait is the p99, in nanoseconds, from which the cluster is not called healthy.
+const slowWait = 1e9;
+// manyFailures is the share of requests from which failures are an outage.
+const manyFailures = 0.01;
+
+// verdict names the worst thing that is known. The recent samples say what clients get, whatever the cause.
+function verdict({servers, routes, groups, members, mass_outage: massOutage, lost_files: lost}, recent) {
+  const counted = has => servers.filter(has).length, sum = key => recent.reduce((total, s) => total + s[key], 0);
+  const down = counted(s => s.health === 'down'), unknown = counted(s => s.health === 'unknown');
+  const failing = sum('failed_rate') / sum('rate'), wait = Math.max(0, ...recent.map(s => s.p99_ns));
+  if (!counted(s => s.health === 'up')) return ['bad', unknown ? 'No server has been heard from' : 'No server is up'];
   if (routes.refusing) return ['bad', `${plural(routes.refusing, 'route')} refusing requests`];
   if (groups.unreadable) return ['bad', `${plural(groups.unreadable, 'group')} with no server up`];
   if (groups.total && !groups.writable) return ['bad', 'No group can store new files'];
@@ -13,15 +23,30 @@ function verdict({servers, routes, groups, mass_outage: massOutage, lost_files: 
   if (massOutage) return ['bad', 'Mass outage: no server is being replaced'];
   if (groups.two_faults) return ['bad', `${plural(groups.two_faults, 'group')} with two faults: start a server, or salvage`];
   if (lost) return ['bad', `${plural(lost, 'file')} lost: baton audit names them`];
+  if (failing >= manyFailures) return ['bad', `${count(100 * failing)}% of requests are failing`];
   if (groups.no_successor) return ['warn', `${plural(groups.no_successor, 'group')} waiting for a server with room`];
-  if (down) return ['warn', `${plural(down, 'server')} down, every route serving`];
-  const full = servers.filter(s => s.full).length;
+  const slow = wait >= slowWait ? `requests wait ${brief(wait / 1e6)}` : '';
+  if (down) return ['warn', `${plural(down, 'server')} down, ${slow || 'every route serving'}`];
+  if (slow) return ['warn', `Slow: ${slow}`];
+  if (failing > 0) return ['warn', 'Some requests are failing'];
+  if (unknown) return ['warn', `${plural(unknown, 'server')} not heard from yet`];
+  const absent = (members ?? []).filter(m => !m.up || m.problem).length;
+  if (absent) return ['warn', `${plural(absent, 'control member')} down`];
+  const full = servers.reduce((n, s) => n + fullDisks(s), 0);
   if (routes.short && full) return ['warn', `${plural(routes.short, 'route')} short of a copy: ${plural(full, 'disk')} full`];
   if (routes.short) return ['warn', `${plural(routes.short, 'route')} short of a copy`];
   if (groups.short) return ['warn', `${plural(groups.short, 'group')} short of a copy`];
   const failed = servers.reduce((n, s) => n + failedDisks(s), 0);
   if (failed) return ['warn', `${plural(failed, 'disk')} failed`];
+  if (full) return ['warn', `${plural(full, 'disk')} full`];
   return ['good', 'Healthy'];
+}
+
+const fullDisks = s => s.health === 'up' ? Math.max(Number(s.full), (s.disks ?? []).filter(d => d.full).length) : 0;
+
+function showMembers(members) {
+  const state = m => !m.up ? ['bad', 'down'] : m.problem ? ['warn', m.problem] : ['good', m.controller ? 'controller' : 'up'];
+  fill($('#members'), ...members.map(m => el('li', '', el('code', '', m.address), el('span', `dot ${state(m)[0]}`, state(m)[1]))));
 }
 
 export function showVerdict(tone, words) {
@@ -29,16 +54,17 @@ export function showVerdict(tone, words) {
   fill($('#verdict'), words);
 }
 
-export function showSummary(overview) {
+export function showSummary(overview, recent) {
   const {servers, routes, groups} = overview;
-  const up = servers.filter(s => s.health === 'up'), down = servers.filter(s => s.health === 'down').length;
+  const up = servers.filter(s => s.health === 'up');
   const offsets = up.map(s => s.clock_offset_ns / 1e6), skew = up.length ? Math.max(...offsets) - Math.min(...offsets) : 0;
   const fullest = Math.max(0, ...up.map(diskShare));
   const figure = (name, value, note, tone = '') => el('div', '', el('dt', '', name), el('dd', tone, value, el('small', '', note)));
-  showVerdict(...verdict(overview, down));
+  showVerdict(...verdict(overview, recent));
+  showMembers(overview.members ?? []);
   fill($('#version'), `Config version ${count(overview.version)}`);
   fill($('#figures'),
-    figure('Servers up', `${count(up.length)} of ${count(servers.length)}`, `in ${plural(new Set(servers.map(s => s.zone.toLowerCase())).size, 'zone')}`, down ? 'warn' : ''),
+    figure('Servers up', `${count(up.length)} of ${count(servers.length)}`, `in ${plural(new Set(servers.map(s => s.zone.toLowerCase())).size, 'zone')}`, up.length < servers.length ? 'warn' : ''),
     figure('Routes', count(routes.total), `of ${plural(overview.buckets, 'bucket')}`),
     figure('Changing hands', count(routes.total - routes.complete), `${count(routes.planned)} with a plan pending`),
     figure('Short of copies', count(routes.short), `${count(routes.refusing)} refusing requests`, routes.refusing ? 'bad' : routes.short ? 'warn' : ''),

@@ -17,7 +17,12 @@ function title({plan, cause}) {
 // outlook returns the stage that a boundary is waiting on, and a few words on what remains.
 function outlook(track, now) {
   const b = track.boundary, waiting = b.scheduled + b.precopying;
-  if (!track.routes) return ['scheduled', b.cancelled ? 'Cancelled' : 'Nothing to move'];
+  if (b.cancelled) return ['scheduled', track.routes ? 'Cancelled after its start' : 'Cancelled'];
+  if (track.slotsLeft && b.complete === track.routes) {
+    return track.start > now ? ['scheduled', `Opens in ${span(track.start - now)}`] : ['settled', 'Moving files’ bytes'];
+  }
+  if (!track.routes && !b.slots) return ['scheduled', 'Nothing to move'];
+  if (track.done && b.skipped) return ['warn', `Ended, with ${plural(b.skipped, 'route')} left out`];
   if (track.done) return ['complete', track.ended > track.start ? `Complete, took ${span(track.ended - track.start)}` : 'Complete'];
   if (waiting && track.start > now) {
     return b.precopying ? ['precopying', `Pre-copying, opens in ${span(track.start - now)}`] : ['scheduled', `Opens in ${span(track.start - now)}`];
@@ -45,8 +50,8 @@ class Lane {
     this.track = track;
     this.element.dataset.plan = b.plan ?? '';
     this.element.title = stages.filter(({key}) => b[key]).map(({key, name}) => `${name}: ${count(b[key])}`).join('\n');
-    const facts = [track.routes && plural(track.routes, 'route'), track.routes && b.bytes && bytes(b.bytes), clock(track.start)];
-    fill(this.label, el('strong', '', title(b)), el('small', '', facts.filter(Boolean).join(' · ')));
+    const facts = [track.routes && plural(track.routes, 'route'), b.slots && plural(b.slots, 'slot'), track.routes && b.bytes && bytes(b.bytes), clock(track.start)];
+    fill(this.label, el('strong', '', title(b)), el('small', '', facts.filter(Boolean).join(' · ')), el('small', 'order', b.order ?? ''));
     fill(this.words, el('span', `dot ${stage}`, words));
     fill(this.bar, ...stages.toReversed().filter(({key}) => b[key]).map(({key}) => segment(key, b[key] / track.routes)));
     this.cancel.hidden = !b.plan || b.cancelled || track.done || b.cause === 'hand-back';

@@ -1,0 +1,93 @@
+package console
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/sys/typed"
+)
+
+// planForm is what the dialog sends for any plan, with its durations as they were typed. A drain's server is From.
+type planForm struct {
+	admin.Move
+	In  string `json:"in"`
+	For string `json:"for"`
+}
+
+func (f planForm) parse() (m admin.Move, err error) {
+	m = f.Move
+	if m.In, err = duration("Starts in", f.In); err != nil {
+		return m, err
+	}
+	loan := strings.TrimSpace(f.For)
+	if m.For, err = duration("Hand back after", cmp.Or(loan, "0")); err == nil && loan != "" && m.For == 0 {
+		err = errors.New("“Hand back after” must be empty, or a time such as 10m")
+	}
+	return m, err
+}
+
+func duration(label, text string) (time.Duration, error) {
+	d, err := typed.Duration(text)
+	if err != nil {
+		return 0, fmt.Errorf("“%s”: %w", label, err)
+	}
+	if d < 0 || d > admin.Horizon {
+		return 0, fmt.Errorf("“%s” must be between 0 s and a year", label)
+	}
+	return d, nil
+}
+
+// inFormsWords puts the dialog's labels in place of the flags that the controller's refusals name.
+func inFormsWords(problem string) string {
+	return strings.NewReplacer(
+		"say what to move, with --routes N, --bucket B or --from SERVER", "say what to move",
+		": see drain --undo", "", "--routes", "“How many”", "--bucket", "“Bucket”", "--from", "“Server”", "--to", "“To server”",
+		"--replace", "“Owners to replace”",
+	).Replace(problem)
+}
+
+// planning serves one kind of plan.
+func planning(place func(*admin.Client, admin.Move) (*admin.Moved, error)) call {
+	return func(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
+		form, err := decode[planForm](r)
+		if err == nil {
+			form.Move, err = form.parse()
+		}
+		if err != nil {
+			fail(w, http.StatusBadRequest, err)
+			return
+		}
+		moved, err := place(operator, form.Move)
+		relay(w, moved, err)
+	}
+}
+
+func move(operator *admin.Client, m admin.Move) (*admin.Moved, error) {
+	if err := m.Check(); err != nil {
+		return nil, admin.Refusal(err.Error())
+	}
+	return operator.Move(m)
+}
+
+func drain(operator *admin.Client, m admin.Move) (*admin.Moved, error) {
+	return operator.Drain(admin.Drain{Order: m.Order(), Server: m.From})
+}
+
+func rebalance(operator *admin.Client, m admin.Move) (*admin.Moved, error) {
+	return operator.Rebalance(admin.Rebalance{Order: m.Order()})
+}
+
+func cancel(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
+	order, err := decode[admin.Cancel](r)
+	if err != nil {
+		fail(w, http.StatusBadRequest, err)
+		return
+	}
+	cancelled, err := operator.Cancel(order.Plan)
+	relay(w, cancelled, err)
+}

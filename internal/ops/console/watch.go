@@ -1,0 +1,136 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/ops/admin"
+)
+
+const (
+	// An overview is cached for restFactor times as long as it took to make, which bounds the load that the console puts on the
+	// controller. With no page open, it rests for idleFactor times as long.
+	restFactor, idleFactor = 4, 50
+
+	sampleEvery = time.Second
+	keptSamples = int(time.Hour / sampleEvery)
+)
+
+// sample is a moment of the charts.
+type sample struct {
+	At int64 `json:"at"` // in Unix milliseconds, by the controller's clock
+	admin.Traffic
+	Down int `json:"down"`
+}
+
+// watcher lets any number of open pages share one request to the controller, and remembers what a new page has missed.
+type watcher struct {
+	operator *admin.Client
+
+	asking sync.Mutex // held while the controller is asked, and covers the next three
+	value  *admin.Overview
+	err    error
+	until  time.Time
+
+	mu        sync.Mutex
+	samples   []sample
+	servers   []admin.Server // of the last overview that came
+	members   []admin.Member
+	answering string // what is known of the servers while there is no controller
+}
+
+func (w *watcher) overview() (*admin.Overview, error) {
+	w.asking.Lock()
+	defer w.asking.Unlock()
+	if began := time.Now(); began.After(w.until) {
+		w.value, w.err = w.operator.Overview()
+		w.until = time.Now().Add(min(max(restFactor*time.Since(began), 200*time.Millisecond), 2*time.Second))
+		if w.err == nil && w.value.Status != nil {
+			w.remember(w.value)
+		}
+	}
+	return w.value, w.err
+}
+
+func (w *watcher) remember(o *admin.Overview) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.servers, w.answering = o.Servers, ""
+	s := sample{At: o.Time.UnixMilli(), Traffic: o.Traffic}
+	if n := len(w.samples); n > 0 && time.UnixMilli(w.samples[n-1].At).Sub(o.Time).Abs() < sampleEvery {
+		return
+	}
+	for _, server := range o.Servers {
+		if server.Health == admin.Down {
+			s.Down++
+		}
+	}
+	w.samples = append(w.samples[max(0, len(w.samples)+1-keptSamples):], s)
+}
+
+// Watch samples the cluster and probes its control members, whether or not a page is open, until ctx ends.
+func (c *Console) Watch(ctx context.Context) {
+	repeat := func(step func() (rest time.Duration)) {
+		for ctx.Err() == nil {
+			select {
+			case <-time.After(step()):
+			case <-ctx.Done():
+			}
+		}
+	}
+	// Apart, so that a member that hangs holds up no sample.
+	go repeat(c.watcher.probeMembers)
+	repeat(c.watcher.sample)
+}
+
+func (w *watcher) probeMembers() time.Duration {
+	members := w.operator.Members()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.members = members
+	return sampleEvery
+}
+
+func (w *watcher) sample() time.Duration {
+	began := time.Now()
+	if _, err := w.overview(); err == nil {
+		return min(max(sampleEvery, idleFactor*time.Since(began)), 5*time.Second)
+	}
+	w.mu.Lock()
+	servers := w.servers
+	w.mu.Unlock()
+	if len(servers) > 0 {
+		words := fmt.Sprintf("%d of %d servers answer.", w.operator.Answering(servers), len(servers))
+		w.mu.Lock()
+		w.answering = words
+		w.mu.Unlock()
+	}
+	return sampleEvery
+}
+
+func (c *Console) getOverview(w http.ResponseWriter, _ *http.Request, _ *admin.Client) {
+	overview, err := c.watcher.overview()
+	c.watcher.mu.Lock()
+	members, answering := c.watcher.members, c.watcher.answering
+	c.watcher.mu.Unlock()
+	if err != nil {
+		up := len(slices.DeleteFunc(slices.Clone(members), func(m admin.Member) bool { return !m.Up }))
+		fail(w, http.StatusBadGateway, fmt.Errorf("%d of %d control members answer. %s", up, len(members), answering))
+		return
+	}
+	answer(w, http.StatusOK, struct {
+		*admin.Overview
+		Members []admin.Member `json:"members"`
+	}{overview, members})
+}
+
+func (c *Console) getSamples(w http.ResponseWriter, _ *http.Request, _ *admin.Client) {
+	c.watcher.mu.Lock()
+	samples := append([]sample{}, c.watcher.samples...)
+	c.watcher.mu.Unlock()
+	answer(w, http.StatusOK, samples)
+}
