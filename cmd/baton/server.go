@@ -228,7 +228,7 @@ func (f *serverFlags) serveS3(
 		ReservationKey: key.Key("reservations"), Now: node.Objects().Peers.ClusterTime, Log: log,
 		Multipart: node.Objects(),
 		Spool:     spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
-		Observe: requests.Observe, Stopping: &f.leave.stopping, Refusal: node.Deposed,
+		Observe: requests.Observe, Delays: node.Objects().Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		Unfit: func() bool { return node.Objects().Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil },
 	})
 	listener = s3.LimitConnections(front, listener, min(f.connections.Clients, int(f.plan.Connections)))

@@ -40,11 +40,14 @@ func newRefusals() *refusals {
 
 // serveInTurn comes after authorization, so that nobody can make another team's bucket look noisy.
 func (q *request) serveInTurn(op *operation) error {
+	q.trace.enter(stepQueue)
 	if !q.limits.gate.Enter(q.r.Context(), &q.ticket, q.bucket) {
+		q.trace.code = "SlowDown"
 		q.drain()
 		q.set(extension.OverloadHeader, "1")
 		return q.respondWith(http.StatusServiceUnavailable, "application/xml", q.refusals.slowDown)
 	}
+	q.trace.enter(stepRecord)
 	q.turn.q = q
 	defer q.turn.end()
 	return op.serve(q)

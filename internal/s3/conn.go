@@ -26,10 +26,12 @@ func (q *request) allowWrite() { _ = q.conn.SetWriteDeadline(time.Now().Add(q.li
 
 // Read reads the raw request body. It fails if the client sends nothing for the idle timeout.
 func (q *request) Read(p []byte) (int, error) {
-	_ = q.conn.SetReadDeadline(time.Now().Add(q.limits.idle))
+	began := time.Now()
+	_ = q.conn.SetReadDeadline(began.Add(q.limits.idle))
 	q.turn.awaitClient(unix.POLLIN)
 	n, err := q.r.Body.Read(p)
 	q.turn.resume()
+	q.trace.watch.add(stepClient, time.Since(began))
 	q.trace.Received += int64(n)
 	return n, err
 }

@@ -78,6 +78,9 @@ func (q *request) deleteObjects() error {
 	for i, file := range order.Objects {
 		if failures[i] != nil {
 			e := q.explain(failures[i])
+			if e.status >= http.StatusInternalServerError && e.status != http.StatusNotImplemented {
+				q.trace.code, q.trace.cause = e.code, failures[i]
+			}
 			result.Errors = append(result.Errors, deleteOutcome{exactText(file.Key), e.code, e.message})
 		} else if !order.Quiet {
 			result.Deleted = append(result.Deleted, deleteOutcome{Key: exactText(file.Key)})

@@ -35,7 +35,6 @@ func errClientGone() *apiError {
 func (q *request) explain(err error) *apiError {
 	// Checked first: whatever else went wrong, the client must not conclude that nothing changed.
 	if errors.Is(err, coord.ErrIndeterminate) {
-		q.log().Warn("write is indeterminate", "bucket", q.bucket, "error", err)
 		return &apiError{http.StatusInternalServerError, "InternalError", "The write may or may not have taken effect."}
 	}
 	if e, ok := errors.AsType[*apiError](err); ok {
@@ -78,17 +77,16 @@ func (q *request) explain(err error) *apiError {
 	case errors.Is(err, coord.ErrReservationExpired):
 		return &apiError{extension.StatusExpired, "ReservationExpired", "A handover or another write has passed the reservation. This attempt stored nothing."}
 	case errors.Is(err, coord.ErrUnavailable):
-		q.log().Warn("request refused", "method", q.r.Method, "bucket", q.bucket, "error", err)
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "Too few servers answered. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrAbandoned):
 		return errClientGone()
 	}
-	q.log().Error("request failed", "method", q.r.Method, "bucket", q.bucket, "error", err)
 	return &apiError{http.StatusInternalServerError, "InternalError", "The request failed. The server's log has the cause."}
 }
 
 func (q *request) fail(err error) {
 	e := q.explain(err)
+	q.trace.code, q.trace.cause = e.code, err
 	if q.answerBegun && q.r.Header[extension.ReservationHeader] == nil {
 		// Some clients take any whole answer of status 200 for success. One that reserves is Baton's own, and reads the document.
 		q.trace.Status = e.status

@@ -45,6 +45,7 @@ type fixture struct {
 	backend *hooked
 	limits  limits
 	secure  bool
+	log     *slog.Logger
 	region  string
 	spool   *spool.Spool
 	// multipart is nil unless a test brings its own.
@@ -57,7 +58,7 @@ type fixture struct {
 
 func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
-	f := &fixture{TB: t, backend: &hooked{backend, backend.Write, backend.Read}, limits: defaultLimits()}
+	f := &fixture{TB: t, backend: &hooked{backend, backend.Write, backend.Read}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
 	f.must(backend.CreateBucket(bucket))
 	var err error
 	f.spool, err = spool.Open(t.TempDir())
@@ -70,7 +71,7 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	keys := sigv4.Credentials{AccessKey: "access", SecretKey: "secret"}
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
-		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: slog.New(slog.DiscardHandler),
+		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: f.log,
 		Region: f.region, Spool: f.spool, SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)

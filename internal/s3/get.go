@@ -110,6 +110,7 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 
 // pick is the one moment at which the size is known and no bytes are held yet, so admission happens here.
 func (d *download) pick(r *record.Record) (offset, length int64) {
+	d.trace.enter(stepBytes)
 	_, offset, length = d.plan(r)
 	d.memory.release()
 	d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize))

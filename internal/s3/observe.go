@@ -52,6 +52,9 @@ type Answer struct {
 type trace struct {
 	Answer
 	began time.Time
+	watch stopwatch
+	code  string   // S3's, if the answer is an error
+	cause error    // of that error
 	idHex [16]byte // never changes once begin has returned
 }
 
@@ -109,6 +112,7 @@ func (q *request) end() {
 	if q.Observe != nil {
 		q.Observe(t.Answer)
 	}
+	q.logTrouble()
 	if q.Log.Enabled(context.Background(), slog.LevelDebug) {
 		// The query is left out, as it may hold a signature.
 		q.log().Debug("request", "method", q.r.Method, "path", q.r.URL.Path, "status", t.Status, "wait", t.Wait,

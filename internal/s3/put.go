@@ -73,7 +73,9 @@ func (q *request) storeFile(content io.Reader) (etag string, _ error) {
 // carry gives a write its body. Once that has been read and checked, meta is completed and describes it.
 func (q *request) carry(write *object.Write, b *body, meta *record.Meta) {
 	write.Body, write.Size, write.Digest = b, b.size, b.digest()
+	q.trace.enter(stepBytes)
 	write.Describe = func() (_ record.Meta, err error) {
+		q.trace.enter(stepRecord)
 		if meta.ETag, err = b.finish(); err != nil {
 			return record.Meta{}, err
 		}

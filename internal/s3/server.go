@@ -59,6 +59,8 @@ type Options struct {
 	Memory *memory.Plan
 	// Observe is told of every request but those of load balancers.
 	Observe func(Answer)
+	// Delays, if set, names the servers that this one has waited for within the last span.
+	Delays func(span time.Duration) string
 	// Stopping, if set, can end the front end gracefully.
 	Stopping *Stop
 	// Unfit, if set, fails the readiness check while it reports true.
@@ -104,6 +106,7 @@ type handler struct {
 	root               caller
 	callers            callers
 	operations         []operation
+	lines              requestLog
 	refusals           *refusals
 	uploads, downloads budgets
 }
@@ -125,7 +128,7 @@ func newServer(o Options, l limits) *http.Server {
 	}
 	h := &handler{
 		Options: o, limits: l, operations: operations(),
-		refusals: newRefusals(), uploads: newBudgets(l), downloads: newBudgets(l),
+		lines: newRequestLog(), refusals: newRefusals(), uploads: newBudgets(l), downloads: newBudgets(l),
 	}
 	h.root = caller{&config.Key{Admin: true}, sigv4.NewKeyring(o.Credentials), o.Backend, o.Multipart}
 	for _, op := range h.operations {

@@ -153,7 +153,7 @@ func TestRefusals(t *testing.T) {
 		{"host not signed", header, "=host;", "=", 0, "AccessDenied"},
 		{"a header signed twice", header, "=host;", "=host;host;", 0, "AuthorizationHeaderMalformed"},
 		{"another region", header, sigv4.Region, "eu-west-1", 0, "SignatureDoesNotMatch"},
-{"another service", header, "/s3/", "/sts/", 0, "AuthorizationHeaderMalformed"},
+		{"another service", header, "/s3/", "/sts/", 0, "AuthorizationHeaderMalformed"},
 		{"another access key", header, "=access/", "=other/", 0, "InvalidAccessKeyId"},
 		{"version 2", header, algorithm, "AWS", 0, "InvalidRequest"},
 		{"unsigned", header, "Authorization", "Other", 0, "AccessDenied"},

@@ -24,7 +24,7 @@ func (id PlanID) String() string {
 
 // ParsePlanID reverses String.
 func ParsePlanID(text string) (PlanID, error) {
-	digits, ok := strings.CutPrefix(text, "p")
+	digits, ok := strings.CutPrefix(strings.ToLower(text), "p")
 	n, err := strconv.ParseUint(digits, 10, 64)
 	if !ok || err != nil {
 		return 0, fmt.Errorf("%q is not a plan id, such as p12", text)

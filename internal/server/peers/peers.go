@@ -63,6 +63,7 @@ type peer struct {
 	askedIn  uint64        // the last silence in which it was asked, plus one
 	heard    time.Duration // when it last answered, or was first asked since
 	demoted  time.Duration // until when
+	delays   [errands]delay
 }
 
 // New returns Peers that know nobody yet.
@@ -121,9 +122,10 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 		done(nil, fmt.Errorf("server %d is unknown", to))
 		return
 	}
-	began, waiting := p.asked(to)
+	errand := errandOf(&req)
+	began, waiting := p.asked(to, errand)
 	answered := func(reply *wire.Reply, err error) {
-		p.answered(to, began, req.Query != nil, err)
+		p.answered(to, errand, began, req.Query != nil, err)
 		if err == nil {
 			p.Observe(reply.From)
 			if req.Bulk() {
@@ -177,7 +179,7 @@ func (p *Peers) Post(box *env.Mailbox[Answer], to config.ServerID, req wire.Requ
 	p.Send(to, req, timeout, func(reply *wire.Reply, err error) { box.Put(Answer{to, reply, err}) })
 }
 
-func (p *Peers) asked(id config.ServerID) (began time.Duration, waiting int) {
+func (p *Peers) asked(id config.ServerID, e errand) (began time.Duration, waiting int) {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -185,6 +187,7 @@ func (p *Peers) asked(id config.ServerID) (began time.Duration, waiting int) {
 	if id != p.Self {
 		p.silence.asked(k, now, len(p.known))
 	}
+	k.delays[e].begin(now)
 	k.waiting++
 	if k.waiting == 1 {
 		k.heard = now
@@ -192,11 +195,12 @@ func (p *Peers) asked(id config.ServerID) (began time.Duration, waiting int) {
 	return now, k.waiting
 }
 
-func (p *Peers) answered(id config.ServerID, began time.Duration, timed bool, err error) {
+func (p *Peers) answered(id config.ServerID, e errand, began time.Duration, timed bool, err error) {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := p.peer(id)
+	k.delays[e].end(began, now)
 	k.waiting--
 	if err != nil {
 		k.demoted = now + demoteFor

@@ -1,0 +1,134 @@
+package s3
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A request is slow if its answer takes slowAfter to begin, not counting the client's time, and slowPerMiB for its body.
+	slowAfter, slowPerMiB = time.Second, 50 * time.Millisecond
+	// Each kind of line may come linesAtOnce in a row, and then one a second.
+	linesAtOnce = 10
+)
+
+// step is a part of a request's time before its answer begins.
+type step int
+
+const (
+	stepAuth   step = iota // the signature, and the config by which the key is judged
+	stepQueue              // the wait for a turn
+	stepClient             // the wait for the body
+	stepBytes              // storing a file's bytes, or fetching the first of them
+	stepRecord             // queries and commits, and whatever else the operation does
+	steps
+)
+
+// stopwatch shares out a request's time among its steps. A copy runs on several tasks, hence the atomics.
+type stopwatch struct {
+	spent   [steps]atomic.Int64
+	counted atomic.Int64 // the sum of those
+	current atomic.Int32 // the step under way
+}
+
+func (s *stopwatch) add(to step, d time.Duration) {
+	s.spent[to].Add(int64(d))
+	s.counted.Add(int64(d))
+}
+
+// settle gives the current step all of the time so far that no other has.
+func (s *stopwatch) settle(total time.Duration) {
+	s.add(step(s.current.Load()), max(0, total-time.Duration(s.counted.Load())))
+}
+
+func (t *trace) enter(next step) {
+	t.watch.settle(time.Since(t.began))
+	t.watch.current.Store(int32(next))
+}
+
+func (s *stopwatch) describe(total time.Duration) string {
+	s.settle(total)
+	var words []string
+	for i, name := range [steps]string{"auth", "queue", "client", "bytes", "record"} {
+		if spent := time.Duration(s.spent[i].Load()).Round(time.Millisecond); spent > 0 {
+			words = append(words, name+" "+spent.String())
+		}
+	}
+	return strings.Join(words, ", ")
+}
+
+// logLine is one kind of line about requests. Each has a limit of its own, so that a flood of one hides no other.
+type logLine struct {
+	level   slog.Level
+	message string
+	limit   *rate.Limiter
+	omitted atomic.Int64 // since the last that was written
+}
+
+type requestLog struct{ failed, shed, slow, refused *logLine }
+
+func newRequestLog() requestLog {
+	line := func(level slog.Level, message string) *logLine {
+		return &logLine{level: level, message: message, limit: rate.NewLimiter(1, linesAtOnce)}
+	}
+	return requestLog{
+		line(slog.LevelWarn, "request failed"), line(slog.LevelWarn, "request shed"), line(slog.LevelWarn, "slow request"), line(slog.LevelInfo, "request refused"),
+	}
+}
+
+// lineFor returns nil for a request that went well. A missing file or a condition that fails is an answer like any other.
+func (l requestLog) lineFor(t *trace) *logLine {
+	allowed := slowAfter + time.Duration(t.Received>>20)*slowPerMiB + time.Duration(t.watch.spent[stepClient].Load())
+	switch {
+	case t.code == "SlowDown":
+		return l.shed
+	case t.Status >= http.StatusInternalServerError && t.Status != http.StatusNotImplemented,
+		t.Status == http.StatusOK && t.cause != nil: // a key of DeleteObjects
+		return l.failed
+	case t.Status == http.StatusBadRequest, t.Status == http.StatusForbidden, t.Status == http.StatusLengthRequired, t.Status == http.StatusNotImplemented:
+		return l.refused
+	case t.Wait >= allowed:
+		return l.slow
+	}
+	return nil
+}
+
+// logTrouble leaves out the key and the query: a log outlives the erasing of a file, and a query may hold a signature.
+func (q *request) logTrouble() {
+	t := &q.trace
+	line := q.lines.lineFor(t)
+	if line == nil {
+		return
+	}
+	if !line.limit.Allow() {
+		line.omitted.Add(1)
+		return
+	}
+	facts := []slog.Attr{
+		slog.String("operation", t.Kind.String()), slog.String("bucket", q.bucket[:min(len(q.bucket), maxBucketName)]), slog.Int("status", t.Status),
+		slog.Duration("wait", t.Wait.Round(time.Millisecond)), slog.String("client", q.r.RemoteAddr),
+	}
+	note := func(name, value string) {
+		if value != "" {
+			facts = append(facts, slog.String(name, value))
+		}
+	}
+	note("steps", t.watch.describe(t.Wait))
+	if q.Delays != nil && line != q.lines.refused {
+		note("waited_for", q.Delays(time.Since(t.began)))
+	}
+	note("code", t.code)
+	if t.cause != nil && line == q.lines.failed {
+		note("error", t.cause.Error())
+	}
+	if n := line.omitted.Swap(0); n > 0 {
+		facts = append(facts, slog.Int64("omitted", n))
+	}
+	q.log().LogAttrs(context.Background(), line.level, line.message, facts...)
+}

@@ -1,0 +1,42 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"syscall"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/local"
+)
+
+func TestTheLogNamesTheServersThatHeldARequestUp(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	must(t, c.user("s1").createBucket("bucket"))
+	must(t, c.user("s1").put("bucket", "file", content(1, 10)))
+	signal := func(s syscall.Signal) error {
+		return errors.Join(syscall.Kill(c.PID("s2"), s), syscall.Kill(c.PID("s3"), s))
+	}
+	must(t, signal(syscall.SIGSTOP))
+	time.Sleep(200 * time.Millisecond) // for every thread to stop
+	resumed := make(chan error, 1)
+	time.AfterFunc(3*time.Second, func() { resumed <- signal(syscall.SIGCONT) })
+	response, err := http.DefaultClient.Do(c.signed("s1", http.MethodGet, "bucket/file", nil))
+	must(t, errors.Join(err, <-resumed))
+	must(t, response.Body.Close())
+	want := regexp.MustCompile(`slow request" request_id=` + response.Header.Get("X-Amz-Request-Id") +
+		` operation=get bucket=bucket status=200 .*steps="[^"]*record \d.*waited_for="[^"]*s[23] \S+ reading records`)
+	c.eventually(func() error {
+		log, err := os.ReadFile(c.Process("s1").Log)
+		must(t, err)
+		if !want.Match(log) {
+			return fmt.Errorf("the log ends with %s", log[max(0, len(log)-2000):])
+		}
+		t.Logf("%s", want.Find(log))
+		return nil
+	})
+}
