@@ -73,7 +73,6 @@ func (r *Reclaimer) testAsSweep(cfg *config.Config, notes []*record.Note, outcom
 		}
 	}
 	r.inspect(cfg, queries, true)
-	r.refused.add(queries, r.Runtime.Elapsed(), cfg.Settings.MarkDelay()/4)
 	for _, q := range queries {
 		outcomes[q.note] = outcome{sweepVerdict(&q.windows[0], q.answers), unread(q.answers)}
 	}

@@ -1,10 +1,6 @@
 package reclaim
 
 import (
-	"maps"
-	"sync"
-	"time"
-
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -31,36 +27,11 @@ func (r *Reclaimer) sweepQuery(n *record.Note, route *config.Route) *query {
 		return nil
 	}
 	floor, now := &route.Windows[0], r.Peers.Now()
-	// The owners would refuse in the last two cases, so these only save messages.
-	if !sweepable(floor, n.Blobs) || route.Current(now, 0) != floor || r.refused.lately(route.ID, r.Runtime.Elapsed()) {
+	// The owners would refuse in the second case, so that only saves messages.
+	if !sweepable(floor, n.Blobs) || route.Current(now, 0) != floor {
 		return nil
 	}
 	return &query{note: n, route: route, windows: route.Windows[:1]}
-}
-
-// refusals are the routes that the sweep leaves alone for a while, because no owner has taken its query.
-// That is usual after a floor has risen, until it is old enough to become a mark.
-type refusals struct {
-	mu    sync.Mutex
-	until map[config.RouteID]time.Duration
-}
-
-func (r *refusals) lately(id config.RouteID, now time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return now < r.until[id]
-}
-
-// add notes the routes of the queries that have no answer, and forgets those whose time is over.
-func (r *refusals) add(queries []*query, now, pause time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.until, func(_ config.RouteID, until time.Duration) bool { return until <= now })
-	for _, q := range queries {
-		if len(q.answers) == 0 {
-			r.until[q.route.ID] = now + pause
-		}
-	}
 }
 
 // inspection is what one server is asked.

@@ -64,18 +64,13 @@ func (o Options) sleepGrace(least time.Duration) bool {
 type Reclaimer struct {
 	Options
 	calls    caller
-	refused  refusals
 	grace    grace
 	progress progress
 }
 
 // New returns a Reclaimer that has not started.
 func New(o Options) *Reclaimer {
-	r := &Reclaimer{
-		Options: o,
-		calls:   caller{peers: o.Peers, silent: map[config.ServerID]bool{}},
-		refused: refusals{until: map[config.RouteID]time.Duration{}},
-	}
+	r := &Reclaimer{Options: o, calls: caller{peers: o.Peers, silent: map[config.ServerID]bool{}}}
 	r.HearRoomy(true) // until the controller has had time to answer
 	r.grace.ended.Store(new(owner.NoteID))
 	r.progress.start(o.Owner.NoteClock())
