@@ -1,4 +1,4 @@
-"""Uses what boto3 offers beyond plain transfers: forms, each checksum, and a tab in metadata.
+"""Uses what boto3 offers beyond plain transfers: forms, URLs with limits, each checksum, and a tab in metadata.
 
 Usage: forms.py BUCKET
 """
@@ -26,6 +26,13 @@ for signer in (s3, boto3.client("s3", region_name="auto", config=Config(signatur
         answer = browser.request("POST", form["url"], fields={**form["fields"], "file": ("a b.png", sent)})
         assert answer.status == status, answer.data
     assert read("up/a b.png") == content
+
+# The manual's example: a version 4 URL binds its holder to a length and a condition.
+url = signer.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "logo.png", "ContentLength": 4096, "IfNoneMatch": "*"})
+once = {"If-None-Match": "*"}
+for size, headers, status in ((4097, once, 403), (4096, {}, 403), (4096, once, 200), (4096, once, 412)):
+    answer = browser.request("PUT", url, body=bytes(size), headers=headers)
+    assert answer.status == status, (size, headers, answer.data)
 
 # boto3 checks what it reads against the checksum that comes with it.
 for algorithm in s3.meta.service_model.shape_for("ChecksumAlgorithm").enum:
