@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
 )
 
-// The store empties a disk from when it opens. So it may be done before the holder next looks, as when a boot waits for the controller.
-func TestADiskThatIsRetiredBetweenTwoLooksIsNoLoss(t *testing.T) {
+func newRigWithAGroupOnEachDisk(t *testing.T) (*rig, *server) {
 	r, a, b, c := newRig(t)
 	second := r.createGroup(a, b, c)
 	for range 3 {
@@ -17,10 +18,25 @@ func TestADiskThatIsRetiredBetweenTwoLooksIsNoLoss(t *testing.T) {
 		r.putIn(second, a, b, c)
 	}
 	r.wait(aWhile)
-	earlier := a.holder
-	if earlier.Pieces.Disks()[1].Used == 0 {
+	if a.holder.Pieces.Disks()[1].Used == 0 {
 		t.Fatal("the further disk has no pieces")
 	}
+	return r, a
+}
+
+func expectWhole(t *testing.T, h *Holder) {
+	t.Helper()
+	for _, p := range h.Progress(true) {
+		if !p.Whole || p.Pieces != 3 {
+			t.Errorf("faults: it reports %+v", p)
+		}
+	}
+}
+
+// The store empties a disk from when it opens. So it may be done before the holder next looks, as when a boot waits for the controller.
+func TestADiskThatIsRetiredBetweenTwoLooksIsNoLoss(t *testing.T) {
+	r, a := newRigWithAGroupOnEachDisk(t)
+	earlier := a.holder
 	a.holder = nil
 	var err error
 	a.process.Do(time.Minute, func() {
@@ -32,9 +48,20 @@ func TestADiskThatIsRetiredBetweenTwoLooksIsNoLoss(t *testing.T) {
 
 	later, err := Open(earlier.Options)
 	r.must(err)
-	for _, p := range later.Progress(true) {
-		if !p.Whole || p.Pieces != 3 {
-			t.Errorf("faults: it reports %+v", p)
+	expectWhole(t, later)
+}
+
+func TestARetiredDiskMayBeDestroyedAtOnce(t *testing.T) {
+	r, a := newRigWithAGroupOnEachDisk(t)
+	a.holder.stock.nextSave = a.process.Elapsed() + time.Hour // no periodic save happens to come in time
+	for i := 0; r.expect(wire.OK, a, wire.Request{Retire: &wire.Retire{Dir: "1", Begin: true}}).Disk != nil; i++ {
+		if i == 100 {
+			t.Fatal("stuck: the disk is not retired")
 		}
+		r.wait(100 * ms)
 	}
+	r.cutPower(a)
+	a.disks[1] = disk.NewMem(r.Rand)
+	r.boot(a)
+	expectWhole(t, a.holder)
 }
