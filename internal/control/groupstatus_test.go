@@ -84,7 +84,7 @@ func TestARebalanceOfSlotsAloneIsWaitedFor(t *testing.T) {
 		c.boot(4, true)
 		plan := must(c.admin.Rebalance(admin.Rebalance{Order: admin.Order{In: time.Minute}}))(c)
 		_, err := c.admin.Wait(c.Context(), admin.Settled, time.Second, nil)
-		c.refused(err, "with a plan pending: 15")
+		c.refused(err, "15 of 30 groups are not settled (plan p1 starts at")
 		c.follow(plan)
 		equal(c, "bytes on the new server", c.usedOn(4), 15*gib)
 		equal(c, "bytes on the old one", c.usedOn(1), 15*gib)
