@@ -235,3 +235,35 @@ func TestManyCallersOnRealDisks(t *testing.T) {
 	}
 	wg.Wait()
 }
+
+// This one is for the race detector too.
+func TestGroupsMoveUnderManyCallersOnRealDisks(t *testing.T) {
+	s := openReal(t, Tuning{LogSize: 64 * pageSize, Slack: 1}, 20*time.Millisecond, t.TempDir(), t.TempDir(), t.TempDir())
+	var wg sync.WaitGroup
+	for g := range record.GroupID(4) {
+		wg.Go(func() {
+			var m groupModel
+			var f follower
+			var mover sync.WaitGroup
+			defer mover.Wait()
+			for n := range uint64(40) {
+				m.pieces = append(m.pieces, piece(g, n+1, 1+rand.IntN(50_000)))
+				err := s.Put(m.pieces[len(m.pieces)-1])
+				if n%3 == 2 {
+					err, m.pieces = errors.Join(err, s.Drop(m.pieces[0].ID).Wait()), m.pieces[1:]
+				}
+				if err := errors.Join(err, m.compareMoving(s, g), f.catchUp(s, g, m.pieces...)); err != nil {
+					t.Error(err)
+					return
+				}
+				s.mu.Lock()
+				next := move{s.groups[g], s.groups[g].parts[0].volume, s.volumes[n/8%3]}
+				s.mu.Unlock()
+				if n%8 == 0 && next.from != next.to {
+					mover.Go(func() { s.carryOut(next) })
+				}
+			}
+		})
+	}
+	wg.Wait()
+}

@@ -507,3 +507,46 @@ func TestARetiredDiskIsEmptiedAndErasedThroughRestarts(t *testing.T) {
 		t.Fatal(lost)
 	}
 }
+
+func TestAPieceThatIsDroppedAsItMovesStaysDropped(t *testing.T) {
+	r, p := started(t, 2), piece(1, 1, 9000)
+	f := r.withFaults()
+	r.put(p)
+	f.readTime = tick / 2
+	r.process.Go(func() { r.carryOut(move{r.groups[1], r.volumes[0], r.volumes[1]}) })
+	r.world.Run(tick / 4)
+	r.must(func() error { return r.Drop(p.ID).Wait() })
+	r.world.Run(tick)
+	r.getFails(ErrNotFound, p)
+}
+
+func TestAReadFollowsAPieceThatMovesPastIt(t *testing.T) {
+	r, p := started(t, 2), piece(1, 1, 9000)
+	r.put(p)
+	r.must(func() error {
+		moved := false
+		has, err := r.has(1, func(v *volume) (pieceRow, error) {
+			if !moved { // between the choice of disks and the look at the first
+				moved = r.carryOut(move{r.groups[1], r.volumes[0], r.volumes[1]})
+			}
+			return v.find(p.ID)
+		})
+		if err == nil && !has {
+			return ErrNotFound
+		}
+		return err
+	})
+}
+
+func TestAStartMissesTheDiskOntoWhichAGroupHasOverflowed(t *testing.T) {
+	r := started(t, 2)
+	r.put(piece(1, 1, 9000))
+	r.mems[0].SetCapacity(0)
+	r.put(piece(1, 2, 9000))
+	r.mems[0].SetCapacity(1 << 40)
+	r.mems = r.mems[:1]
+	must(t, r.boot())
+	if lost := r.LostGroups(); !slices.Equal(lost, []record.GroupID{1}) {
+		t.Fatalf("the lost groups are %v", lost)
+	}
+}

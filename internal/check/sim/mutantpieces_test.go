@@ -1,0 +1,34 @@
+//go:build mutants
+
+package sim_test
+
+// piecesMutants break the rules by which a server's disks work as one, and notice what they have lost.
+func piecesMutants() []scriptedMutant {
+	const (
+		pkg                 = "store/pieces"
+		parts, mover, homes = pkg + "/parts.go", pkg + "/mover.go", pkg + "/homes.go"
+		asAMap, crashes     = "TestGroupsThatKeepMovingActAsAMap", "TestCrashAtEverySyncOfAMove"
+		rolledBack          = "TestAGroupThatLacksPiecesAfterADiskIsMissingOrRolledBackHasNoValue"
+		unseen              = "was never shown"
+	)
+	return []scriptedMutant{
+		{"disks-keep-their-positions-in-a-new-order", pkg, asAMap, unseen,
+			one(parts, "after[i].mask = record.Epoch(s.options.Runtime.Uint64())", "after[i].mask = 0")},
+		{"disks-read-once-while-parts-change", pkg, "TestAReadFollowsAPieceThatMovesPastIt", "no such piece",
+			one(parts, "slices.Equal(before, after) {", "len(after) >= 0 {")},
+		{"disks-move-a-dropped-piece", pkg, "TestAPieceThatIsDroppedAsItMovesStaysDropped", "want no such piece",
+			one(mover, "if g.moving == id {", "if g.moving == id || true {")},
+		{"disks-drop-before-the-copy-is-synced", pkg, crashes, "does not have", one(mover, "err := t.Wait()", "err := t.Err()")},
+		{"disks-drop-without-the-layout", pkg, rolledBack, "no such piece", one(mover, "t := s.record(g, true)", "t := s.failed(nil)")},
+		{"disks-turn-without-the-layout", pkg, "TestAStartMissesTheDiskOntoWhichAGroupHasOverflowed", "the lost groups are",
+			one(parts, "part{volume: to}))\n\t\treturn s.record(g, true)", "part{volume: to}))\n\t\treturn nil")},
+		{"disks-end-a-part-that-is-still-named", pkg, crashes, "is missing",
+			one(mover, "g.parts.without(v), v\n\t\treturn s.record(g, true)", "g.parts.without(v), v\n\t\treturn nil")},
+		{"disks-hide-what-has-returned", pkg, "TestAGroupThatLosesOneOfItsDisksGoesOnWithTheRest", unseen,
+			one(homes, "s.reorder(nil, append(returned, g.parts...))", "append(returned, g.parts...)")},
+		{"disks-keep-their-history-when-cut", pkg, "TestAStartFindsADataFileThatWasCutShort", "want 3 pieces",
+			one(pkg+"/cut.go", "if count == 0 {", "if count < 0 {")},
+		{"disks-commit-puts-that-a-refused-sync-lost", pkg, "TestADeviceThatRefusesAnythingForRoomCostsOnlyPuts", "piece ",
+			one(pkg+"/commit.go", "v.shedPuts()", "")},
+	}
+}
