@@ -30,6 +30,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [The segments are the only write-ahead log](one-write-ahead-log.md)
 - [A piece store that overwrites in place](pieces-in-place.md)
+- [Several disks as one room](one-room.md)
+- [Noticing that an idle disk has lost its pieces](an-idle-disk.md)
+- [A disk that is full in any way](full-in-any-way.md)
 - [Compaction: space against rewriting](compaction.md)
 - [Large chunks go through the page cache](page-cache-or-direct.md)
 - [Telling a torn tail from rot](torn-tail-or-rot.md)

@@ -146,3 +146,22 @@ func BenchmarkOpen(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRetire measures emptying a disk of b.N pieces onto another, with the mover's rests.
+func BenchmarkRetire(b *testing.B) {
+	dirs := []string{b.TempDir(), b.TempDir()}
+	s := openReal(b, Tuning{}, 24*time.Hour, dirs[1])
+	c := &benchCaller{store: s, data: piece(1, 1, 450_000).Data}
+	for n := range b.N {
+		c.group = record.GroupID(n % 8)
+		_, err := c.put()
+		must(b, err)
+	}
+	must(b, s.Close())
+	s = openReal(b, Tuning{}, 24*time.Hour, dirs...)
+	b.ResetTimer()
+	for must(b, s.Retire(dirs[1], true)); s.Disks()[1].Err == nil; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	b.ReportMetric(float64(c.stored)/1e6/b.Elapsed().Seconds(), "MB/s")
+}
