@@ -9,7 +9,7 @@ file gave zeros, and only a reader or the scrubber would find each piece, one at
 |---|---|
 | Read a random piece every second | It finds a cut of a tenth only after ten tries on average, and a removed file never: the open descriptor still reads. |
 | Commit an empty frame | It tests the device, but gives an idle index something to flush for ever. |
-| **Compare the file's name and size, read its label, and sync that page if nothing else was synced** | Three system calls and one page every 2 s. It finds removal, replacement, an unmount, a cut, zeroing and a failing device. |
+| **Compare the file's name and size, read its label, and sync that page if nothing else was synced** | A few system calls and one page every 2 s. It finds removal, replacement, an unmount, a cut, zeroing and a failing device. |
 
 A write at the end of a cut file makes it long again, with a hole where the pieces were. So a write that reaches the end looks at the size first.
 A cut between that look and the write is still missed, and is left to readers and the scrubber. So is an old copy of the same size that is written over the file in place.

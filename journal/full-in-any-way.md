@@ -19,7 +19,7 @@ The first version of the random test refused one call in twenty and paused for u
 
 ## btrfs kept the space
 
-btrfs frees an extent only when none of it is in use, and pieces that are synced together share one. Turning off copy-on-write for the file would not change that, so it was not tried.
+btrfs frees an extent only when none of it is in use, and pieces that are synced together share one. Turning off copy-on-write for the file should not change that, and was not tried.
 Each piece is now punched and allocated before it is written, on btrfs alone, which gives it an extent of its own.
 
 Three servers on images of 320 MiB were filled with files of 300 KB by eight clients, and every second file was deleted. One run each, on a shared 32-vCPU AMD EPYC VM:
