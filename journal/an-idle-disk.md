@@ -22,7 +22,8 @@ Reopening the disk in the running process would be gentler, and was not built.
 ## At a start
 
 The free extents give the last page in use, so a start compares that with the file's size and reads no row unless they differ.
-Pieces of the last frame may lie beyond the end after an ordinary power cut, and do not count.
+Pieces of the last frame may lie beyond the end after an ordinary power cut, and do not count. At first I excused only those that failed their checksums.
+The crash test for moves then showed, in one seed of 120, an ordinary power cut taken for a cut file. A piece that has lost only zeros off its end still reads well. All that lie beyond the end are now excused, and discarded.
 
 Listing each piece as lost would go through the log, about 90 to a sync, and repair would fetch them one by one. A rebuild would read the whole disk.
 Instead the rows are deleted straight from the index, and the disk's history ends in the first such transaction. That voids its positions and values, which is how the holder

@@ -35,6 +35,8 @@ Dropping the value of every spread group at a start would have been simplest. Bu
 So every part stores the layout, with how far each part had got, and it is synced before a piece leaves a part. A start tells a clean crash from a loss by that.
 The crash test found one false loss: an emptied part was dropped without waiting, the whole group was then dropped and written anew, and after the crash the stale layout
 was the newest. The mover now waits for that drop.
+It also found a missed loss, in one seed of 60. A crash left the new layout on the new home alone. The next run went by it and stored pieces there, while the old disk
+still said that it had the whole group. A start now writes the layout of every spread group again.
 
 ## Choosing moves
 
@@ -52,7 +54,7 @@ On a 32-vCPU AMD EPYC VM shared with other work, at a load average near 120.
 | The reported case: 125 MiB on disks of 200 MiB, 600 MiB added, 200 PUTs of 1 MiB (`go test -tags faults ./test -run ALargeDisk`) | No 507, and the disks even out |
 | Emptying 1.2 GB onto another directory of the same ext4 disk, with the mover's rests (`go test ./internal/store/pieces -run '^$' -bench Retire -benchtime 4000x`) | 162 and 171 MB/s |
 | Overwriting on tmpfs, three runs each (`-bench 'Overwrite/callers=32,reads=3' -benchtime 8000x -live 300000000`) | 501 to 602 MB/s at 0.2.0, and 528 to 593 now: no difference shows |
-| Power cut at every sync while three groups keep changing among three disks (`-run EverySyncOfAMove`) | About 500 cuts for each seed; 60 seeds pass |
+| Power cut at every sync while three groups keep changing among three disks (`-run EverySyncOfAMove`) | About 500 cuts for each seed; 120 seeds pass, with `-seeds 40` |
 
 ## Left
 

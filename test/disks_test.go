@@ -192,3 +192,29 @@ func TestAnIdleDiskThatIsEmptiedIsNoticedAndMayBeDestroyedOnceRepaired(t *testin
 	}
 	c.checkOnlyOneDiskWasLost(c.dirs[1])
 }
+
+func TestADataFileThatIsCutShortIsNotCountedAsCopies(t *testing.T) {
+	for _, when := range []string{"stopped", "running"} {
+		t.Run(when, func(t *testing.T) {
+			c := startWithSeveralDisks(t, false)
+			used := c.dirGauge("used_bytes", c.dirs[1])
+			if when == "stopped" {
+				c.kill("s1")
+			}
+			path := filepath.Join(c.dirs[1], "pieces", "data-0")
+			info, err := os.Stat(path)
+			must(t, err)
+			must(t, os.Truncate(path, info.Size()-used/2))
+			if when == "running" {
+				c.checkOnlyOneDiskWasLost(c.dirs[1])
+				return
+			}
+			c.restart("s1")
+			c.awaitComplete()
+			damaged, fetched := c.dirGauge("damaged_pieces_total", c.dirs[1]), c.gauge("baton_repair_pieces_total")
+			if held := c.gauge("baton_pieces"); damaged <= 0 || fetched < damaged || held != int64(c.files) {
+				t.Fatalf("when all was complete, s1 had lost %d pieces, fetched %d, and held %d of %d", damaged, fetched, held, c.files)
+			}
+		})
+	}
+}

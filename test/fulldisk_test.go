@@ -112,6 +112,7 @@ func TestSIGTERMEndsAServerWhoseDeviceHasNoRoom(t *testing.T) {
 	must(t, u.put("bucket", "file", []byte("what closing will have to flush")))
 	hog := c.fillDisk("s1")
 	must(t, os.Remove(filepath.Join(c.dirOnSmallDisk("s1"), "store", "ballast")))
+	must(t, os.Remove(filepath.Join(c.dirOnSmallDisk("s1"), "pieces", "ballast")))
 	for block, err := make([]byte, 4<<10), error(nil); err == nil; {
 		_, err = hog.Write(block)
 	}

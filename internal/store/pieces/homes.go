@@ -71,7 +71,8 @@ func (s *Store) findGroups() {
 	s.open = true
 	s.mu.Unlock()
 	tidied.finish(nil)
-	_ = tidied.Wait() // a disk that fails now says so itself
+	// A disk that fails now says so itself. One that has no room must not keep the server from starting.
+	tidied.done.Wait(s.options.Runtime, stalledTicks*tick)
 }
 
 // assemble puts a group together from the disks that have something of it, and drops the empty parts that it does not need.
@@ -96,13 +97,13 @@ func (s *Store) assemble(id record.GroupID, disks []*volume, tidied *Ticket) *gr
 			returned = append(returned, part{volume: v})
 		}
 	}
-	if len(returned) == 0 {
-		return g
-	}
 	// It may have the last copy of a piece, which everyone who follows the group has yet to see.
-	g.parts = s.reorder(nil, append(returned, g.parts...))
-	if g.missing == nil {
-		s.record(g, true)
+	if len(returned) > 0 {
+		g.parts = s.reorder(nil, append(returned, g.parts...))
+	}
+	// A crash may have left the layout on only some of the parts, and all must name the home before it takes a piece.
+	if len(g.parts) > 1 && g.missing == nil {
+		s.recordUnder(tidied, g, true)
 	}
 	return g
 }

@@ -127,7 +127,8 @@ func (v *volume) tornPieces(last frame) (torn []op, _ error) {
 			if held, err = getRow(v.index, pieceTable.piece(g.Born, o.ID), &row); err != nil || !held {
 				return err
 			}
-			if _, err = v.data.readPiece(o.ID, row, 0, row.Size); errors.Is(err, ErrCorrupt) {
+			// One that lacks only zeros reads well, but would pass for a sign that the file was cut short.
+			if _, err = v.data.readPiece(o.ID, row, 0, row.Size); errors.Is(err, ErrCorrupt) || slices.ContainsFunc(row.Extents, v.data.lacks) {
 				torn, err = append(torn, loseOp(o.ID, row)), nil
 			}
 			return err

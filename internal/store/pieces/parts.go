@@ -143,6 +143,13 @@ func wholly[T any](s *Store, id record.GroupID, read func(parts) (T, error)) (T,
 
 // record sends the group's value and layout to all its parts. The caller holds mu.
 func (s *Store) record(g *group, own bool) *Ticket {
+	t := newTicket(s.options.Runtime)
+	s.recordUnder(t, g, own)
+	t.finish(nil)
+	return t
+}
+
+func (s *Store) recordUnder(t *Ticket, g *group, own bool) {
 	// The clock orders the lives of a group, should the disk of an earlier one come back. Either's value is safe.
 	g.version = max(g.version+1, uint64(max(s.options.Runtime.Now().UnixNano(), 0)))
 	l := &layout{Version: g.version}
@@ -150,12 +157,9 @@ func (s *Store) record(g *group, own bool) *Ticket {
 		_, head := p.row(g.id)
 		l.Parts = append(l.Parts, partRow{head, p.mask})
 	}
-	t := newTicket(s.options.Runtime)
 	for _, p := range g.parts {
 		p.submitUnder(t, &change{op: op{Kind: opSetValue, ID: firstID(g.id), Value: g.value, Layout: l}, own: own})
 	}
-	t.finish(nil)
-	return t
 }
 
 // errGone ends work on a group that has been dropped.

@@ -550,3 +550,18 @@ func TestAStartMissesTheDiskOntoWhichAGroupHasOverflowed(t *testing.T) {
 		t.Fatalf("the lost groups are %v", lost)
 	}
 }
+
+func TestAStartFinishesTellingThePartsOfEachOther(t *testing.T) {
+	r := started(t, 2)
+	r.put(piece(1, 1, 9000))
+	before := r.mems[0].Synced(r.world.Rand)
+	r.must(func() error { return r.makeHome(move{r.groups[1], r.volumes[0], r.volumes[1]}) })
+	r.mems[0] = before // as if the power had gone when only the new home had the layout
+	must(t, r.boot())
+	r.put(piece(1, 2, 9000))
+	r.mems = r.mems[:1]
+	must(t, r.boot())
+	if lost := r.LostGroups(); !slices.Equal(lost, []record.GroupID{1}) {
+		t.Fatalf("the lost groups are %v", lost)
+	}
+}

@@ -72,17 +72,3 @@ func (s *Store) Room() int64 {
 	}
 	return max(sum, most)
 }
-
-// DiskOf describes the disk to which a group's new pieces go, with the Room of all the disks.
-func (s *Store) DiskOf(g record.GroupID) DiskStatus {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var status DiskStatus
-	if held := s.groups[g]; held != nil {
-		status = held.home().status()
-	} else {
-		status = s.firstHome().status()
-	}
-	status.Room = s.Room()
-	return status
-}

@@ -115,7 +115,7 @@ func (h *Holder) claimFetch(s *source, id record.BlobID) (end func(), rival *env
 	if rival := cmp.Or(h.storing[id], h.fetching[id]); rival != nil {
 		return nil, rival, nil
 	}
-	if h.Pieces.DiskOf(id.Group()).Room < s.group.refused {
+	if h.Pieces.Room() < s.group.refused {
 		return nil, nil, pieces.ErrFull
 	}
 	return h.claim(h.fetching, id), nil, nil

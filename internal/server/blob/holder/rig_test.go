@@ -346,7 +346,12 @@ func (r *rig) boot(s *server) {
 
 // diskOf returns the disk on which a server keeps group 1.
 func (r *rig) diskOf(s *server) *disk.Mem {
-	return s.disks[s.holder.Pieces.DiskOf(1).Name[0]-'0']
+	info, _ := s.holder.Pieces.Group(1) // one that is not held would go to the first, unless that has failed
+	name := info.Disk
+	if disks := s.holder.Pieces.Disks(); name == "" {
+		name = disks[max(slices.IndexFunc(disks, func(d pieces.DiskStatus) bool { return d.Err == nil }), 0)].Name
+	}
+	return s.disks[name[0]-'0']
 }
 
 func (r *rig) setSyncTime(d time.Duration, servers ...*server) {
