@@ -160,7 +160,8 @@ func BenchmarkRetire(b *testing.B) {
 	must(b, s.Close())
 	s = openReal(b, Tuning{}, 24*time.Hour, dirs...)
 	b.ResetTimer()
-	for must(b, s.Retire(dirs[1], true)); s.Disks()[1].Err == nil; {
+	must(b, s.Retire(dirs[1], true))
+	for s.Disks()[1].Err == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b.ReportMetric(float64(c.stored)/1e6/b.Elapsed().Seconds(), "MB/s")

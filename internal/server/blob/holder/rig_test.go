@@ -348,7 +348,8 @@ func (r *rig) boot(s *server) {
 func (r *rig) diskOf(s *server) *disk.Mem {
 	info, _ := s.holder.Pieces.Group(1) // one that is not held would go to the first, unless that has failed
 	name := info.Disk
-	if disks := s.holder.Pieces.Disks(); name == "" {
+	disks := s.holder.Pieces.Disks()
+	if name == "" {
 		name = disks[max(slices.IndexFunc(disks, func(d pieces.DiskStatus) bool { return d.Err == nil }), 0)].Name
 	}
 	return s.disks[name[0]-'0']
