@@ -14,6 +14,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [An abandoned write must lose](abandoned-writes.md)
 - [Conditional writes on a hot key](fair-conditional-writes.md)
 - [Plain and conditional writers on one key](rounds-take-turns.md)
+- [Conditional writers on slow disks](turns-on-slow-disks.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
 
 ## Bytes and groups
@@ -65,6 +66,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [The S3 front end](s3-front-end.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
+- [Five answers that misled](answers-that-misled.md)
 - [Multipart uploads: the parts stay records](multipart-uploads.md)
 - [Listing: letting owners skip a folder](listing-folders.md)
 - [Listing: one request for each server, and hidden tombstones](listing-past-routes-and-tombstones.md)
@@ -73,6 +75,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Quotas](quotas.md)
 - [Claims: one winner for the last of a quota](claims-on-a-quota.md)
 - [The routing client](routing-client.md)
+- [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
 
 ## Speed and overload
