@@ -59,12 +59,15 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Redeploy: stopping a server that holds pieces](redeploy-and-groups.md)
 - [Stopping](stopping.md)
 - [The console](console.md)
+- [What the console may call healthy](what-healthy-means.md)
+- [Saying why a request was slow](logging-slow-requests.md)
 - [Formats that can change](formats-that-can-change.md)
 - [Leaving format 1](leaving-format-1.md)
 
 ## S3, teams and the Go client
 
 - [The S3 front end](s3-front-end.md)
+- [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
 - [Five answers that misled](answers-that-misled.md)
 - [Multipart uploads: the parts stay records](multipart-uploads.md)
