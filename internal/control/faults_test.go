@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -139,5 +140,15 @@ func TestInARollingUpgradeOnlyReportedLossesHoldUpAGroup(t *testing.T) {
 	g.holdings[0].GroupProgress = wire.GroupProgress{Whole: true}
 	if d.isBlocked(g) {
 		t.Error("a group still waits once one of them is back")
+	}
+}
+
+func TestASlotLeavesAHolderThatIsNotFullAndHasNoRoomForItsPieces(t *testing.T) {
+	cfg := &config.Config{Settings: config.Settings{ReplaceAfter: time.Minute, ReplaceRoutes: 1}}
+	small := spaceOf([]wire.DiskState{{Capacity: 20 * mib, Room: record.MaxBlobSize / 2}, {Capacity: 20 * mib, Room: record.MaxBlobSize / 2}})
+	d := &draft{config: cfg, health: place.Healths{0, place.Up}, elapsed: time.Hour}
+	m := &slotMover{groupDraft: &groupDraft{draft: d, space: []space{{}, small}}, drained: make([]bool, 2), dead: make([]bool, 2)}
+	if g := (group{holdings: []holding{{server: 1, GroupProgress: wire.GroupProgress{Missing: 1}}}}); small.full() || !m.needsRepair(g, 1) {
+		t.Errorf("with %+v it keeps a slot of which it has fetched nothing for an hour", small)
 	}
 }

@@ -139,6 +139,7 @@ type space struct {
 	known          bool // the server has reported its disks
 	capacity, room int64
 	used           int64
+	largestRoom    int64 // on one disk, which is where a piece must fit
 }
 
 func spaceOf(disks []wire.DiskState) space {
@@ -152,7 +153,7 @@ func spaceOf(disks []wire.DiskState) space {
 			s.room -= disk.Used // which the others are about to take
 			continue
 		}
-		s.capacity += disk.Capacity
+		s.capacity, s.largestRoom = s.capacity+disk.Capacity, max(s.largestRoom, disk.Room)
 		if disk.Room > 0 && disk.Room >= min(record.MaxBlobSize, disk.Capacity/100) { // or the next blob may not fit
 			s.room += disk.Room
 		}
@@ -160,6 +161,9 @@ func spaceOf(disks []wire.DiskState) space {
 	s.room = max(s.room, 0)
 	return s
 }
+
+// mayRefuse reports whether some piece would not fit. A server with small disks is not yet full then.
+func (s space) mayRefuse() bool { return s.full() || s.known && s.largestRoom < record.MaxBlobSize }
 
 func (s space) full() bool { return s.known && s.room == 0 }
 

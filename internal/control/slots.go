@@ -111,7 +111,7 @@ func (m *slotMover) isGone(id config.ServerID) bool {
 // needsRepair reports whether a holder is gone, or is full and has long fetched none of the pieces that it misses.
 func (m *slotMover) needsRepair(g group, id config.ServerID) bool {
 	s := m.config.Settings
-	if m.space[id].full() && m.health[id] == place.Up && s.ReplaceRoutes > 0 {
+	if m.space[id].mayRefuse() && m.health[id] == place.Up && s.ReplaceRoutes > 0 {
 		if r := g.on(id); r.Missing > 0 && m.elapsed-r.progressed >= s.ReplaceAfter {
 			return true
 		}
