@@ -38,6 +38,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Large chunks go through the page cache](page-cache-or-direct.md)
 - [Telling a torn tail from rot](torn-tail-or-rot.md)
 - [What counts as damage, and when a damaged store may go](damaged-stores.md)
+- [A missing disk is a fault](a-missing-disk-is-a-fault.md)
 - [Whose disk is this?](whose-disk-is-this.md)
 - [Servers restored from backups](restored-from-backups.md)
 - [Surplus connections, and a disk that says nothing](descriptors-and-frozen-disks.md)
