@@ -21,6 +21,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
+- [Bounding the number of groups, and deleting them](how-many-groups.md)
 - [How a holder learns what it lacks](comparing-pieces.md)
 - [Freeing blobs: notes for the common case, and a sweep behind them](releasing-and-sweeping.md)
 - [Finding lost files, and remembering them](finding-lost-files.md)
@@ -50,6 +51,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The controller works in rounds](controller-rounds.md)
 - [Plans are edited as steps](plans-as-steps.md)
 - [Placement over copysets](placement.md)
+- [Keeping to few triples as a cluster grows](few-triples.md)
+- [A route needs room for its records](room-for-routes.md)
 - [Rebalancing and splits](rebalancing.md)
 - [Replacement and salvage](replacement-and-salvage.md)
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)

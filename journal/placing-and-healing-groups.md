@@ -29,7 +29,7 @@ that is neither a copyset nor used by a route is moved.
 
 The last two miss the goal of adding no risk. The new servers' open groups are on their new copysets, which routes use only as buckets are made, and rebalanced slots do not always
 find a triple that a rebalanced route has. We guessed that the balancer's first pass, which places large items without regard to triples, was the cause. Making it try known triples first
-did not help: 342 became 339 to 354 over three runs. Copysets that change little when a server joins would help routes too, which went from 291 to 487 by themselves. That was not tried.
+did not help: 342 became 339 to 354 over three runs. Copysets that change little when a server joins would help routes too, which went from 291 to 487 by themselves. [That was done later](few-triples.md).
 
 ## Moving a slot and giving up are separate decisions
 
