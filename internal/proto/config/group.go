@@ -175,11 +175,16 @@ func (e *editor) recallMember(m GroupMember) error {
 	})
 }
 
-// salvageGroup lets a group complete on the faults that it has now.
+// salvageGroup lets a group complete on the faults that it has now. It also unseals it: the group can no longer be deleted,
+// and its holders must take the pieces of a disk that returns.
 func (e *editor) salvageGroup(id record.GroupID) error {
 	return e.editGroup(id, func(g *Group) error {
+		if g.IsComplete() {
+			return errors.New("a complete group has no faults")
+		}
 		g.Waived, g.Salvaged = true, true
-		return require(!g.IsComplete(), "a complete group has no faults")
+		e.unseal(g)
+		return nil
 	})
 }
 
@@ -225,11 +230,17 @@ func (e *editor) completeGroup(c GroupEpoch) error {
 func (e *editor) closeGroup(c GroupClosing) error {
 	return e.editGroup(c.Group, func(g *Group) error {
 		g.Closed = c.Closed
-		if g.Sealed && !g.Closed {
-			g.Epoch, g.Sealed = Epoch(e.Version), false
+		if !g.Closed {
+			e.unseal(g)
 		}
 		return nil
 	})
+}
+
+func (e *editor) unseal(g *Group) {
+	if g.Sealed {
+		g.Epoch, g.Sealed = Epoch(e.Version), false
+	}
 }
 
 // closeEras closes every era below open. Zero changes nothing.

@@ -33,3 +33,22 @@ func TestASealedGroupTakesNoCopyAndADeletedOneLeavesNoPiece(t *testing.T) {
 		t.Fatal("a piece of a deleted group is left")
 	}
 }
+
+// The blob came just before the seal, and only the disks that then went have it.
+func TestASealedGroupThatIsSalvagedTakesBackAPiece(t *testing.T) {
+	r, a, b, c := newRig(t)
+	first := []record.GroupID{1}
+	r.kill(c)
+	r.put(a, b)
+	r.change(config.Delta{Format: format.Newest, SealGroups: first})
+	plugIn := r.unplug(a)
+	r.unplug(b)
+	r.boot(c)
+	r.move(r.servers[3:6]...)
+	r.expectFaults(a, b)
+	r.change(config.Delta{SalvageGroups: first})
+	r.awaitComplete()
+	plugIn()
+	r.wait(aWhile)
+	r.checkCopies(config.Copies)
+}
