@@ -1,6 +1,8 @@
 package pace
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,50 +16,77 @@ type clock struct {
 
 func (c *clock) Elapsed() time.Duration { return c.now }
 
-// run sends a request every millisecond. Each waits base, plus up to harm while the background works.
-func run(c *clock, p *Pacer, d, base, harm time.Duration) (meanWait time.Duration, backgroundShare float64) {
-	n := int(d / time.Millisecond)
-	for range n {
+// keepBusy sends a request every millisecond for a second.
+func keepBusy(c *clock, p *Pacer) {
+	for range 1000 {
 		c.now += time.Millisecond
-		share := 1 / float64(1+p.Throttle())
-		wait := base + time.Duration(share*float64(harm))
-		p.Observe(wait)
-		meanWait, backgroundShare = meanWait+wait, backgroundShare+share
+		p.Observe(0)
 	}
-	return meanWait / time.Duration(n), backgroundShare / float64(n)
 }
 
-func TestALongCopyStaysPaced(t *testing.T) {
-	c := &clock{}
+// diskRun is a minute of one disk that serves in order of arrival, with random requests and as many copies as the pacer allows.
+type diskRun struct {
+	load    float64 // the requests' share of the disk
+	copying bool
+}
+
+const (
+	diskRate  = 100 << 20
+	pieceSize = 300_000
+	pieceTime = time.Second * pieceSize / diskRate
+)
+
+// run returns the requests' p99.9 wait, and the copies' share of the disk.
+func (r diskRun) run() (tail time.Duration, share float64) {
+	const span = time.Minute
+	c, rng := &clock{}, rand.New(rand.NewPCG(1, 0))
 	p := New(c)
-	run(c, p, time.Second, 2*time.Millisecond, 0)
-	run(c, p, 10*time.Minute, 2*time.Millisecond, 10*time.Millisecond)
-	if wait, share := run(c, p, time.Minute, 2*time.Millisecond, 10*time.Millisecond); wait > 5*time.Millisecond || share < 0.1 {
-		t.Fatalf("requests wait %v, and the copy has a share of %.2f", wait, share)
+	keepBusy(c, p)
+	var idleAt, copied time.Duration
+	var waits, copyEnds []time.Duration
+	serve := func() time.Duration {
+		idleAt = max(idleAt, c.now) + pieceTime
+		return idleAt
+	}
+	for request := c.now; c.now < span; {
+		for r.copying && len(copyEnds) < min(p.CopiesAtOnce(pieceSize), 64) {
+			copyEnds, copied = append(copyEnds, serve()), copied+pieceTime
+		}
+		if len(copyEnds) > 0 && copyEnds[0] < request {
+			c.now, copyEnds = copyEnds[0], copyEnds[1:]
+			continue
+		}
+		c.now, request = request, request+time.Duration(rng.ExpFloat64()*float64(pieceTime)/r.load)
+		waits = append(waits, serve()-c.now)
+		p.Observe(0)
+	}
+	slices.Sort(waits)
+	return waits[len(waits)*999/1000], float64(copied) / float64(span)
+}
+
+func TestCopiesTakeWhatRequestsLeaveAndDelayThemLittle(t *testing.T) {
+	for _, load := range []float64{0.3, 0.7} {
+		calm, _ := diskRun{load: load}.run()
+		tail, share := diskRun{load, true}.run()
+		t.Logf("at a load of %v, copies get %.2f of the disk, and the p99.9 goes from %v to %v", load, share, calm, tail)
+		if share < (1-load)/2 || tail > calm+100*time.Millisecond {
+			t.Error("the copies starve, or the requests do")
+		}
 	}
 }
 
-func TestAHeavierLoadBecomesTheNewCalm(t *testing.T) {
-	c := &clock{}
-	p := New(c)
-	run(c, p, time.Second, time.Millisecond, 0)
-	run(c, p, 20*time.Second, 10*time.Millisecond, 0)
-	if p.Throttle() != 0 {
-		t.Fatalf("throttle %d, though the background does no harm", p.Throttle())
-	}
-}
-
-func TestThrottleEndsWhenRequestsDo(t *testing.T) {
+func TestOnlyABusyClusterIsPaced(t *testing.T) {
 	c := &clock{}
 	p, newcomer := New(c), New(c)
-	run(c, p, time.Second, time.Millisecond, 0)
-	run(c, p, time.Second, 50*time.Millisecond, 0)
+	keepBusy(c, p)
 	newcomer.Hear(p.Throttle())
-	if rest := newcomer.Rest(time.Millisecond); rest != leastShare*time.Millisecond {
-		t.Fatalf("a server with no requests of its own rests %v", rest)
+	for _, pacer := range []*Pacer{p, newcomer} {
+		if rest := pacer.Rest(time.Millisecond); rest != time.Millisecond {
+			t.Fatalf("a lone task that has worked for 1 ms rests %v", rest)
+		}
 	}
 	c.now += 2 * memory
-	if p.Rest(time.Second) != 0 || newcomer.Rest(time.Second) != 0 {
+	if p.CopiesAtOnce(pieceSize) < 1000 || p.Rest(time.Second) != 0 || newcomer.Rest(time.Second) != 0 {
 		t.Fatal("a quiet cluster is still paced")
 	}
 }
@@ -88,7 +117,7 @@ func TestALoopBreathesOnlyWhileThereAreRequests(t *testing.T) {
 	if took := loop(work); took != work {
 		t.Fatalf("on a quiet server, %v of work took %v", work, took)
 	}
-	run(c, p, time.Second, time.Millisecond, 0)
+	keepBusy(c, p)
 	if took := loop(work); took < (cpuShare-1)*work || took > cpuShare*work {
 		t.Fatalf("on a busy server, %v of work took %v", work, took)
 	}
@@ -97,26 +126,10 @@ func TestALoopBreathesOnlyWhileThereAreRequests(t *testing.T) {
 	}
 }
 
-func TestACopyStartsSlowlyOnABusyServer(t *testing.T) {
-	c := &clock{}
-	p := New(c)
-	run(c, p, time.Second, time.Millisecond, 0)
-	if rest := p.Rest(time.Millisecond); rest < 2*time.Millisecond {
-		t.Fatalf("the first rest is %v", rest)
-	}
-	for range 10 {
-		run(c, p, 500*time.Millisecond, time.Millisecond, 0)
-		p.Rest(time.Millisecond)
-	}
-	if rest := p.Rest(time.Millisecond); rest != 0 {
-		t.Fatalf("a copy that does no harm still rests for %v", rest)
-	}
-}
-
 func TestChoresWaitForPullsButNotTheOtherWayRound(t *testing.T) {
 	c := &clock{}
 	p := New(c)
-	run(c, p, time.Second, time.Millisecond, 0)
+	keepBusy(c, p)
 	first := p.Pause(Chore, time.Millisecond)
 	if pull, chore := p.Pause(Pull, time.Millisecond), p.Pause(Chore, time.Millisecond); pull != first || chore < 3*first {
 		t.Fatalf("after a chore's %v, a pull rests %v and a chore %v", first, pull, chore)

@@ -84,25 +84,28 @@ func (h *Holder) fetch(s *source, epoch config.Epoch, id record.BlobID) (rival *
 	h.mu.Lock()
 	copies := s.group.copiesElsewhere()
 	h.mu.Unlock()
-	h.fetches.enter(copies)
-	defer h.fetches.leave()
+	h.fetches.enter(copies, s.member)
+	defer h.fetches.leave(s.member)
 
 	end, rival, err := h.claimFetch(s, id)
 	if end == nil {
 		return rival, err
 	}
-	began := h.Runtime.Elapsed()
-	lacks, err := h.lacks(id)
-	if err != nil || !lacks {
-		end()
+	defer end()
+	if lacks, err := h.lacks(id); err != nil || !lacks {
 		return nil, err
 	}
-	err = h.copyPiece(s, epoch, id)
-	end()
-	if err == nil {
-		h.Tasks.Sleep(h.Peers.Pacer.Rest(h.Runtime.Elapsed() - began))
+	return nil, h.copyPiece(s, epoch, id)
+}
+
+// fetchesAtOnce bounds the fetches of pieces that have so many copies elsewhere. A blob's last copy comes before requests.
+func (h *Holder) fetchesAtOnce(copies int) int {
+	most := max(int(h.Memory/record.MaxBlobSize), 1)
+	if copies <= 1 {
+		return most
 	}
-	return nil, err
+	usualSize := (h.fetchedBytes.Load() + record.MaxBlobSize) / (h.fetchedPieces.Load() + 1)
+	return min(most, h.Peers.Pacer.CopiesAtOnce(usualSize))
 }
 
 // claimFetch returns one of its three results.

@@ -80,10 +80,11 @@ func Open(o Options) (*Holder, error) {
 	o.Memory = cmp.Or(o.Memory, defaultMemory)
 	o.Page = min(cmp.Or(o.Page, maxPage), maxPage)
 	h := &Holder{
-		Options: o, wake: o.Tasks.NewSignal(), fetches: newGate(o.Runtime, max(int(o.Memory/record.MaxBlobSize), 1)),
+		Options: o, wake: o.Tasks.NewSignal(),
 		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
 		dropped: recentDrops{limit: int(o.Memory / memoryPerDrop)},
 	}
+	h.fetches = newGate(o.Runtime, h.fetchesAtOnce)
 	return h, h.loadInventory()
 }
 

@@ -217,27 +217,72 @@ func TestAMissedCopyDoesNotWaitForAnotherGroupsMove(t *testing.T) {
 	}
 }
 
-func TestRepairGivesWayToRequests(t *testing.T) {
-	took := func(requests bool) time.Duration {
-		r, a, b, c := newRig(t)
-		r.fill(100, a, b, c)
-		d := r.servers[3]
-		var serve func()
-		serve = func() {
-			d.holder.Peers.Pacer.Observe(ms)
-			r.After(10*ms, serve)
-		}
-		if requests {
-			serve()
-		}
-		r.wait(time.Second)
-		began := r.Elapsed()
-		r.move(d)
-		r.awaitComplete()
-		return r.Elapsed() - began
+// fetchesAtOnceInAMove returns the most fetches of 300 KB that a new holder has under way. Only two members have the pieces.
+func fetchesAtOnceInAMove(t *testing.T, requests, lastCopy bool) (most int) {
+	r, a, b, c := newRig(t)
+	d, have := r.servers[3], []*server{a, b}
+	r.block(from(b, fetches))
+	r.block(from(c, fetches))
+	if lastCopy {
+		have = have[:1]
 	}
-	if idle, busy := took(false), took(true); idle > 200*ms || busy < 4*idle {
-		t.Errorf("repair took %v of fake time on an idle server, and %v on a busy one", idle, busy)
+	for range 60 {
+		blob, epoch := r.newBlob(1, 300_000), r.group().Epoch
+		r.send(blob, epoch, have...)
+		r.within(aWhile, "a put", func() bool { return len(blob.acks[epoch]) == len(have) })
+	}
+	var serve func()
+	serve = func() {
+		d.holder.Peers.Pacer.Observe(ms)
+		r.After(10*ms, serve)
+	}
+	if requests {
+		serve()
+	}
+	underWay := 0
+	r.net.Meddle = func(p *world.Packet) {
+		r.meddle(p)
+		if from(d, fetches)(p) && p.Reply == nil {
+			underWay++
+			if d.holder.Stats().FetchedPieces >= 2*fetchesPerSource { // by then it has heard from every member
+				most = max(most, underWay)
+			}
+			p.Delay += 20 * ms
+			r.After(20*ms, func() { underWay-- })
+		}
+	}
+	r.wait(time.Second)
+	r.move(d)
+	r.within(time.Minute, "the move", func() bool { return d.holder.Stats().FetchedPieces == 60 })
+	return most
+}
+
+func TestRepairGivesWayToRequestsButForALastCopy(t *testing.T) {
+	idle, busy, last := fetchesAtOnceInAMove(t, false, false), fetchesAtOnceInAMove(t, true, false), fetchesAtOnceInAMove(t, true, true)
+	if idle != smallPage || busy < 4 || busy*300_000 > 2<<20 || last != smallPage {
+		t.Errorf("an idle server had %d fetches under way, a busy one %d, and one that saves last copies %d", idle, busy, last)
+	}
+}
+
+func TestAMemberThatHangsDoesNotHoldUpRepairFromOthers(t *testing.T) {
+	w := world.New(1)
+	defer w.Close()
+	p := w.NewProcess("s1")
+	g, entered := newGate(p, func(int) int { return 4 }), map[config.ServerID]int{}
+	for _, member := range []config.ServerID{1, 2} {
+		for range 10 {
+			p.Go(func() {
+				g.enter(2, member)
+				entered[member]++
+				if member == 2 {
+					g.leave(member)
+				}
+			})
+		}
+		w.Run(time.Second)
+	}
+	if entered[1] != 2 || entered[2] != 10 {
+		t.Errorf("the fetches that entered, by member: %v", entered)
 	}
 }
 
