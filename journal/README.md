@@ -92,6 +92,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
+- [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)

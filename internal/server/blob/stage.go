@@ -124,12 +124,7 @@ func (s *staging) sendMissing() {
 // await returns once two holders have acknowledged the blob under one epoch. The third copy is never cancelled.
 func (s *staging) await() error {
 	began := s.Runtime.Elapsed()
-	defer func() {
-		if s.fullSince == 0 { // slowing the background work would only put off the room
-			s.Peers.Pacer.Observe(s.Runtime.Elapsed() - began)
-		}
-		s.endWaitForRoom()
-	}()
+	defer s.endWaitForRoom()
 	s.send()
 	for s.group == nil || !s.collect() {
 		if s.Runtime.Elapsed()-began >= patience {

@@ -114,7 +114,7 @@ func (p *phase) callTo(id config.ServerID) *call {
 func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	o := p.op
 	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
-	defer func() { o.Peers.Pacer.Observe(o.Runtime.Elapsed() - began) }()
+	o.Peers.Pacer.CountRequest()
 	hedge := o.Peers.QueryHedge()
 	wake := began + hedge
 	for hedged := false; ; {

@@ -48,8 +48,8 @@ type Pacer struct {
 // New returns a pacer that holds nothing back.
 func New(rt env.Runtime) *Pacer { return &Pacer{rt: rt} }
 
-// Observe is told of each step of a request.
-func (p *Pacer) Observe(time.Duration) {
+// CountRequest is told of each step of a request.
+func (p *Pacer) CountRequest() {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()

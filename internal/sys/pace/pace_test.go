@@ -20,7 +20,7 @@ func (c *clock) Elapsed() time.Duration { return c.now }
 func keepBusy(c *clock, p *Pacer) {
 	for range 1000 {
 		c.now += time.Millisecond
-		p.Observe(0)
+		p.CountRequest()
 	}
 }
 
@@ -58,7 +58,7 @@ func (r diskRun) run() (tail time.Duration, share float64) {
 		}
 		c.now, request = request, request+time.Duration(rng.ExpFloat64()*float64(pieceTime)/r.load)
 		waits = append(waits, serve()-c.now)
-		p.Observe(0)
+		p.CountRequest()
 	}
 	slices.Sort(waits)
 	return waits[len(waits)*999/1000], float64(copied) / float64(span)

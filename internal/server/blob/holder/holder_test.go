@@ -233,7 +233,7 @@ func fetchesAtOnceInAMove(t *testing.T, requests, lastCopy bool) (most int) {
 	}
 	var serve func()
 	serve = func() {
-		d.holder.Peers.Pacer.Observe(ms)
+		d.holder.Peers.Pacer.CountRequest()
 		r.After(10*ms, serve)
 	}
 	if requests {
