@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"baton.example/baton/internal/ops/admin"
@@ -74,10 +75,9 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	oldBytes := gauge("baton_cluster_server_format1_bytes", "What a server has yet to migrate from format 1.", "server", "zone")
 	oldStuck := gauge("baton_cluster_server_format1_stuck_files", "The files that it has failed to migrate in its last pass.", "server", "zone")
 	for _, v := range s.Servers {
-		if v.Old != nil {
-			oldBytes(float64(v.Old.Bytes), v.Name, v.Zone)
-			oldStuck(float64(v.Old.Stuck), v.Name, v.Zone)
-		}
+		old := cmp.Or(v.Old, &admin.OldBytes{})
+		oldBytes(float64(old.Bytes), v.Name, v.Zone)
+		oldStuck(float64(old.Stuck), v.Name, v.Zone)
 		pieceBytes(float64(v.PieceBytes), v.Name, v.Zone)
 		missing(float64(v.MissingPieces), v.Name, v.Zone)
 		failed(float64(v.FailedDisks()), v.Name, v.Zone)
