@@ -56,7 +56,19 @@ no state for their route, so a floor that rose without that server did not drop 
 Two scripts passed against their mutants at first. A coordinator's commit to itself does not cross the network, so blocking commits still left a record that went on to win. And a migrator that
 put its blobs on a client's small file was stopped by the store, which refuses a record with both a body and blobs.
 
-700 seeds then passed. **One thing is not explained.** Five runs of 1,500 or 2,000 seeds, with Go 1.26.8 on a machine whose load average reached several hundred, died in the garbage collector
+700 seeds then passed. **One thing is not explained,** even after [a second look](a-crash-in-the-collector.md). Five runs of 1,500 or 2,000 seeds, with Go 1.26.8 on a machine whose load average reached several hundred, died in the garbage collector
 ("found pointer to free object", or "found bad pointer in Go heap"). One of them had `GOEXPERIMENT=nogreenteagc`, so the new collector, which was the first guess, is not the cause.
 The race detector (12 seeds) and `checkptr` (60) found nothing. The tests then stopped using `rand.ChaCha8` for their files' bytes, and two runs went without a crash until they were cut off
 after 170 and 150 s. That is too little to blame it: an earlier run with it had lasted 300 s.
+
+## What the release got wrong
+
+- **A full cluster freed nothing for three hours.** Any error ended a route's pass, so that one dead route would hold up no other. A file that found no room did too, and the deleted files behind it waited for the next sweep.
+  Such a pass now goes on, and only frees. The first test of this passed on the old code: with 8 workers and few live files, a server reached the deleted ones before its first failure.
+- **A kill made dropped chunks look corrupt.** The hole was punched at once, and the row's deletion was not logged, so the row came back and pointed at zeros. Holes now wait for a flush of the index, which a segment's worth brings on.
+  Their space counts as free from the drop. Without that, compaction moved live chunks to recover it. Taking zeros for "dropped" would have been less code, and would have hidden real damage.
+- **A mutant that drops chunks after a failed commit had survived.** The tests renewed every 3 s, so a rising floor ended each round before its commit could time out.
+  `TestAMigrationWhoseCommitTimesOutDropsNothing` renews once an hour, and lets only one server copy the file.
+
+The coordinator no longer knows of format 1: it commits a value again, and package `format1` says with which blobs. The chunks' rows stay in the record store, since they point into its segments, which its compactor, scrubber and eraser work on.
+Moving them out would mean opening those to another package. A GET keeps one branch, because files are served before they are migrated.

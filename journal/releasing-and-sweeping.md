@@ -24,6 +24,8 @@ pieces and writes notes, so there is one path that drops, waits for downloads an
 Only the second row was built both ways. The others were argued, and the tests in `release_test.go` and `sweep_test.go` of the simulator play the cases.
 
 ## Numbers
+The owner in charge was [later removed](sweeping-again.md#every-owner-releases), with this test and its mutant. They are in 3784797.
+
 In the simulator, 60 overwrites of one key (`go test ./internal/check/sim -run OneOwnerReleases`). Calls that a server makes to itself are not counted.
 
 | | Questions | Messages that carry them | Drops | Reads of single keys |
