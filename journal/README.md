@@ -24,6 +24,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Bounding the number of groups, and deleting them](how-many-groups.md)
 - [How a holder learns what it lacks](comparing-pieces.md)
 - [Freeing blobs: notes for the common case, and a sweep behind them](releasing-and-sweeping.md)
+- [Sweeping a disk that comes back, and a simpler release](sweeping-again.md)
+- [No write is refused while garbage waits](garbage-and-room.md)
 - [Finding lost files, and remembering them](finding-lost-files.md)
 - [Fan-out or a chain, and how much to keep in a record](chain-and-inline-limit.md)
 - [An upload reads, hashes and stages side by side](one-large-upload.md)
@@ -67,6 +69,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Saying why a request was slow](logging-slow-requests.md)
 - [Formats that can change](formats-that-can-change.md)
 - [Leaving format 1](leaving-format-1.md)
+- [A crash in Go's collector, still unexplained](a-crash-in-the-collector.md)
 
 ## S3, teams and the Go client
 

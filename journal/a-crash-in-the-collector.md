@@ -19,7 +19,7 @@ The test binary was built once and run again and again.
 | Go 1.26.8 with `nogreenteagc`, patched to stop at once when it marks a free object | The first and third settings | 1,106 | 0 |
 | Go 1.26.3 | The first | 405 | 0 |
 | Go 1.26.8, with the simulated tasks as goroutines and channels | The first and third | 1,220 | 0 |
-| A program of 80 lines that only switches `iter.Pull` coroutines, with pointers on their stacks | 64 processors, `GOGC=25` | 120 | 0 |
+| A small program that only switches `iter.Pull` coroutines, with pointers on their stacks | 64 processors, `GOGC=25` | 120 | 0 |
 
 That is one crash in about 3,200 s of the test with coroutines. At that rate the goroutines would have had 0.4, and Go 1.26.3 0.1. **So neither comparison shows anything.** Telling them apart takes some hours of five cores for each.
 
