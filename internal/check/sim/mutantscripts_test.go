@@ -40,6 +40,8 @@ func scriptedMutants() []scriptedMutant {
 			one("server/owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
 		{"split-forgets-proposals", "server/owner", "TestBothHalvesOfASplitKeepTheProposals", "shows the proposal 0",
 			one("server/owner/split.go", ", proposals: parent.proposals.clone()", "")},
+		{"teams-split-count-lags", "server/owner", "TestTheCountOfASplitBucketWaitsForAWriteThatIsSyncing", "the count lags",
+			one("server/owner/measure.go", "if len(shares) > 0 {", "if false {")},
 		{"resent-part-may-lose", "server/owner", "TestAttemptsAtOnePartCountPastEachOther", "shows the proposal 0",
 			one("server/owner/proposals.go", "if !record.IsPart(k.Name) {", "if true {")},
 

@@ -140,6 +140,5 @@ func teamMutants() []mutant {
 		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
 		{"teams-writes-under-way-ignored", teams, usual, one("server/object/quota.go", ".minus(rivals)", "")},
 		{"teams-replacement-counts-in-full", teams, usual, one("server/object/quota.go", "if present.Live {", "if present.Live && false {")},
-		{"teams-split-count-lags", teams, usual, one("server/owner/measure.go", "if len(shares) > 0 {", "if false {")},
 	}
 }
