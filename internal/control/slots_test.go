@@ -130,6 +130,9 @@ func TestAGroupThatHasLostADiskGivesUpOnNobodyUnasked(t *testing.T) {
 		c.boot(2, false)
 		c.watch(2*time.Minute, nil)
 		equal(c, "groups that still wait for s1", c.memberships(1), shared)
+		for g := range c.config().Groups() {
+			equal(c, "members that are given up beside a lost disk", len(g.GivenUp), 0)
+		}
 
 		order := admin.Salvage{Servers: []string{"s1"}}
 		report := must(c.admin.Salvage(order))(c)

@@ -14,7 +14,7 @@ func groupMutants() []scriptedMutant {
 			one("control/epochs.go", "g.countFinished() == len(g.Holders)", "g.countFinished() >= len(g.Holders)-1")},
 		{"give-up-two", "control", "TestAGroupGivesUpOnOneMemberAtMost", "two members are given up|wait for one of the two",
 			one("control/slots.go", " || len(g.GivenUp) > 0", "")},
-		{"give-up-beside-a-lost-disk", "control", "TestAGroupThatHasLostADiskGivesUpOnNobodyUnasked", "still wait for s1",
+		{"give-up-beside-a-lost-disk", "control", "TestAGroupThatHasLostADiskGivesUpOnNobodyUnasked", "given up beside a lost disk",
 			one("control/slots.go", " || len(g.wipedBut(unheard[0])) > 0", "")},
 		{"given-up-for-ever", "proto/config", "TestAGroupKeepsItsFormerHoldersUntilItsLatestEpochCompletes", `Holders:\[4 1 3\].*GivenUp:\[1\]`, slices.Concat(
 			one("proto/config/group.go", "without(g.GivenUp, m.To)", "g.GivenUp"),
