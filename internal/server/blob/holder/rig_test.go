@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,8 @@ type server struct {
 	process *world.Process
 	holder  *Holder // nil while it is down
 	reports map[record.GroupID]wire.GroupProgress
+	// logged has the lines of all its runs.
+	logged strings.Builder
 }
 
 // keeper is durable at once.
@@ -310,7 +313,7 @@ func (r *rig) wipe(s *server) {
 func (r *rig) boot(s *server) {
 	r.t.Helper()
 	r.kill(s)
-	p, log := r.NewProcess(s.name), slog.New(slog.DiscardHandler)
+	p, log := r.NewProcess(s.name), slog.New(slog.NewTextHandler(&s.logged, nil))
 	o := pieces.Options{Runtime: p, Log: log, Tuning: pieces.Small(), EraseWithin: func() time.Duration { return time.Hour }}
 	for i, d := range s.disks {
 		if s.absent[d] {
