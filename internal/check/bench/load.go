@@ -270,9 +270,9 @@ func (w *worker) swap() {
 		case err != nil:
 			w.record(classGet, due, err)
 		case w.rng.IntN(10) == 0:
-			w.record(classDelete, due, w.load.rivals.delete(func() error { return w.delete(id) }))
+			w.record(classDelete, due, w.load.rivals.delete(id, func() error { return w.delete(id) }))
 		default:
-			w.record(classSwap, due, w.load.rivals.swap(func() error { return w.put(id, putOptions{replace: &found}) }))
+			w.record(classSwap, due, w.load.rivals.swap(id, func() error { return w.put(id, putOptions{replace: &found}) }))
 		}
 	}
 }
