@@ -4,16 +4,16 @@ package sim_test
 
 // format1Mutants break the migration from format 1.
 func format1Mutants() []scriptedMutant {
-	const dir = "server/format1"
+	const dir, lost = "server/format1", "bytes are lost"
 	punchAtOnce := one("store/records/oldchunks.go", "s.dropped.places = append(s.dropped.places, at)", "s.punch(at)")
 	return []scriptedMutant{
-		{"old-record-proves-chunks-dead", dir, "TestALoneRecordFromFormat1CannotWinOnceItsBytesAreGone", "no server supplied",
+		{"old-record-proves-chunks-dead", dir, "TestALoneRecordFromFormat1CannotWinOnceItsBytesAreGone", lost,
 			one("server/format1/file.go", "winner.Version.Window <= f.route.Upgrade.Window", "false")},
 		{"migrate-any-winner", dir, "TestMigratingNeverUndoesAWrite", "k has",
 			one("server/format1/file.go", "winner.Origin == old.Origin && len(winner.OldBlobs) > 0", "true")},
-		{"chunks-dropped-unconfirmed", dir, "TestAMigrationWhoseCommitTimesOutDropsNothing", "no server supplied",
+		{"chunks-dropped-unconfirmed", dir, "TestAMigrationWhoseCommitTimesOutDropsNothing", lost,
 			one("server/format1/file.go", "return err == nil && len(winner.OldBlobs) == 0, err", "return len(winner.Blobs) > 0, err")},
-		{"chunks-dropped-after-any-error", dir, "TestAMigratorThatDiesInMidCommitLosesNothing", "no server supplied",
+		{"chunks-dropped-after-any-error", dir, "TestAMigratorThatDiesInMidCommitLosesNothing", lost,
 			one("server/format1/file.go", "return err == nil && len(winner.OldBlobs) == 0, err", "return len(winner.OldBlobs) == 0, err")},
 		{"no-room-ends-the-pass", dir, "TestDeletesFreeAFullClusterAndLetItMigrate", "keeps the bytes of a deleted file",
 			one("server/format1/pass.go", "case errors.Is(err, blob.ErrFull):", "case false && errors.Is(err, blob.ErrFull):")},
