@@ -49,9 +49,9 @@ func (s *sim) watchMarks(p *world.Packet) {
 }
 
 // calledLost fails the run, unless a script has destroyed the file and taken its key out of the checks,
-// or the operator may have salvaged its group while its disks are late.
+// or the operator has salvaged groups whose disks were late.
 func (s *sim) calledLost(by string, k history.Key) {
-	if !s.salvaging && slices.ContainsFunc(s.keys, func(checked *key) bool { return checked.Key == k }) {
+	if !s.salvaged && slices.ContainsFunc(s.keys, func(checked *key) bool { return checked.Key == k }) {
 		s.failf(Verdict, "%s called %v lost", by, k)
 	}
 }

@@ -13,6 +13,9 @@ import (
 // dataFile has all the pieces of a simulated disk.
 const dataFile = "data-0"
 
+// unseenRollback is how far a disk of pieces may go back, by the guarantees, without counting as a fault.
+const unseenRollback = time.Second
+
 // The marks of disks that hold only pieces.
 const (
 	diskLate       Mark = "disk late at a start"
@@ -33,7 +36,7 @@ type pieceLoss struct {
 	process *world.Process
 	at      config.Version
 	step    int
-	// hidden says that the server may never notice: the disk went back, perhaps by less than its inventory lags.
+	// hidden says that the server may never notice: the disk went back by less than unseenRollback.
 	hidden bool
 }
 
@@ -108,7 +111,7 @@ func (s *sim) damageDisk(n *node) {
 
 func (s *sim) replaceBay(n *node, b *bay, how Mark) {
 	if how == diskRolledBack && b.backup != nil {
-		n.pieceLoss.hidden = true
+		n.pieceLoss.hidden = n.pieceLoss.hidden || s.Elapsed()-b.backedUp < unseenRollback
 		s.load(n, b, b.backup.Synced(s.Rand))
 		return
 	}
@@ -138,6 +141,7 @@ func (s *sim) followFaults(before *config.Config, d *config.Delta) {
 			s.didWithout(before, c.Group, id)
 		}
 	}
+	s.salvaged = s.salvaged || len(d.SalvageGroups) > 0
 	s.reachIf(memberRecalled, len(d.RecallMembers) > 0)
 	s.reachIf(twoFaults, slices.ContainsFunc(d.LostDisks, func(m config.GroupMember) bool { return len(s.config.Group(m.Group).Faults()) > 1 }))
 }
@@ -151,7 +155,7 @@ func (s *sim) didWithout(before *config.Config, id record.GroupID, member config
 		unknown := n.rotten || n.unregistered != nil && n.unregistered.left != nil || config.Epoch(n.hiddenAt) > g.Complete ||
 			n.pieceLoss.hidden && s.lostPiecesOf(n, g)
 		if unknown && g.HasMember(n.id) && n.id != member {
-			s.reach(knownLimit)
+			s.reach(KnownLimit)
 			s.Fail(errKnownLimit)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/store/disk"
@@ -15,6 +16,7 @@ type bay struct {
 	// absent says that a server which starts now does not find the disk, and gone that none ever will.
 	absent, gone bool
 	backup       *disk.Mem
+	backedUp     time.Duration
 }
 
 // addBays gives a new server its further disks, each larger than the last.

@@ -44,7 +44,7 @@ func (s *sim) checkKey(name *key) {
 	held := s.holdings(k, r)
 	s.checkQuorums(k, r, held, nil)
 	s.checkFloor(k, r, held)
-	if s.degraded() == nil && !s.salvaging {
+	if s.degraded() == nil && !s.salvaged {
 		for _, n := range s.nodes {
 			s.checkQuorums(k, r, held, n)
 		}

@@ -106,7 +106,7 @@ func (s *sim) backUp(n *node) {
 	n.backups = append(n.backups, n.disk.Clone(s.Rand))
 	for _, b := range n.bays {
 		if b.backup == nil || s.Chance(0.5) {
-			b.backup = b.disk.Clone(s.Rand)
+			b.backup, b.backedUp = b.disk.Clone(s.Rand), s.Elapsed()
 		}
 	}
 }
@@ -227,7 +227,7 @@ func (s *sim) vouched(v config.Vouching) {
 	if r != nil && slices.ContainsFunc(r.Windows, func(w config.Window) bool {
 		return w.FixedAt <= n.hiddenAt && w.Counts(n.id, s.config.Server(n.id).Lost)
 	}) {
-		s.reach(knownLimit)
+		s.reach(KnownLimit)
 		s.Fail(errKnownLimit)
 	}
 }

@@ -98,8 +98,10 @@ const (
 
 	corruptDiskSetAside Mark = "corrupt disk set aside"
 	rollbackUnseen      Mark = "rollback that nobody saw"
-	knownLimit          Mark = "run ended at the known limit"
 )
+
+// KnownLimit is reached by a run that ends early, and so escapes the last checks.
+const KnownLimit Mark = "run ended at the known limit"
 
 // Expected returns the marks that a few hundred seeds must reach between them.
 func Expected() []Mark {

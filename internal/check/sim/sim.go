@@ -39,8 +39,8 @@ type sim struct {
 	outside *world.Process
 	// storming is set while faults of every kind are being drawn.
 	storming bool
-	// salvaging is set once the operator may have let groups complete on two faults.
-	salvaging bool
+	// salvaging is set once the operator may let groups complete on two faults, and salvaged once the config does so.
+	salvaging, salvaged bool
 	// mends undo the faults that are in force. Each does so at most once.
 	mends []func()
 	biases
