@@ -19,9 +19,6 @@ func (c *cluster) written() (total int64) {
 	c.t.Helper()
 	for _, name := range c.serversBut() {
 		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", c.PID(name)))
-		if errors.Is(err, os.ErrNotExist) {
-			c.t.Skip("this system does not count a process's writes")
-		}
 		must(c.t, err)
 		_, after, _ := strings.Cut(string(text), "\nwchar:")
 		var bytes int64

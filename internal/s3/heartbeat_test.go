@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -39,7 +42,7 @@ func (h heldUploads) Complete(c object.Completion) (record.Record, error) {
 // dripping is a source that yields a byte now and then, and the rest once the client has heard from the server.
 type dripping struct{ heard <-chan struct{} }
 
-const drippingSize = 1000
+const drippingSize, drippingETag = 1000, "0123456789abcdef0123456789abcdef"
 
 func (d dripping) WriteTo(w io.Writer) (int64, error) {
 	for sent := range drippingSize {
@@ -64,6 +67,23 @@ func together(t *testing.T) (run func(string, func(*testing.T)), wait func()) {
 	return func(name string, test func(*testing.T)) { tests.Go(func() { t.Run(name, test) }) }, tests.Wait
 }
 
+// startDripping starts a server whose copies end with an outcome, once heard is closed.
+func startDripping(t *testing.T, outcome error) (f *fixture, heard chan struct{}) {
+	heard = make(chan struct{})
+	return start(t, func(f *fixture) {
+		f.backend.read = func(r object.Read) (*object.File, error) {
+			file := &object.File{Record: record.Record{Live: true, Size: drippingSize, Meta: record.Meta{ETag: drippingETag}}, Body: dripping{heard}}
+			r.Range(&file.Record)
+			return file, nil
+		}
+		f.backend.write = func(w object.Write) (record.Version, error) {
+			version, err := f.backend.Backend.Write(w)
+			return version, cmp.Or(err, outcome)
+		}
+		f.multipart = heldUploads{backend: f.backend}
+	}), heard
+}
+
 // The copy ends only once the client has heard from the server, so a silent server never finishes.
 func TestALongCopyKeepsItsClientWaiting(t *testing.T) {
 	run, wait := together(t)
@@ -71,19 +91,7 @@ func TestALongCopyKeepsItsClientWaiting(t *testing.T) {
 	for result, target := range map[string]string{"CopyObjectResult": "/files/copy", "CopyPartResult": "/files/copy?uploadId=id&partNumber=1"} {
 		for name, outcome := range map[string]error{"stored": nil, "failed": coord.ErrFull} {
 			run(result+"/"+name, func(t *testing.T) {
-				heard := make(chan struct{})
-				f := start(t, func(f *fixture) {
-					f.backend.read = func(r object.Read) (*object.File, error) {
-						file := &object.File{Record: record.Record{Live: true, Size: drippingSize}, Body: dripping{heard}}
-						r.Range(&file.Record)
-						return file, nil
-					}
-					f.backend.write = func(w object.Write) (record.Version, error) {
-						version, err := f.backend.Backend.Write(w)
-						return version, cmp.Or(err, outcome)
-					}
-					f.multipart = heldUploads{backend: f.backend}
-				})
+				f, heard := startDripping(t, outcome)
 				response, err := f.server.Client().Do(f.signed(http.MethodPut, target, "", "X-Amz-Copy-Source: files/source"))
 				close(heard)
 				f.must(err)
@@ -97,6 +105,26 @@ func TestALongCopyKeepsItsClientWaiting(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAnSDKLearnsTheOutcomeOfALongCopy(t *testing.T) {
+	run, wait := together(t)
+	defer wait()
+	for name, outcome := range map[string]error{"stored": nil, "failed": coord.ErrFull} {
+		run(name, func(t *testing.T) {
+			f, heard := startDripping(t, outcome)
+			client := sdk.New(f.sdk.Options(), func(o *sdk.Options) {
+				o.HTTPClient = smithyhttp.ClientDoFunc(func(r *http.Request) (*http.Response, error) {
+					defer close(heard)
+					return f.server.Client().Do(r)
+				})
+			})
+			out, err := client.CopyObject(t.Context(), &sdk.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/source")})
+			if (err == nil) != (outcome == nil) || err == nil && len(*out.CopyObjectResult.ETag) < 32 {
+				t.Errorf("got %+v and error %v", out, err)
+			}
+		})
 	}
 }
 

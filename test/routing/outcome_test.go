@@ -66,8 +66,24 @@ func TestOnlyTheFinalBodyAcknowledgesACopy(t *testing.T) {
 	}
 }
 
+// A reserved copy may be sent again, so an early 200 that no result follows costs it only an attempt.
+func TestAReservedCopyOutlastsAnAnswerWithNoResult(t *testing.T) {
+	for name, ending := range map[string]string{"nothing": "", "half a document": "<CopyObjectResult><ETag>", "a doubt": lateError("InternalError", "500")} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithoutHedges(t)
+			c.injectFirst(1, http.MethodPut, answerLate(ending))
+			c.must(c.copy("k", "copy"))
+			c.holds("copy", "old")
+		})
+	}
+}
+
 func TestAConditionalWriteIsSentAgainAfterAConflict(t *testing.T) {
-	c := startUpgrading(t, client.Options{})
+	t.Run("unreserved", func(t *testing.T) { startUpgrading(t, client.Options{}).outlastConflicts() })
+	t.Run("reserved", func(t *testing.T) { startWithoutHedges(t).outlastConflicts() })
+}
+
+func (c *cluster) outlastConflicts() {
 	conflict := func(_ int, w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		w.WriteHeader(http.StatusConflict)
@@ -82,7 +98,7 @@ func TestAConditionalWriteIsSentAgainAfterAConflict(t *testing.T) {
 	c.injectFirst(100, http.MethodPut, conflict)
 	err := write("newer")
 	if e, ok := errors.AsType[smithy.APIError](err); !ok || e.ErrorCode() != "ConditionalRequestConflict" || errors.Is(err, client.ErrIndeterminate) {
-		t.Errorf("after conflicts only: %v", err)
+		c.Errorf("after conflicts only: %v", err)
 	}
 	c.holds("k", "new")
 }

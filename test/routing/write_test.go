@@ -59,9 +59,14 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 	for name, test := range map[string]struct {
 		write func(*cluster) error
 		fault fault
-	}{"conditional, unanswered": {conditional, loseTheAnswer}, "conditional, 500": {conditional, answer(500)}, "stream": {stream, loseTheAnswer}} {
+		start func(*testing.T, client.Options) *cluster
+	}{
+		"conditional, unanswered": {conditional, loseTheAnswer, startUpgrading},
+		"conditional, 500":        {conditional, answer(500), startUpgrading},
+		"stream":                  {stream, loseTheAnswer, startWith},
+	} {
 		t.Run(name, func(t *testing.T) {
-			c := startUpgrading(t, client.Options{})
+			c := test.start(t, client.Options{})
 			c.injectFirst(1, http.MethodPut, test.fault)
 			if err := test.write(c); !errors.Is(err, client.ErrIndeterminate) || !slices.Equal(tokensOf(c.arrived(http.MethodPut)), []string{""}) {
 				t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
