@@ -13,7 +13,9 @@ type Shelf struct {
 	// Mark is how far the disk's history has come.
 	Mark record.Position
 	// Groups are those of which it has a part, in order.
-	Groups  []record.GroupID
+	Groups []record.GroupID
+	// Retired says that it has been emptied, and may be destroyed.
+	Retired bool
 	history record.Epochs
 }
 
@@ -24,9 +26,10 @@ func (s Shelf) Continues(mark record.Position) bool { return s.history.Continues
 func (s *Store) Shelves() (shelves []Shelf) {
 	for _, v := range s.volumes {
 		v.mu.Lock()
-		if v.err == nil || errors.Is(v.err, ErrRetired) {
+		retired := errors.Is(v.err, ErrRetired)
+		if v.err == nil || retired {
 			mark := record.Position{Epoch: v.epochs.Current(), Seq: v.state.Head}
-			shelves = append(shelves, Shelf{mark, slices.Sorted(maps.Keys(v.groups)), v.epochs})
+			shelves = append(shelves, Shelf{mark, slices.Sorted(maps.Keys(v.groups)), retired, v.epochs})
 		}
 		v.mu.Unlock()
 	}

@@ -41,6 +41,12 @@ type inventory struct {
 type shelf struct {
 	Mark   record.Position
 	Groups []record.GroupID
+	// Retired says that it will never be missed.
+	Retired bool `json:",omitempty"`
+}
+
+func (s shelf) equals(other shelf) bool {
+	return s.Mark == other.Mark && s.Retired == other.Retired && slices.Equal(s.Groups, other.Groups)
 }
 
 // stock is the inventory, and how far it has been saved. Holder.mu guards it.
@@ -70,9 +76,9 @@ func (h *Holder) loadInventory() error {
 func (h *Holder) restock(present []pieces.Shelf) {
 	var shelves []shelf
 	for _, p := range present {
-		shelves = append(shelves, shelf{p.Mark, p.Groups})
+		shelves = append(shelves, shelf{p.Mark, p.Groups, p.Retired})
 	}
-	if slices.EqualFunc(shelves, h.stock.Shelves, func(a, b shelf) bool { return a.Mark == b.Mark && slices.Equal(a.Groups, b.Groups) }) {
+	if slices.EqualFunc(shelves, h.stock.Shelves, shelf.equals) {
 		return
 	}
 	h.stock.Shelves, h.stock.unsaved = shelves, true

@@ -66,7 +66,7 @@ func (h *Holder) takeLosses(cfg *config.Config, refused []record.GroupID, presen
 		return over
 	})
 	for _, s := range h.stock.Shelves {
-		if hasDisk(present, s.Mark) {
+		if s.Retired || hasDisk(present, s.Mark) {
 			continue
 		}
 		h.stock.Away = append(h.stock.Away[max(len(h.stock.Away)+1-maxAwaited, 0):], s.Mark)

@@ -64,4 +64,7 @@ func TestARetiredDiskMayBeDestroyedAtOnce(t *testing.T) {
 	a.disks[1] = disk.NewMem(r.Rand)
 	r.boot(a)
 	expectWhole(t, a.holder)
+	if away := a.holder.stock.Away; len(away) > 0 {
+		t.Errorf("faults: a later loss would wait for the retired disk to return: %v", away)
+	}
 }
