@@ -46,6 +46,35 @@ Another such checker held format 2, at `2acb588`, to the same promises: three ru
 It killed, paused, drained, redeployed and replaced servers, and gave them old and empty disks. One run began in format 1. Every promise held.
 That run ended early, because a restarted server found its port still taken. On a machine with a load average of several hundred, erasing has taken longer than `erase-within`.
 
+## The independent check of format 3
+
+A third recorder and checker, model-written and kept outside this repository, shares no code with Baton. It ran on a 32-vCPU AMD EPYC VM, shared with other work.
+Six or nine servers had three tmpfs disks each, `--cache 0`, 2 s of skew, `grace=2s` and `renew-every=10s`. Four routes moved every few seconds.
+About 200 calls a second went through every server: PUT, GET, HEAD, DELETE, listings, racing conditional writes, copies (also onto themselves) and multipart uploads.
+
+It judged in three ways:
+
+- **Histories.** Each key's calls must have a linearizable order, in which a 4xx, 503 or 507 changed nothing. Every body must match its ETag, and versions must not go back.
+- **A census of the disks.** Each KiB of a file carries a mark. When `status`, `wait`, `audit` or `drain` said that nothing was short, the checker froze the servers and searched their data files for three copies of each file that is written once.
+  It can only overcount, since freed pages keep their marks until they are punched. It counts blobs, and no records.
+- **Recovery.** After each fault the cluster must be complete within 60 s, and serve within another 60 s. At the end every key is read.
+
+| Faults | Cases |
+|---|---|
+| One at a time | Kills, pauses, old and empty first disks; further disks that are late, old, emptied, cut short, rotten or another cluster's; a replaced process that wakes; drains of a server and of a disk; rebalances |
+| Many, with the disks kept | Half or all of the servers without their further disks, or on blank disks and then on their own; wrong names; swapped disks; all restored from backups; random overlaps of kills, pauses, late disks and orders, also with one disk destroyed, and with two thirds of the room used |
+| A rolling upgrade from `2b4720e` | Faults while the builds are mixed, one server taken back, and a disk of format 2 restored after the format rose |
+
+Eight runs, at commits from `0fc8649` to `e513794`, made 354,000 calls in 181 such cases. Every promise held, and no key that was in steady use went unanswered for over 8 s.
+Servers that had started on blank disks, three or more at once, were not complete 4 s after they had their own disks back. They were given a `salvage`, which lost nothing.
+
+On `2b4720e` the same checker fails. It finds histories with no order, "complete" for a disk that was cut short, and starts under a wrong name or on another cluster's disk.
+It also finds a saved file that cannot be read after 11 of 12 servers had started without their further disks.
+A first guess was wrong: under load, late disks lost nothing there. The loss appeared only on an idle cluster, probably because new blobs keep a group from looking empty. So the check now does both.
+It did not reproduce that release's loss of pieces under wrong names: the cluster refused requests, but kept its bytes.
+
+It did not cover power cuts, partitions, slow disks, TLS, erasing, the Go client, `redeploy` or format 1.
+
 ## ceph/s3-tests
 
 Of the 883 tests in `test_s3.py` and `test_headers.py` at its commit `8f0ae7b`, **260 pass**, 93 skip themselves and 530 fail.
