@@ -37,6 +37,10 @@ A large upload or a download left a silent server after 250 ms and a probe of 1 
 So when a probe is 50 ms late the client probes a second server, and suspects the first once it has taken four times as long. Suspicion only allows a hedge, within the usual budget.
 A download keeps its first server until the second has begun to answer, since the file may have been replaced.
 
+**A conditional write was first hedged like any other, and that was wrong.** It mostly waits for rivals, and its second attempt was one more. In a case of the fault matrix in which no server failed,
+a call that took under 200 ms ended as indeterminate: its last attempt found the file deleted, and could not speak for the other. It now leaves only a suspect server, or one that has kept it for a second.
+The figures below are from before that change, so a pause now costs a conditional write at least the 100 ms that suspicion takes.
+
 ## Measured
 Six servers on tmpfs, on a 32-vCPU AMD EPYC VM that other work kept overloaded. A throwaway program saved 400 files of 300 KB once a second each, with `If-Match`, through the SDK and the client, for 30 s.
 Waits count from when a save was due. Each server in turn was paused (SIGSTOP) or cut off (SIGUSR2 to a build with `-tags inject`) for 2 s, every 5 s. The old and new code ran at the same time,
