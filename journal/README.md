@@ -96,6 +96,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
+- [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
@@ -103,6 +104,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 ## Testing
 
+- [Testing on a fleet that has been lived in](a-lived-in-fleet.md)
 - [Protocol code blocks, on a runtime that it is given](blocking-code-on-a-simulated-runtime.md)
 - [Steering the simulation](steering-the-simulation.md)
 - [Mutants that seeds do not catch](scripts-for-rare-states.md)

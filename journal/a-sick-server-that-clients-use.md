@@ -1,0 +1,1 @@
+# A sick server that clients are using
