@@ -24,6 +24,9 @@ Commit `c2c8172`, on six servers, in turns with 0.1.0. The 2.4 GB of files are o
 
 With `--size 4096 --duration 12s`, five runs of commit `377936a` did 47,609 a second (46,410 to 48,331), against 49,390 (48,505 to 51,010) for 0.1.0.
 
+Run alternately on one idle 32-vCPU AMD EPYC VM, with the same command, 2b4720e did 7,195, 7,655 and 8,509 a second, and 4b5fa82 did 7,539, 7,871 and 8,102.
+So the labels, the inventory and the disks' probes of format 3 cost nothing that three runs can show.
+
 ## A move of 5,000 routes
 
     ./baton bench --buckets 5000 --keys 1 --size SIZE --puts 0 --deletes 0 --heads 0 --lists 0 --duration 1s --keep
