@@ -26,7 +26,7 @@ The injected fault stops only syncs, so those two have unit tests and no measure
 ## A frozen server
 nginx has no active checks in its free edition, and a read timeout short enough to matter would cut off slow, healthy requests. So HAProxy's configuration is shipped beside it.
 
-- **Least connections does most of the work.** A frozen server keeps the requests that it has, and so gets no more. Each load machine had about three caught by a pause, of 41,000 in the span.
+- **Least connections does most of the work.** A frozen server keeps the requests that it has, and so gets no more. On the one load machine whose count was read, three pauses caught nine requests.
 - **The check frees those.** Two failed checks take under a second, and the server's sessions are then closed. HAProxy does not send a write again: the client does.
 - **That broke graceful stops.** A stopping server closed its port, which fails a check too, so its last uploads would have been cut. `/-/balancer` answers 404 while it stops,
   and the port now stays open until those requests have ended. Checking the monitoring port instead was rejected, since that port is optional and is not the one that clients use.
