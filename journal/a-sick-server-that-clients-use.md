@@ -64,4 +64,5 @@ With a863880, and its client's first change to conditional writes, which this lo
 The Go client's medians are 1.3 and 1.2 times calm, and one run of each is over 1.5. The plain client is the load generator's, which backs off for at most 25 ms. An SDK adds its own back-off to the few calls that HAProxy breaks off.
 
 **One figure got worse.** On one idle 32-vCPU VM, `baton-lab storms -- '--fault pause'` has files of 12 KB and clients that avoid the victim. Run alternately, 2b4720e had a p99.9 of 22, 26 and 22 ms, and d7aa2eb had 39, 27 and 65.
-The host kept the cores waiting in that last run. The first suspect is the [new pacer](repair-under-load.md), which gives pre-copy half a task where it had an eighth to a quarter.
+The host kept the cores waiting in that last run. The guess was the [new pacer](repair-under-load.md), which gives pre-copy half a task where it had an eighth to a quarter. That was wrong:
+in a second series half a task gave 35, 33 and 32 ms, and an eighth gave 28, 33 and 64. So about 10 ms were lost somewhere between the two commits, and the cause is not known.
