@@ -66,6 +66,7 @@ It judged in three ways:
 | A rolling upgrade from `2b4720e` | Faults while the builds are mixed, one server taken back, and a disk of format 2 restored after the format rose |
 
 Eight runs, at commits from `0fc8649` to `e513794`, made 354,000 calls in 181 such cases. Every promise held, and no key that was in steady use went unanswered for over 8 s.
+A last run, at `595a101`, made 63,290 calls in 43 cases, and every promise held again.
 Servers that had started on blank disks, three or more at once, were not complete 4 s after they had their own disks back. They were given a `salvage`, which lost nothing.
 
 On `2b4720e` the same checker fails. It finds histories with no order, "complete" for a disk that was cut short, and starts under a wrong name or on another cluster's disk.
