@@ -163,7 +163,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 		}
 	case latest.upload != nil && !latest.upload.touched.Load() && latest.server.healthy():
 		return min(delay, quietSpan) // it may be this process that is late, and nothing shows yet how quickly the body comes
-	case k.slowUpload(latest, delay), k.conditional() && latest.age() < maxHedgeDelay:
+	case k.slowUpload(latest, delay), k.conditional() && latest.age() < conditionalHedgeDelay:
 		if !latest.streaming() && latest.server.suspect.Load() && k.client.hedging.afford() && k.launch() {
 			k.client.hedges.Add(1)
 			latest.dropIfIncomplete()

@@ -12,14 +12,25 @@ import (
 )
 
 // A conditional write mostly waits for rivals. A second attempt would be one more, and could cost the first its outcome.
-func TestAConditionalWriteStaysWithASlowServerThatAnswersProbes(t *testing.T) {
-	for header, want := range map[string]int32{"X-Amz-Meta-Plain": 2, "If-Match": 1, "If-None-Match": 1} {
+func TestAConditionalWriteIsHedgedOnlyOnceItsTurnIsOver(t *testing.T) {
+	for _, header := range []string{"If-Match", "If-None-Match"} {
 		var puts atomic.Int32
+		began, hedged := time.Now(), make(chan struct{})
 		slow := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(extension.ReservationHeader, "token")
-			if r.Method == http.MethodPut {
-				puts.Add(1)
-				time.Sleep(6 * firstHedgeDelay)
+			if r.Method != http.MethodPut {
+				return
+			}
+			if puts.Add(1) == 2 {
+				if after := time.Since(began); after < conditionalHedgeDelay {
+					t.Errorf("a write with %s was hedged after %v", header, after)
+				}
+				close(hedged)
+			}
+			select {
+			case <-hedged:
+			case <-time.After(time.Minute):
+				t.Errorf("a write with %s was never hedged", header)
 			}
 		})
 		first, second := httptest.NewServer(slow), httptest.NewServer(slow)
@@ -40,8 +51,5 @@ func TestAConditionalWriteStaysWithASlowServerThatAnswersProbes(t *testing.T) {
 			t.Fatal(err)
 		}
 		_ = response.Body.Close()
-		if puts.Load() != want {
-			t.Errorf("a write with %s was sent %d times, and not %d", header, puts.Load(), want)
-		}
 	}
 }

@@ -38,7 +38,8 @@ So when a probe is 50 ms late the client probes a second server, and suspects th
 A download keeps its first server until the second has begun to answer, since the file may have been replaced.
 
 **A conditional write was first hedged like any other, and that was wrong.** It mostly waits for rivals, and its second attempt was one more. In a case of the fault matrix in which no server failed,
-a call that took under 200 ms ended as indeterminate: its last attempt found the file deleted, and could not speak for the other. It now leaves only a suspect server, or one that has kept it for a second.
+a call that took under 200 ms ended as indeterminate: its last attempt found the file deleted, and could not speak for the other. It now leaves only a suspect server, or one that has kept it for 250 ms, which is as long as its turn lasts.
+A second was tried first. Then, with a server that heard nothing from the others and `grace=1s`, a reservation expired before the second attempt, and that call was indeterminate too. A short enough `grace` can still do that.
 The figures below are from before that change, so a pause now costs a conditional write at least the 100 ms that suspicion takes.
 
 ## Measured
