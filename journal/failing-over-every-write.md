@@ -42,6 +42,11 @@ a call that took under 200 ms ended as indeterminate: its last attempt found the
 A second was tried first. Then, with a server that heard nothing from the others and `grace=1s`, a reservation expired before the second attempt, and that call was indeterminate too. A short enough `grace` can still do that.
 The figures below are from before that change, so a pause now costs a conditional write at least the 100 ms that suspicion takes.
 
+**The hedge may not have been the cause of that first failure.** After both changes, another case with no failed server ended the same way, and this time the server's log was read.
+One attempt had got a 500 after 163 ms, "a later write hides the outcome", and the client had then failed over. So a conditional write can lose its outcome with no stall, about once in a run of the whole matrix.
+That fails `TestOneFaultAtABoundary`, and is **not mended**. The guess, not tested: a higher plain delete ends the write's turn at an owner, a rival's promise then lands there, and the commit is refused by two owners.
+Whether 2b4720e does it as often is not known. Its checker excused more.
+
 ## Measured
 Six servers on tmpfs, on a 32-vCPU AMD EPYC VM that other work kept overloaded. A throwaway program saved 400 files of 300 KB once a second each, with `If-Match`, through the SDK and the client, for 30 s.
 Waits count from when a save was due. Each server in turn was paused (SIGSTOP) or cut off (SIGUSR2 to a build with `-tags inject`) for 2 s, every 5 s. The old and new code ran at the same time,
