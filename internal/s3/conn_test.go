@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -84,7 +85,7 @@ func TestAnUploadMayTrickleButNotStall(t *testing.T) {
 
 type writerToFunc func(io.Writer) (int64, error)
 
-func (f writerToFunc) WriteTo(w io.Writer) (int64, error) { return f(w) }
+func (f writerToFunc) SendTo(w blob.Sink) (int64, error) { return f(w) }
 
 // serving makes every GET find a huge file with the given body.
 func serving(body writerToFunc) func(*fixture) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -84,7 +85,7 @@ func (q *request) openSource(span *byteRange) (*body, *record.Record, error) {
 		b.source, b.pipe = moving{out, q.moved}, out
 		context.AfterFunc(q.r.Context(), func() { in.CloseWithError(errClientGone()) })
 		go func() {
-			if _, err := file.Body.WriteTo(in); err != nil {
+			if _, err := file.Body.SendTo(blob.Into(in)); err != nil {
 				in.CloseWithError(&apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "The source could not be read to its end. Nothing was stored; try again."})
 			}
 			_ = in.Close()

@@ -15,6 +15,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -44,7 +45,7 @@ type dripping struct{ heard <-chan struct{} }
 
 const drippingSize, drippingETag = 1000, "0123456789abcdef0123456789abcdef"
 
-func (d dripping) WriteTo(w io.Writer) (int64, error) {
+func (d dripping) SendTo(w blob.Sink) (int64, error) {
 	for sent := range drippingSize {
 		select {
 		case <-d.heard:
@@ -166,7 +167,7 @@ func TestAStuckCopyOrCompleteGetsItsOwnStatus(t *testing.T) {
 // endless is a source that is never read to its end. It reports when its reader has stopped.
 type endless struct{ began, stopped chan struct{} }
 
-func (e endless) WriteTo(w io.Writer) (int64, error) {
+func (e endless) SendTo(w blob.Sink) (int64, error) {
 	defer close(e.stopped)
 	close(e.began)
 	for {

@@ -9,7 +9,7 @@ import (
 	"baton.example/baton/internal/s3/spool"
 )
 
-// intake turns an upload into chunks in memory. It is a coord.PacedBody.
+// intake turns an upload into chunks in memory. It makes a request's body a blob.Body.
 //
 // A quick client's chunk is read straight into memory from the quick budget. If that is used up, or the chunk takes
 // too long, the chunk goes to the spool as it arrives, and gets memory from the slow budget once it is whole.

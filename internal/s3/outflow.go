@@ -2,11 +2,11 @@ package s3
 
 import (
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/sys/cork"
 )
 
@@ -20,7 +20,7 @@ const (
 	trialChunks = 8
 )
 
-// outflow sends a file. It is a coord.PacedWriter.
+// outflow sends a file. It is a blob.Sink.
 //
 // A download starts with a chunk of the quick budget, and takes more to read ahead if nobody is waiting for it.
 // When its client falls behind, the chunks in hand go to the spool, and it gives the memory back before it waits.
@@ -35,21 +35,21 @@ type outflow struct {
 }
 
 // sendBody writes a whole response body, and may swap its memory for other memory.
-func (q *request) sendBody(body io.WriterTo, length int64, memory *share) (int64, error) {
+func (q *request) sendBody(body blob.Stream, length int64, memory *share) (int64, error) {
 	socket, ok := q.socket().(*cork.Conn)
 	if !ok {
-		return body.WriteTo(q)
+		return body.SendTo(blob.Into(q))
 	}
 	if memory.bytes == 0 { // it is too small to count
 		socket.Cork()
-		n, err := body.WriteTo(q)
+		n, err := body.SendTo(blob.Into(q))
 		return n, errors.Join(err, http.NewResponseController(q.w).Flush(), socket.Uncork())
 	}
 	o := &outflow{q: q, socket: socket, memory: memory, left: length}
 	o.backlog = backlog{q: q, socket: socket.Conn, spooled: q.Spool.Queue()}
 	defer o.backlog.spooled.Reset()
 	socket.CorkInto(&o.backlog)
-	n, err := body.WriteTo(o)
+	n, err := body.SendTo(o)
 	if err := errors.Join(err, http.NewResponseController(q.w).Flush(), socket.Uncork()); err != nil {
 		return n, err
 	}

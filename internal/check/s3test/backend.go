@@ -2,7 +2,6 @@
 package s3test
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -86,7 +85,7 @@ func (b *Backend) Write(w object.Write) (_ record.Version, err error) {
 	var value record.Record
 	if w.Body != nil {
 		value = record.Record{Live: true, Size: w.Size}
-		if value.Inline, err = readChunks(w.Body.(blob.PacedBody), w.Size); err != nil {
+		if value.Inline, err = readChunks(w.Body, w.Size); err != nil {
 			return record.Version{}, fmt.Errorf("reading the body: %w", err)
 		}
 		if w.Digest != nil {
@@ -135,7 +134,7 @@ func (b *Backend) Write(w object.Write) (_ record.Version, err error) {
 }
 
 // readChunks asks for a body as a coordinator does.
-func readChunks(body blob.PacedBody, size int64) ([]byte, error) {
+func readChunks(body blob.Body, size int64) ([]byte, error) {
 	all := make([]byte, 0, size)
 	for left := size; left > 0; left -= record.MaxBlobSize {
 		var chunk []byte
@@ -191,7 +190,7 @@ func (b *Backend) Read(r object.Read) (*object.File, error) {
 	}
 	if r.Range != nil {
 		if offset, length := r.Range(&file.Record); length > 0 {
-			file.Body = bytes.NewReader(file.Inline[offset : offset+length])
+			file.Body = blob.Bytes(file.Inline[offset : offset+length])
 		}
 	}
 	return file, nil

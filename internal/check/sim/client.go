@@ -242,7 +242,7 @@ func (s *sim) runGet(n *node, c *call, done then) {
 func (s *sim) download(c *call, file *object.File, offset, length int64) (err error) {
 	got := &verifier{value: s.contentOf(c.Value), offset: offset}
 	if file.Body != nil {
-		_, err = file.Body.WriteTo(got)
+		_, err = file.Body.SendTo(got)
 	}
 	if got.wrong || err == nil && got.offset != offset+length {
 		c.Value = history.Garbled

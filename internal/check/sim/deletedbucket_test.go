@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -35,7 +36,7 @@ func TestAMovingDownloadOutlastsItsBucket(t *testing.T) {
 				var file *object.File
 				file, err = co.Read(object.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
 				if err == nil {
-					got, err = file.Body.WriteTo(&slowClient{reader.process, func() { began = true }})
+					got, err = file.Body.SendTo(blob.Into(&slowClient{reader.process, func() { began = true }}))
 				}
 				began, ended = true, true
 			})

@@ -123,7 +123,7 @@ func (d *downloader) begin(n *node, pause func()) *slowDownload {
 			d.answer(c, history.OK, file.Origin)
 			d.Logf("%s: a slow download of %v begins", n.name, recordText{&file.Record})
 			download.file, download.value = file.Record, d.contentOf(c.Value)
-			_, err = file.Body.WriteTo(download)
+			_, err = file.Body.SendTo(download)
 			d.Logf("%s: the slow download ends after %d bytes: error %v", n.name, download.offset, err)
 			d.check(download, err)
 		}

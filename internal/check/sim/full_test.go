@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
@@ -30,7 +31,7 @@ func (s *sim) putSmallFiles(t *testing.T, n *node) {
 	t.Helper()
 	for i := range smallFiles {
 		s.do(t, n, func(c *object.Service) error {
-			_, err := c.Write(object.Write{Bucket: "b", Key: smallName(i), Body: bytes.NewReader(smallBody(i)), Size: smallSize,
+			_, err := c.Write(object.Write{Bucket: "b", Key: smallName(i), Body: blob.From(bytes.NewReader(smallBody(i))), Size: smallSize,
 				Describe: func() (record.Meta, error) { return record.Meta{}, nil }})
 			return err
 		})
@@ -50,7 +51,7 @@ func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 				var got bytes.Buffer
 				file, err := c.Read(object.Read{Bucket: "b", Key: smallName(i), Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
 				if err == nil {
-					_, err = file.Body.WriteTo(&got)
+					_, err = file.Body.SendTo(blob.Into(&got))
 				}
 				if err != nil || !bytes.Equal(got.Bytes(), smallBody(i)) {
 					return fmt.Errorf("%s through %s: %d bytes, error %w", smallName(i), n.name, got.Len(), err)

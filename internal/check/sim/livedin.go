@@ -138,7 +138,7 @@ func (f *fleet) checkOldFiles() {
 			file, err := co.Read(read)
 			if err == nil {
 				blobs = file.Blobs
-				_, err = file.Body.WriteTo(got)
+				_, err = file.Body.SendTo(got)
 			}
 			return err
 		})

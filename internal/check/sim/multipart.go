@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -258,7 +259,7 @@ func (s *sim) copy(n *node, from, to *key) {
 		var copied bytes.Buffer
 		s.doze(process)
 		if file.Body != nil {
-			_, err = file.Body.WriteTo(&copied)
+			_, err = file.Body.SendTo(blob.Into(&copied))
 		}
 		if err == nil && read.Value != history.Garbled && s.storming && s.mayWrite(to) {
 			c := s.newWrite(to, false, false)

@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
@@ -176,7 +177,7 @@ func uploadOf(bucket string, parts uint16, u *record.Upload) func(*object.Servic
 		for number := uint16(1); number <= parts && err == nil; number++ {
 			err = co.WritePart(bucket, *u, number, func([]record.Header) (object.Write, error) {
 				const size = 2*record.MaxBlobSize + 1
-				return object.Write{Body: bytes.NewReader(make([]byte, size)), Size: size, Describe: noMeta}, nil
+				return object.Write{Body: blob.From(bytes.NewReader(make([]byte, size))), Size: size, Describe: noMeta}, nil
 			})
 		}
 		return err
@@ -244,7 +245,7 @@ func TestAMovingDownloadOutlastsItsFile(t *testing.T) {
 				var file *object.File
 				file, err = co.Read(object.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
 				if err == nil {
-					got, err = file.Body.WriteTo(&slowClient{reader.process, func() { began = true }})
+					got, err = file.Body.SendTo(blob.Into(&slowClient{reader.process, func() { began = true }}))
 				}
 				began, ended = true, true
 			})

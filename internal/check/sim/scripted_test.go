@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
@@ -51,7 +52,7 @@ func putOf(bucket, name string, size int) func(*object.Service) error {
 	return func(c *object.Service) error {
 		w := object.Write{Bucket: bucket, Key: name}
 		if size >= 0 {
-			w.Body, w.Size = bytes.NewReader(make([]byte, size)), int64(size)
+			w.Body, w.Size = blob.From(bytes.NewReader(make([]byte, size))), int64(size)
 			w.Describe = func() (record.Meta, error) { return record.Meta{}, nil }
 		}
 		_, err := c.Write(w)
@@ -207,7 +208,7 @@ func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
 			return err
 		}
 		if err := c.WritePart(filesBucket, u, 1, func([]record.Header) (object.Write, error) {
-			return object.Write{Body: bytes.NewReader([]byte("part")), Size: 4, Describe: func() (record.Meta, error) { return record.Meta{}, nil }}, nil
+			return object.Write{Body: blob.From(bytes.NewReader([]byte("part"))), Size: 4, Describe: func() (record.Meta, error) { return record.Meta{}, nil }}, nil
 		}); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
@@ -51,7 +52,7 @@ func (r *swapRace) swap() {
 		_ = r.ask(func(co *object.Service, _ func() bool) error { return putOf("b", "k", -1)(co) })
 		return
 	}
-	w := object.Write{Bucket: "b", Key: "k", Body: bytes.NewReader(make([]byte, r.size)), Size: int64(r.size)}
+	w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, r.size))), Size: int64(r.size)}
 	w.Describe = func() (record.Meta, error) { return record.Meta{ETag: fmt.Sprint(r.Steps())}, nil }
 	w.If = func(present *record.Record) error {
 		if present.Meta.ETag != found.Record.Meta.ETag {

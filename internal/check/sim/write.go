@@ -6,6 +6,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -81,7 +82,7 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 		}
 		w.Body, w.Size = b, c.size
 		if c.source != nil {
-			w.Body = c.source
+			w.Body = blob.From(c.source)
 		}
 		w.Describe = func() (record.Meta, error) {
 			c.uploaded = s.clock()

@@ -126,7 +126,7 @@ func fileKey() record.Key { return record.Key{Bucket: 1, Name: "file"} }
 
 // store must run in a task.
 func (r *rig) store(data []byte) ([]record.Blob, error) {
-	u, err := r.Upload(fileKey(), bytes.NewReader(data), int64(len(data)), nil)
+	u, err := r.Upload(fileKey(), From(bytes.NewReader(data)), int64(len(data)), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +155,7 @@ func (r *rig) read(blobs []record.Blob) (data []byte, err error) {
 	r.do(func() {
 		stream, openErr := r.Open(AppendExtents(nil, file, 0, file.Size), false)
 		if err = openErr; err == nil {
-			_, err = stream.WriteTo(&got)
+			_, err = stream.SendTo(Into(&got))
 		}
 	})
 	return got.Bytes(), err
@@ -303,7 +303,7 @@ func TestBlobsThatASweepMayTakeAreStoredAgain(t *testing.T) {
 			var u *Upload
 			var blobs []record.Blob
 			var err error
-			r.do(func() { u, err = r.Upload(key, bytes.NewReader(data), int64(len(data)), nil) })
+			r.do(func() { u, err = r.Upload(key, From(bytes.NewReader(data)), int64(len(data)), nil) })
 			began := r.Feed.Current().Era()
 			r.change(config.Delta{})
 			if err != nil || r.OldestEra() != began {

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"errors"
-	"io"
 
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
@@ -79,13 +78,13 @@ func (d *Download) insist() error {
 	}
 }
 
-// WriteTo follows the blobs from holder to holder.
-func (d *Download) WriteTo(w io.Writer) (written int64, err error) {
-	for client := pacedWriter(w); ; {
+// SendTo follows the blobs from holder to holder.
+func (d *Download) SendTo(client Sink) (written int64, err error) {
+	for {
 		if client.KeepingUp() {
 			d.askAhead(true)
 		}
-		n, err := w.Write(d.inHand)
+		n, err := client.Write(d.inHand)
 		written += int64(n)
 		d.inHand = nil
 		if err != nil || len(d.left) == 0 {

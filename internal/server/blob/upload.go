@@ -3,7 +3,6 @@ package blob
 import (
 	"fmt"
 	"hash"
-	"io"
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
@@ -35,19 +34,19 @@ type heldBlob struct {
 
 // Upload reads a body and cuts it into blobs. Each is stored and digested while later ones are read, so the slowest of the three
 // sets the pace. It returns with the last blob still held, and a lone one not yet sent. digest may be nil.
-func (c *Client) Upload(k record.Key, body io.Reader, size int64, digest hash.Hash) (*Upload, error) {
+func (c *Client) Upload(k record.Key, body Body, size int64, digest hash.Hash) (*Upload, error) {
 	u := &Upload{Client: c, key: k, digest: digest, several: size > record.MaxBlobSize, closeEra: func() {}}
 	if u.several {
 		u.closeEra = c.keepEraOpen()
 	}
-	if err := u.read(pacedBody(body), size); err != nil {
+	if err := u.read(body, size); err != nil {
 		u.End(false)
 		return nil, err
 	}
 	return u, nil
 }
 
-func (u *Upload) read(body PacedBody, size int64) error {
+func (u *Upload) read(body Body, size int64) error {
 	for left := size; left > 0; left -= record.MaxBlobSize {
 		data, err := u.next(body, min(record.MaxBlobSize, left))
 		if err != nil {
@@ -69,7 +68,7 @@ func (u *Upload) read(body PacedBody, size int64) error {
 }
 
 // next reads on while the held blobs are stored, but lets go of them before it waits for a slow client.
-func (u *Upload) next(body PacedBody, size int64) ([]byte, error) {
+func (u *Upload) next(body Body, size int64) ([]byte, error) {
 	if len(u.held) > 0 {
 		if data, err := body.TryNext(size); data != nil || err != nil {
 			return data, err

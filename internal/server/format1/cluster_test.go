@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -26,6 +25,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
@@ -305,7 +305,7 @@ func (c *cluster) awaitMigration() {
 }
 
 // read runs in a task of the server. The record of a key with no file is zero.
-func read(objects *object.Service, name string, into io.Writer) (record.Record, error) {
+func read(objects *object.Service, name string, into blob.Sink) (record.Record, error) {
 	whole := func(r *record.Record) (int64, int64) { return 0, r.Size }
 	file, err := objects.Read(object.Read{Bucket: bucket, Key: name, Range: whole})
 	if errors.Is(err, object.ErrNoSuchKey) {
@@ -314,7 +314,7 @@ func read(objects *object.Service, name string, into io.Writer) (record.Record, 
 		return record.Record{}, fmt.Errorf("reading %s: %w", name, err)
 	}
 	if file.Body != nil {
-		_, err = file.Body.WriteTo(into)
+		_, err = file.Body.SendTo(into)
 	}
 	return file.Record, err
 }
@@ -323,7 +323,7 @@ func read(objects *object.Service, name string, into io.Writer) (record.Record, 
 func write(objects *object.Service, name string, data []byte) (record.Version, error) {
 	w := object.Write{Bucket: bucket, Key: name}
 	if data != nil {
-		w.Body, w.Size = bytes.NewReader(data), int64(len(data))
+		w.Body, w.Size = blob.From(bytes.NewReader(data)), int64(len(data))
 		w.Describe = func() (record.Meta, error) { return record.Meta{ETag: etag(data)}, nil }
 	}
 	return objects.Write(w)
@@ -336,7 +336,7 @@ func (c *cluster) expect(name string, want []byte) (r record.Record) {
 	c.awaitServing(n)
 	var got bytes.Buffer
 	c.do(n.process, func() (err error) {
-		r, err = read(n.objects, name, &got)
+		r, err = read(n.objects, name, blob.Into(&got))
 		return err
 	})
 	if !bytes.Equal(got.Bytes(), want) {

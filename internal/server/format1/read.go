@@ -97,6 +97,6 @@ func (r Reader) fetchMigrated(wanted oldRange, origin record.Version) ([]byte, e
 		return nil, err
 	}
 	var data bytes.Buffer
-	_, err = body.WriteTo(&data)
+	_, err = body.SendTo(blob.Into(&data))
 	return data.Bytes(), err
 }

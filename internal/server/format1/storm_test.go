@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 )
 
 var seeds = flag.Uint64("seeds", 24, "how many random upgrades to run")
@@ -165,7 +166,7 @@ func (c *cluster) request(n *node, k *key) {
 func (c *cluster) checkedRead(n *node, k *key) error {
 	least := k.least
 	var body bytes.Buffer
-	r, err := read(n.objects, k.name, &body)
+	r, err := read(n.objects, k.name, blob.Into(&body))
 	was, isOld := k.old[r.Origin]
 	switch {
 	case err != nil:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"io"
 	"sync/atomic"
 
 	"baton.example/baton/internal/proto/record"
@@ -52,7 +51,7 @@ func New(records *coord.Coordinator, blobs *blob.Client) *Service {
 type Write struct {
 	Bucket, Key string
 	// Body is nil for a delete. Otherwise it holds exactly Size bytes. Its errors are returned wrapped.
-	Body io.Reader
+	Body blob.Body
 	Size int64
 	// Digest, when set, is written the body in order, by other tasks while more is read. Only Describe may look at it.
 	Digest hash.Hash
@@ -71,7 +70,7 @@ type Write struct {
 type File struct {
 	record.Record
 	// Body reads the bytes asked for. It is nil if none were.
-	Body io.WriterTo
+	Body blob.Stream
 }
 
 // Read is a request for a file.

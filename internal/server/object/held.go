@@ -1,8 +1,6 @@
 package object
 
 import (
-	"io"
-
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
@@ -10,7 +8,7 @@ import (
 
 // openHeld is open for a download, which cannot turn to a newer file once it has begun. So it holds the file's blobs
 // against being released. A file of one blob needs no hold: all of it is in hand before anything is sent.
-func (s *Service) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (io.WriterTo, error) {
+func (s *Service) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
 	k, r := file.Key, &file.Record
 	held := heldBody{holds: s.holds}
 	switch {
@@ -32,11 +30,11 @@ func (s *Service) openHeld(file *record.Entry, offset, length int64, oneBlob boo
 type heldBody struct {
 	holds *blob.Holds
 	file  wire.FileHold
-	body  io.WriterTo
+	body  blob.Stream
 }
 
-func (b heldBody) WriteTo(w io.Writer) (int64, error) {
+func (b heldBody) SendTo(to blob.Sink) (int64, error) {
 	release := b.holds.Hold(b.file)
 	defer release()
-	return b.body.WriteTo(w)
+	return b.body.SendTo(to)
 }

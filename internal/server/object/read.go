@@ -1,10 +1,8 @@
 package object
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -56,13 +54,13 @@ func (s *Service) readOnce(req Read) (*File, error) {
 }
 
 // open returns a range of a file's bytes, whether they are its own or its parts'.
-func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (io.WriterTo, error) {
+func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
 	r := &file.Record
 	switch {
 	case offset < 0 || length > r.Size-offset:
 		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
 	case r.IsInline():
-		return bytes.NewReader(r.Inline[offset : offset+length]), nil
+		return blob.Bytes(r.Inline[offset : offset+length]), nil
 	}
 	extents, err := s.extentsOf(file, offset, length)
 	if err == nil && r.Lost {

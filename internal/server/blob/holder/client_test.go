@@ -32,7 +32,7 @@ func TestAWriterAddsUpNoAcknowledgementsAcrossEpochs(t *testing.T) {
 	liftB := r.block(to(b, putCopies))
 	var stored []record.Blob
 	writer.process.Go(func() {
-		u, err := r.clientOn(writer).Upload(file.Key, bytes.NewReader(file.Data), int64(len(file.Data)), sha256.New())
+		u, err := r.clientOn(writer).Upload(file.Key, client.From(bytes.NewReader(file.Data)), int64(len(file.Data)), sha256.New())
 		if err == nil {
 			u.Send()
 			stored, err = u.Await(file.Key, 0)
@@ -72,7 +72,7 @@ func TestAReaderLearnsFromDrainedServersWhereABlobWent(t *testing.T) {
 	reader.process.Do(aWhile, func() {
 		stream, err := r.clientOn(reader).Open(extents, true)
 		resume = func() error {
-			_, failure := stream.WriteTo(&got)
+			_, failure := stream.SendTo(client.Into(&got))
 			return errors.Join(err, failure)
 		}
 	})
