@@ -23,6 +23,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
@@ -31,20 +32,20 @@ import (
 )
 
 // audit runs the command, and checks that its exit status goes with what it has found.
-func (c *cluster) audit(flags ...string) admin.Audited {
+func (c *cluster) audit(flags ...string) api.Audited {
 	c.t.Helper()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(c.t.Context(), binary, append([]string{"audit", "--json", "--cluster", c.File}, flags...)...)
 	cmd.Stderr = &stderr
 	out, failure := cmd.Output()
-	var found admin.Audited
+	var found api.Audited
 	if err := json.Unmarshal(out, &found); err != nil || found.Lost == nil || (failure != nil) != (len(found.Lost)+found.Unreachable > 0) {
 		c.t.Fatalf("the audit ended with %v: %s%s", failure, out, &stderr)
 	}
 	return found
 }
 
-func keysOf(files []admin.File) string {
+func keysOf(files []api.File) string {
 	var keys []string
 	for _, f := range files {
 		keys = append(keys, f.Bucket+"/"+f.Key)
@@ -121,7 +122,7 @@ func TestALostFileFailsAtOnceAndCountsUntilItIsDeletedOrReplaced(t *testing.T) {
 
 	// No read follows, so only the records can carry the count.
 	c.prints("split "+bucket, "is complete")
-	_, err = c.operator.Follow(t.Context(), c.move(admin.Move{Bucket: bucket, Replace: 3}).Plan, patience, nil)
+	_, err = c.operator.Follow(t.Context(), c.move(api.Move{Bucket: bucket, Replace: 3}).Plan, patience, nil)
 	must(t, err)
 	all := slices.Concat(c.controls(), c.serversBut())
 	c.kill(all...)
@@ -156,14 +157,14 @@ func TestABlobWithThreeDamagedCopiesIsFoundAndIsNeverCalledComplete(t *testing.T
 		t.Fatalf("reading the damaged copy gave %+v, %v", reply, err)
 	}
 
-	isComplete := func(s *admin.Status) bool { return s.Awaited.GroupsComplete == 0 && !s.Auditing && s.Lost == 0 }
+	isComplete := func(s *api.Status) bool { return s.Awaited.GroupsComplete == 0 && !s.Auditing && s.Lost == 0 }
 	noticed := false
 	c.eventually(func() error {
 		s := c.status()
 		if noticed && isComplete(s) {
 			t.Fatalf("status passes for complete again: %+v", s)
 		}
-		noticed = noticed || s.Auditing || slices.ContainsFunc(s.Servers, func(v admin.Server) bool { return v.MissingPieces > 0 })
+		noticed = noticed || s.Auditing || slices.ContainsFunc(s.Servers, func(v api.Server) bool { return v.MissingPieces > 0 })
 		if s.Lost != 1 || s.Auditing || s.Awaited.GroupsComplete > 0 {
 			return fmt.Errorf("%d files are lost, and auditing is %v", s.Lost, s.Auditing)
 		}
@@ -240,16 +241,16 @@ func TestAnAuditCallsNothingLostAmidOverwritesMovesAndDeadServers(t *testing.T) 
 			}
 		})
 	}
-	expectNoLoss := func(flags ...string) admin.Audited {
+	expectNoLoss := func(flags ...string) api.Audited {
 		found := c.audit(flags...)
 		if found.Checked != files || len(found.Lost)+found.Unreachable > 0 {
 			t.Fatalf("found %+v", found)
 		}
 		return found
 	}
-	c.move(admin.Move{Bucket: bucket, Replace: 3, In: time.Second})
+	c.move(api.Move{Bucket: bucket, Replace: 3, In: time.Second})
 	c.prints("drain s6 --in 0s --wait=false", "Plan")
-	for !slices.ContainsFunc(c.status().Servers, func(s admin.Server) bool { return s.Drained }) {
+	for !slices.ContainsFunc(c.status().Servers, func(s api.Server) bool { return s.Drained }) {
 		expectNoLoss()
 		expectNoLoss("--read")
 	}
@@ -259,7 +260,7 @@ func TestAnAuditCallsNothingLostAmidOverwritesMovesAndDeadServers(t *testing.T) 
 
 	victim := c.locate(bucket, fmt.Sprint(files-1)).Bytes[0]
 	c.kill(victim)
-	if found := expectNoLoss(); !slices.Contains(found.ShortFiles, admin.File{Bucket: bucket, Key: fmt.Sprint(files - 1)}) {
+	if found := expectNoLoss(); !slices.Contains(found.ShortFiles, api.File{Bucket: bucket, Key: fmt.Sprint(files - 1)}) {
 		t.Errorf("with %s dead: %+v", victim, found)
 	}
 	same(t, "the lost files", c.status().Lost, 0)
@@ -302,17 +303,17 @@ func TestSalvageListsTheFilesThatAreLost(t *testing.T) {
 			dead = at.Bytes
 		}
 	}
-	var lost []admin.File
+	var lost []api.File
 	for _, key := range slices.Sorted(maps.Keys(holders)) {
 		if slices.Equal(holders[key], dead) {
-			lost = append(lost, admin.File{Bucket: bucket, Key: key})
+			lost = append(lost, api.File{Bucket: bucket, Key: key})
 		}
 	}
 	c.kill(dead...)
 	for _, name := range dead {
-		c.awaitHealth(name, admin.Down)
+		c.awaitHealth(name, api.Down)
 	}
-	salvaged := scripted[struct{ Audit admin.Audited }](c, "salvage --accept-data-loss "+strings.Join(dead, " "))
+	salvaged := scripted[struct{ Audit api.Audited }](c, "salvage --accept-data-loss "+strings.Join(dead, " "))
 	if found := salvaged.Audit; len(lost) == 0 || found.Checked != files || !slices.Equal(found.Lost, lost) {
 		t.Fatalf("want %v lost, and found %+v", lost, found)
 	}

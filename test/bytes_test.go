@@ -12,6 +12,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // written is how many bytes the servers have sent to files and sockets. Unlike what reaches a disk, every file system counts that.
@@ -55,7 +56,7 @@ func TestAMoveCopiesNoBlob(t *testing.T) {
 		before = append(before, c.locate(bucket(i), "film"))
 	}
 
-	c.move(admin.Move{Routes: buckets, Replace: 3, In: time.Second})
+	c.move(api.Move{Routes: buckets, Replace: 3, In: time.Second})
 	c.awaitComplete()
 	moved := c.written() - booted - filled
 	c.logf("the servers wrote %d bytes to store %d, and %d to move them", filled, buckets*size, moved)
@@ -101,7 +102,7 @@ func (c *cluster) expectNewFilesAvoid(bucket, victim string) {
 	const files, size = 12, 1<<20 + 1
 	u := c.user(c.serversBut(victim)[0])
 	c.eventually(func() error {
-		if !slices.ContainsFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == victim && (s.Health == admin.Down || s.Full) }) {
+		if !slices.ContainsFunc(c.status().Servers, func(s api.Server) bool { return s.Name == victim && (s.Health == api.Down || s.Full) }) {
 			return fmt.Errorf("%s passes for healthy", victim)
 		}
 		return nil

@@ -23,8 +23,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 var treeScale = flag.Int("tree", 1, "how many times the short form's files TestClients gives each client")
@@ -210,9 +210,9 @@ func testClients(t *testing.T, secure bool) {
 	}
 	held.Wait()
 	// The clients go on at a boundary that replaces every owner, with their first parts on the old ones.
-	var last *admin.Moved
+	var last *api.Moved
 	for _, bucket := range buckets {
-		last = c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
+		last = c.move(api.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
 	}
 	defer c.keepMoving(buckets)()
 	time.Sleep(time.Until(last.Start))

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 func (c *cluster) each(names []string, act func(name string) error) {
@@ -32,7 +32,7 @@ func (c *cluster) closeWithFile(bucket string, body []byte) bool {
 	defer c.each(others, c.Resume)
 	c.each(c.controls(), c.Resume)
 	for len(returned) == 0 {
-		if slices.ContainsFunc(c.windows(bucket), func(w admin.Window) bool { return w.Closed }) {
+		if slices.ContainsFunc(c.windows(bucket), func(w api.Window) bool { return w.Closed }) {
 			time.Sleep(200 * time.Millisecond) // for s1 to hear of it
 			c.kill(c.controls()...)
 			return true

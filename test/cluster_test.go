@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // patience bounds waits that have no promised limit. It only turns a hang into a failure.
@@ -112,7 +113,7 @@ func (c *cluster) eventually(check func() error) {
 	}
 }
 
-func (c *cluster) move(m admin.Move) *admin.Moved {
+func (c *cluster) move(m api.Move) *api.Moved {
 	c.t.Helper()
 	moved, err := c.operator.Move(m)
 	must(c.t, err)
@@ -122,12 +123,12 @@ func (c *cluster) move(m admin.Move) *admin.Moved {
 
 func (c *cluster) awaitComplete() {
 	c.t.Helper()
-	_, err := c.operator.Wait(c.t.Context(), admin.Complete, patience, nil)
+	_, err := c.operator.Wait(c.t.Context(), api.Complete, patience, nil)
 	must(c.t, err)
 	c.logf("every route is complete")
 }
 
-func (c *cluster) status() *admin.Status {
+func (c *cluster) status() *api.Status {
 	c.t.Helper()
 	status, err := c.operator.Status()
 	must(c.t, err)
@@ -135,7 +136,7 @@ func (c *cluster) status() *admin.Status {
 }
 
 // windows returns the windows of a bucket that has one route, from its floor on.
-func (c *cluster) windows(bucket string) []admin.Window {
+func (c *cluster) windows(bucket string) []api.Window {
 	c.t.Helper()
 	routes, err := c.operator.Routes(bucket)
 	must(c.t, err)

@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/console"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
@@ -89,7 +90,7 @@ func startFakeFleet(b *testing.B, servers, routes int) *admin.Client {
 // BenchmarkConsole has 1,000 servers and 200,000 routes, a quarter of which are about to move.
 func BenchmarkConsole(b *testing.B) {
 	operator := startFakeFleet(b, 1000, 200_000)
-	_, err := operator.Move(admin.Move{Routes: 50_000, Replace: 3, In: time.Hour})
+	_, err := operator.Move(api.Move{Routes: 50_000, Replace: 3, In: time.Hour})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/console"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -31,23 +32,23 @@ func (b tab) choose(what string) {
 // A scripted controller reports the states that a real cluster is slow to reach.
 func TestTheConsolesVerdict(t *testing.T) {
 	share(t)
-	var change atomic.Pointer[func(*admin.Overview)]
+	var change atomic.Pointer[func(*api.Overview)]
 	var minutes atomic.Int64 // each state comes a minute after the last, so that none is judged by another's samples
-	enter := func(state func(*admin.Overview)) {
+	enter := func(state func(*api.Overview)) {
 		change.Store(&state)
 		minutes.Add(1)
 	}
 	controller := direct(func(*wire.Request) *wire.Reply {
 		now := time.Now().Add(time.Duration(minutes.Load()) * time.Minute)
-		o := admin.Overview{
-			Status:     &admin.Status{Time: now, Plans: []admin.Plan{}, Servers: []admin.Server{{Name: "s1", Health: admin.Up}, {Name: "s2", Health: admin.Up}}},
-			Boundaries: []admin.Boundary{}, Changes: []admin.Change{}, ByServer: map[string]admin.Traffic{}, Traffic: admin.Traffic{Rate: 1000},
+		o := api.Overview{
+			Status:     &api.Status{Time: now, Plans: []api.Plan{}, Servers: []api.Server{{Name: "s1", Health: api.Up}, {Name: "s2", Health: api.Up}}},
+			Boundaries: []api.Boundary{}, Changes: []api.Change{}, ByServer: map[string]api.Traffic{}, Traffic: api.Traffic{Rate: 1000},
 		}
 		(*change.Load())(&o)
 		payload, _ := json.Marshal(o) // it always marshals
 		return &wire.Reply{Payload: payload}
 	})
-	calm := func(*admin.Overview) {}
+	calm := func(*api.Overview) {}
 	enter(calm)
 	page := console.New(admin.NewClient(env.Real(0), controller, []string{"c1"}), "password", slog.New(slog.DiscardHandler))
 	go page.Watch(t.Context())
@@ -56,15 +57,15 @@ func TestTheConsolesVerdict(t *testing.T) {
 	b := openBrowser(t)
 	b.do(chromedp.Navigate(page.Link(server.URL, "ana")))
 	b.see("#verdict", "Healthy")
-	for verdict, state := range map[string]func(*admin.Overview){
-		"Slow: requests wait 10.0 s":    func(o *admin.Overview) { o.Traffic.P99 = 10 * time.Second },
-		"20% of requests are failing":   func(o *admin.Overview) { o.Traffic.Failed = 200 },
-		"Some requests are failing":     func(o *admin.Overview) { o.Traffic.Failed = 1 },
-		"1 disk full":                   func(o *admin.Overview) { o.Servers[0].Disks = []admin.Disk{{}, {Full: true}} },
-		"2 disks full":                  func(o *admin.Overview) { o.Servers[0].Full, o.Servers[1].Full = true, true },
-		"1 server not heard from yet":   func(o *admin.Overview) { o.Servers[0].Health = admin.Unknown },
-		"No server has been heard from": func(o *admin.Overview) { o.Servers[0].Health, o.Servers[1].Health = admin.Unknown, admin.Unknown },
-		"No server is up":               func(o *admin.Overview) { o.Servers[0].Health, o.Servers[1].Health = admin.Down, admin.Down },
+	for verdict, state := range map[string]func(*api.Overview){
+		"Slow: requests wait 10.0 s":    func(o *api.Overview) { o.Traffic.P99 = 10 * time.Second },
+		"20% of requests are failing":   func(o *api.Overview) { o.Traffic.Failed = 200 },
+		"Some requests are failing":     func(o *api.Overview) { o.Traffic.Failed = 1 },
+		"1 disk full":                   func(o *api.Overview) { o.Servers[0].Disks = []api.Disk{{}, {Full: true}} },
+		"2 disks full":                  func(o *api.Overview) { o.Servers[0].Full, o.Servers[1].Full = true, true },
+		"1 server not heard from yet":   func(o *api.Overview) { o.Servers[0].Health = api.Unknown },
+		"No server has been heard from": func(o *api.Overview) { o.Servers[0].Health, o.Servers[1].Health = api.Unknown, api.Unknown },
+		"No server is up":               func(o *api.Overview) { o.Servers[0].Health, o.Servers[1].Health = api.Down, api.Down },
 	} {
 		enter(state)
 		b.see("#verdict", verdict)
@@ -73,7 +74,7 @@ func TestTheConsolesVerdict(t *testing.T) {
 	// The console watches with no page open, and shows a new one what it has missed.
 	b.do(chromedp.Navigate("about:blank"))
 	var looks atomic.Int32
-	enter(func(o *admin.Overview) { o.Traffic.P99 = 7 * time.Second; looks.Add(1) })
+	enter(func(o *api.Overview) { o.Traffic.P99 = 7 * time.Second; looks.Add(1) })
 	for giveUp := time.Now().Add(patience); looks.Load() < 3; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(giveUp) {
 			t.Fatal("the console has stopped watching")
@@ -82,8 +83,8 @@ func TestTheConsolesVerdict(t *testing.T) {
 	change.Store(&calm)
 	b.do(chromedp.Navigate(page.Link(server.URL, "ben")))
 	b.see("#waits dl", "p99\n0 ms")
-	samples := evaluate[[]admin.Traffic](b, `import('./api.js').then(api => api.call('samples'))`)
-	if !slices.ContainsFunc(samples, func(s admin.Traffic) bool { return s.P99 == 7*time.Second }) {
+	samples := evaluate[[]api.Traffic](b, `import('./api.js').then(api => api.call('samples'))`)
+	if !slices.ContainsFunc(samples, func(s api.Traffic) bool { return s.P99 == 7*time.Second }) {
 		t.Errorf("the new page was given %+v", samples)
 	}
 }
@@ -96,7 +97,7 @@ func TestTheConsolesPlansAndOutages(t *testing.T) {
 		must(t, c.user("s1").createBucket(fmt.Sprint("bucket-", i)))
 	}
 	must(t, c.user("s1").put("bucket-0", "file", content(1, 100<<10)))
-	_, err := c.operator.SetQuota(admin.SetQuota{Bucket: "bucket-0", Bytes: new(int64(1 << 30))})
+	_, err := c.operator.SetQuota(api.SetQuota{Bucket: "bucket-0", Bytes: new(int64(1 << 30))})
 	must(t, err)
 	b := openBrowser(t)
 	b.do(chromedp.Navigate(c.Console))
@@ -108,7 +109,7 @@ func TestTheConsolesPlansAndOutages(t *testing.T) {
 	var from, to string
 	for _, from = range c.owners("bucket-0") {
 		i := slices.IndexFunc(c.owners("bucket-0"), func(to string) bool {
-			_, err := c.operator.Move(admin.Move{From: from, To: to, DryRun: true})
+			_, err := c.operator.Move(api.Move{From: from, To: to, DryRun: true})
 			return err == nil
 		})
 		if i >= 0 {

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // trail is a series of config changes that the cluster has acknowledged: buckets, each with a file in it.
@@ -45,7 +45,7 @@ func (tr *trail) verify() {
 	routes, err := c.operator.Routes("")
 	must(c.t, err)
 	for _, bucket := range tr.buckets {
-		if !slices.ContainsFunc(routes, func(r admin.Route) bool { return r.Bucket == bucket }) {
+		if !slices.ContainsFunc(routes, func(r api.Route) bool { return r.Bucket == bucket }) {
 			c.t.Errorf("the controller has lost %s", bucket)
 		}
 	}
@@ -100,7 +100,7 @@ func TestWholeControlPlaneLostUnderLoad(t *testing.T) {
 	l, tr := c.startLoad(), &trail{c: c}
 	tr.extend(3)
 	c.awaitFloorRise(l.hot)
-	c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 3 * time.Second})
+	c.move(api.Move{Routes: loadBuckets, Replace: 3, In: 3 * time.Second})
 	heirs := c.owners(l.hot)
 	tr.extend(1) // a server now has the config with the plan
 	c.kill(c.controls()...)

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // With one owner down, an acknowledged write is on both of the others. With two down, the last one neither acknowledges
@@ -125,7 +125,7 @@ func TestTransfersOutlastHandoversAndFloors(t *testing.T) {
 			done <- err
 		}()
 		for len(done) == 0 {
-			c.move(admin.Move{Bucket: bucket, Replace: 3, In: 5 * time.Second})
+			c.move(api.Move{Bucket: bucket, Replace: 3, In: 5 * time.Second})
 			c.awaitComplete()
 		}
 		must(t, <-done)

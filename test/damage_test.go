@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/inject"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/inject"
 )
 
 // damage does harm to each file of a stopped server's store that matches a pattern.

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/check/inject"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/inject"
 )
 
 // gauge returns a series from the monitoring port of s1, or -1 if it has none.

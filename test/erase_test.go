@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/remains"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // eraseWithin is the only setting that these tests change, so grace is 5 minutes and renew-every an hour.
@@ -148,7 +148,7 @@ func (e *erasure) expectErased(deadline time.Time) {
 
 func TestDeletedFilesAreErasedAcrossAMove(t *testing.T) {
 	e := startErasure(t, 6)
-	moved := e.move(admin.Move{Bucket: erasureBucket, Replace: 3, In: 4 * time.Second})
+	moved := e.move(api.Move{Bucket: erasureBucket, Replace: 3, In: 4 * time.Second})
 	time.Sleep(time.Until(moved.Start) - 2*time.Second) // the new owners have copied ahead
 	e.expectErased(e.deleteFiles())
 }
@@ -156,7 +156,7 @@ func TestDeletedFilesAreErasedAcrossAMove(t *testing.T) {
 func TestDeletedFilesAreErasedDuringALoan(t *testing.T) {
 	e := startErasure(t, 6)
 	lenders := e.owners(erasureBucket)
-	loan := e.move(admin.Move{Bucket: erasureBucket, Replace: 2, In: time.Second, For: time.Hour})
+	loan := e.move(api.Move{Bucket: erasureBucket, Replace: 2, In: time.Second, For: time.Hour})
 	time.Sleep(time.Until(loan.Start))
 	e.expectErased(e.deleteFiles())
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 const (
@@ -69,8 +69,8 @@ func (m *midway) completeUploads(c *cluster, server string) {
 	}
 }
 
-func migrating(s *admin.Status) bool {
-	return s.Routes.Migrating > 0 || slices.ContainsFunc(s.Servers, func(s admin.Server) bool { return s.Old != nil })
+func migrating(s *api.Status) bool {
+	return s.Routes.Migrating > 0 || slices.ContainsFunc(s.Servers, func(s api.Server) bool { return s.Old != nil })
 }
 
 // awaitMigration also waits for the segments of old chunks to be unlinked.
@@ -103,7 +103,7 @@ func TestFormat1OpensWholeInMidHandoverAndMidLoan(t *testing.T) {
 	if now := c.status().Time; now.Before(m.Time) {
 		return
 	} else if now.Sub(m.Time) < 360*24*time.Hour {
-		scripted[admin.Cancelled](c, "cancel "+m.Loan)
+		scripted[api.Cancelled](c, "cancel "+m.Loan)
 	}
 	for _, name := range []string{"s2", "s5"} {
 		c.prints("drain "+name+" --in 0s", "may be destroyed")
@@ -141,7 +141,7 @@ func TestFormat1SurvivesKillsWhileItMigrates(t *testing.T) {
 	m.completeUploads(c, "s1")
 }
 
-func oldBytes(s *admin.Status) (sum int64) {
+func oldBytes(s *api.Status) (sum int64) {
 	for _, server := range s.Servers {
 		if server.Old != nil {
 			sum += server.Old.Bytes

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 var format1Program = flag.String("format-1-program", "", "write "+midwayPath+" with this `PROGRAM`, a build of 0.1.0")
@@ -34,8 +34,8 @@ func TestWriteMidwaySpecimen(t *testing.T) {
 	}
 	m.forceCompaction(c)
 
-	m.Loan = scripted[admin.Moved](c, "move --bucket lent --replace 2 --in 0s --for 8760h").Plan
-	c.awaitOldWindow("lent", func(w admin.Window) bool { return w.Loan && w.State == admin.Settled })
+	m.Loan = scripted[api.Moved](c, "move --bucket lent --replace 2 --in 0s --for 8760h").Plan
+	c.awaitOldWindow("lent", func(w api.Window) bool { return w.Loan && w.State == api.Settled })
 	m.write(c, "s1", "lent", "lent")
 
 	// The server that falls behind must leave the handover its three old owners.
@@ -46,19 +46,19 @@ func TestWriteMidwaySpecimen(t *testing.T) {
 
 	// With two of its new owners dead or paused, the window opens and cannot settle.
 	must(t, c.Pause(c.serversBut(append(moving, behind)...)[0]))
-	scripted[admin.Moved](c, "move --bucket moving --replace 3 --in 0s")
-	c.awaitOldWindow("moving", func(w admin.Window) bool { return w.State == admin.Open && !slices.Equal(w.Owners, moving) })
-	m.Time = scripted[admin.Status](c, "status").Time
+	scripted[api.Moved](c, "move --bucket moving --replace 3 --in 0s")
+	c.awaitOldWindow("moving", func(w api.Window) bool { return w.State == api.Open && !slices.Equal(w.Owners, moving) })
+	m.Time = scripted[api.Status](c, "status").Time
 	c.kill(append(c.serversBut(behind), c.controls()...)...)
 	m.save(c, dir)
 }
 
 // oldWindows is windows for a cluster that only its own program can talk to.
-func (c *cluster) oldWindows(bucket string) []admin.Window {
-	return scripted[[]admin.Route](c, "routes --bucket "+bucket)[0].Windows
+func (c *cluster) oldWindows(bucket string) []api.Window {
+	return scripted[[]api.Route](c, "routes --bucket "+bucket)[0].Windows
 }
 
-func (c *cluster) awaitOldWindow(bucket string, wanted func(admin.Window) bool) {
+func (c *cluster) awaitOldWindow(bucket string, wanted func(api.Window) bool) {
 	c.eventually(func() error {
 		if windows := c.oldWindows(bucket); !slices.ContainsFunc(windows, wanted) {
 			return fmt.Errorf("the windows of %s are %+v", bucket, windows)

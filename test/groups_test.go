@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 func (c *cluster) piecesByServer() map[string]int64 {
@@ -30,7 +30,7 @@ func TestPiecesLeaveDeadAndDrainedServers(t *testing.T) {
 	c.awaitComplete()
 
 	c.kill("s1")
-	c.awaitHealth("s1", admin.Down)
+	c.awaitHealth("s1", api.Down)
 	began := time.Now()
 	c.awaitComplete()
 	c.logf("s1 was replaced %v after it was seen to be down", time.Since(began))

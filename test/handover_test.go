@@ -8,8 +8,8 @@ import (
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/bench/storm"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // The main job: 9 servers with 2 s of skew, 5,000 buckets, 22% writes, and uploads that trickle for 10 s. Every route
@@ -39,7 +39,7 @@ func runStorm(t *testing.T, load float64) {
 // These files are all inside their records. The old owners still hold other files' blobs, until they are drained.
 func TestOldOwnersCanBeDestroyedOnceTheWindowIsComplete(t *testing.T) {
 	destroyOldOwners(t, []int{0, 1, 4096, 16 << 10}, func(c *cluster, bucket string, _ []string) {
-		c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
+		c.move(api.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
 		c.awaitComplete()
 	})
 }

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/inject"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/sys/inject"
 )
 
 // furtherDisks is a cluster whose servers each have two more directories, with a bucket of files that take one blob each.
@@ -81,7 +81,7 @@ func (c *furtherDisks) awaitRepairs() {
 	for range 2 {
 		time.Sleep(2 * time.Second)
 		c.eventually(func() error {
-			if slices.ContainsFunc(c.status().Servers, func(s admin.Server) bool { return s.Health != admin.Down && s.Unfinished > 0 }) {
+			if slices.ContainsFunc(c.status().Servers, func(s api.Server) bool { return s.Health != api.Down && s.Unfinished > 0 }) {
 				return errors.New("a server has groups to finish")
 			}
 			return nil
@@ -95,7 +95,7 @@ func (c *furtherDisks) checkBlocked() {
 	if groups := c.status().Groups; groups.TwoFaults == 0 || groups.Short < groups.TwoFaults {
 		c.t.Errorf("the groups are shown as %+v", groups)
 	}
-	if _, err := c.operator.Wait(c.t.Context(), admin.Complete, time.Second, nil); err == nil {
+	if _, err := c.operator.Wait(c.t.Context(), api.Complete, time.Second, nil); err == nil {
 		c.t.Error("wait says that all is complete")
 	}
 }
@@ -178,7 +178,7 @@ func TestASalvagedGroupTakesBackThePiecesOfADiskThatReturns(t *testing.T) {
 		return nil
 	})
 	c.eventually(func() error {
-		if disks := c.status().Servers[0].Disks; slices.ContainsFunc(disks, func(d admin.Disk) bool { return d.Used > 0 }) {
+		if disks := c.status().Servers[0].Disks; slices.ContainsFunc(disks, func(d api.Disk) bool { return d.Used > 0 }) {
 			return fmt.Errorf("s1 still has pieces: %+v", disks)
 		}
 		return nil

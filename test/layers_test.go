@@ -31,6 +31,20 @@ func rowOf(allowed map[string][]string, pkg string) string {
 	return pkg
 }
 
+// layers orders the top folders. No row of the table may name a folder that comes before its own.
+var layers = []string{"check", "ops", "s3", "server", "control", "store", "proto", "sys", "client"}
+
+func TestTheArchitectureAllowsImportsOnlyDownwards(t *testing.T) {
+	depth := func(folder string) int { return slices.Index(layers, strings.Split(folder, "/")[0]) }
+	for row, imports := range allowedImports(t) {
+		for _, imported := range imports {
+			if depth(row) < 0 || depth(imported) < depth(row) {
+				t.Errorf("ARCHITECTURE.md lets %s import %s, which is above it", row, imported)
+			}
+		}
+	}
+}
+
 func TestEachPackageImportsOnlyWhatTheArchitectureAllows(t *testing.T) {
 	allowed := allowedImports(t)
 	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../internal/...").Output()

@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // folder is a bucket of empty files under one prefix, on six servers of its own.
@@ -104,9 +105,9 @@ func BenchmarkListingASplitBucket(b *testing.B) {
 	f := newFolder(b, 100_000, "split-ops=0")
 	for routes := 1; routes <= 256; routes *= 2 {
 		if routes > 1 {
-			_, err := f.operator.Split(admin.Split{Bucket: "files"})
+			_, err := f.operator.Split(api.Split{Bucket: "files"})
 			f.must(err)
-			_, err = f.operator.Wait(b.Context(), admin.Complete, patience, nil)
+			_, err = f.operator.Wait(b.Context(), api.Complete, patience, nil)
 			f.must(err)
 		}
 		if routes == 1 || routes == 64 || routes == 256 {

@@ -11,8 +11,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/internal/check/bench/storm"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -94,7 +94,7 @@ func (tr trial) run(t *testing.T, start func(*testing.T, local.Options) *cluster
 	c.awaitFloorRise(l.hot)
 
 	old := c.owners(l.hot)
-	order := admin.Move{Routes: loadBuckets, Replace: 3, In: 5 * time.Second}
+	order := api.Move{Routes: loadBuckets, Replace: 3, In: 5 * time.Second}
 	if tr.role == holder {
 		// The victim can be chosen only once the heirs are known, and the other routes must then be ordered for the same instant.
 		order.Routes, order.Bucket, order.In = 0, l.hot, 20*time.Second
@@ -184,7 +184,7 @@ func (c *cluster) moveRoutesWithout(server string, buckets []string, start time.
 		if slices.Contains(c.owners(bucket), server) {
 			continue
 		}
-		plan := c.move(admin.Move{Bucket: bucket, Replace: 3, At: start})
+		plan := c.move(api.Move{Bucket: bucket, Replace: 3, At: start})
 		if slices.Contains(c.owners(bucket), server) {
 			_, err := c.operator.Cancel(plan.Plan)
 			must(c.t, err)
@@ -193,7 +193,7 @@ func (c *cluster) moveRoutesWithout(server string, buckets []string, start time.
 }
 
 // opening returns the true time at which the fastest clock of a forgetful cluster reaches the plan's start.
-func opening(plan *admin.Moved) time.Time { return plan.Start.Add(-storm.Skew / 2) }
+func opening(plan *api.Moved) time.Time { return plan.Start.Add(-storm.Skew / 2) }
 
 // copyDisk takes what a snapshot of the process's volume would hold.
 func (c *cluster) copyDisk(name string) string {
@@ -227,7 +227,7 @@ func (c *cluster) proveMember(name string) {
 	other := slices.DeleteFunc(c.controls(), func(n string) bool { return n == name })[0]
 	c.eventually(func() error {
 		must(c.t, c.Pause(other))
-		_, err := c.operator.Move(admin.Move{Routes: 1, In: time.Hour})
+		_, err := c.operator.Move(api.Move{Routes: 1, In: time.Hour})
 		must(c.t, c.Resume(other))
 		if err != nil {
 			time.Sleep(outage) // it needs both others to rejoin

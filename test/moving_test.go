@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/bench"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // keepMoving orders a move of a random bucket twice a second.
@@ -18,7 +18,7 @@ func (c *cluster) keepMoving(buckets []string) (stop func()) {
 	group.Go(func() {
 		rng, moves := rand.New(rand.NewPCG(seed, 0)), 0
 		for ; bench.Sleep(ctx, 500*time.Millisecond); moves++ {
-			m := admin.Move{Bucket: buckets[rng.IntN(len(buckets))], Replace: 1 + rng.IntN(3), In: 2 * time.Second}
+			m := api.Move{Bucket: buckets[rng.IntN(len(buckets))], Replace: 1 + rng.IntN(3), In: 2 * time.Second}
 			if _, err := c.operator.Move(m); err != nil {
 				c.t.Errorf("moving %s: %v", m.Bucket, err)
 			}

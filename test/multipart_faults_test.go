@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/bench"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // Each step of an upload meets other owners, and the owners that took its first part are destroyed on the way.
@@ -26,7 +26,7 @@ func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	must(t, err)
 
 	old := c.owners(bucket)
-	c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
+	c.move(api.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
 	c.awaitComplete()
 	for _, name := range old { // they still hold blobs
 		c.prints("drain "+name+" --in 1s", "may be destroyed")
@@ -38,12 +38,12 @@ func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	heirs := c.serversBut(old...)
 	must(t, c.user(heirs[0]).sendPart(up, parts[1]))
 	c.restart(old...)
-	_, err = c.operator.Split(admin.Split{Bucket: bucket, Order: admin.Order{In: 2 * time.Second}})
+	_, err = c.operator.Split(api.Split{Bucket: bucket, Order: api.Order{In: 2 * time.Second}})
 	must(t, err)
 	c.awaitComplete()
 	must(t, c.user(old[0]).sendPart(up, parts[2]))
 
-	moved := c.move(admin.Move{Bucket: bucket, Replace: 2, In: 2 * time.Second})
+	moved := c.move(api.Move{Bucket: bucket, Replace: 2, In: 2 * time.Second})
 	time.Sleep(time.Until(moved.Start))
 	c.kill(heirs[1])
 	u, whole := c.user(heirs[0]), slices.Concat(parts...)
@@ -134,7 +134,7 @@ func (c *cluster) acrossBoundaries(bucket string, round func(n int, users []user
 		users = append(users, c.user(name))
 	}
 	for i := range 2 {
-		moved := c.move(admin.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
+		moved := c.move(api.Move{Bucket: bucket, Replace: 3, In: 2 * time.Second})
 		var killing sync.WaitGroup
 		if i == 0 {
 			killing.Go(func() {

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // typed runs an operator's command line, and returns its stdout.
@@ -50,16 +51,16 @@ func TestOperatorCommandsUnderLoad(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 4})
 	l := c.startLoad()
-	routes := func() int { return len(scripted[[]admin.Route](c, "routes --bucket "+l.hot)) }
+	routes := func() int { return len(scripted[[]api.Route](c, "routes --bucket "+l.hot)) }
 
 	for _, line := range []string{"move --routes 2", "split " + l.hot, "rebalance", "drain s1"} {
 		c.prints(line+" --dry-run", "Dry run")
 	}
-	if plans := scripted[admin.Status](c, "status").Plans; len(plans) > 0 {
+	if plans := scripted[api.Status](c, "status").Plans; len(plans) > 0 {
 		t.Fatalf("dry runs made plans: %+v", plans)
 	}
 	for _, line := range []string{"move --routes 2", "split " + l.hot, "drain s1 --wait=false"} {
-		c.prints("cancel "+scripted[admin.Moved](c, line+" --in 1h").Plan, "is cancelled")
+		c.prints("cancel "+scripted[api.Moved](c, line+" --in 1h").Plan, "is cancelled")
 	}
 	c.prints("split "+l.hot, "is complete")
 	if routes() != 2 {
@@ -69,11 +70,11 @@ func TestOperatorCommandsUnderLoad(t *testing.T) {
 	c.prints("drain s1 --in 1s", "may be destroyed")
 	c.kill("s1")
 	c.wipe("s1")
-	if s := scripted[admin.Status](c, "wait --until complete"); s.Routes.Short > 0 {
+	if s := scripted[api.Status](c, "wait --until complete"); s.Routes.Short > 0 {
 		t.Errorf("%d routes are short of copies without the drained server", s.Routes.Short)
 	}
 	c.restart("s1")
-	if moved := scripted[admin.Moved](c, "rebalance --in 1s --wait"); moved.Routes == 0 || moved.Bytes == 0 {
+	if moved := scripted[api.Moved](c, "rebalance --in 1s --wait"); moved.Routes == 0 || moved.Bytes == 0 {
 		t.Errorf("the new s1 was given nothing: %+v", moved)
 	}
 	c.prints("status", "0 routes short of three")

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/bench/storm"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // A server misses three boundaries and their floor rises, during which the others forget the tombstones of files that
@@ -26,7 +26,7 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 			u := c.user(c.serversBut(victim)[0])
 			must(t, u.createBucket(bucket))
 			if !slices.Contains(c.owners(bucket), victim) {
-				c.move(admin.Move{Bucket: bucket, To: victim, In: time.Second})
+				c.move(api.Move{Bucket: bucket, To: victim, In: time.Second})
 			}
 			must(t, u.put(bucket, "doomed", content(1, 100_000)))
 			c.awaitComplete()
@@ -36,11 +36,11 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 				c.kill(victim)
 			}
 			must(t, u.delete(bucket, "doomed"))
-			c.awaitHealth(victim, admin.Down)
-			c.move(admin.Move{From: victim, In: time.Second})
+			c.awaitHealth(victim, api.Down)
+			c.move(api.Move{From: victim, In: time.Second})
 			c.awaitRoutesComplete()
 			for range 2 {
-				c.move(admin.Move{Routes: loadBuckets + 1, Replace: 2, In: time.Second})
+				c.move(api.Move{Routes: loadBuckets + 1, Replace: 2, In: time.Second})
 				c.awaitRoutesComplete()
 			}
 			c.awaitFloorRise(bucket)
@@ -51,8 +51,8 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 			}
 			must(t, c.user(victim).expect(bucket, "doomed", nil))
 
-			c.awaitHealth(victim, admin.Up)
-			c.move(admin.Move{Routes: loadBuckets + 1, To: victim, In: time.Second})
+			c.awaitHealth(victim, api.Up)
+			c.move(api.Move{Routes: loadBuckets + 1, To: victim, In: time.Second})
 			c.awaitComplete()
 			owners := c.owners(bucket)
 			c.kill(owners[(slices.Index(owners, victim)+1)%3])
@@ -75,10 +75,10 @@ func (c *cluster) awaitRoutesComplete() {
 	})
 }
 
-func (c *cluster) awaitHealth(name string, want admin.Health) {
+func (c *cluster) awaitHealth(name string, want api.Health) {
 	c.t.Helper()
 	c.eventually(func() error {
-		if !slices.ContainsFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == name && s.Health == want }) {
+		if !slices.ContainsFunc(c.status().Servers, func(s api.Server) bool { return s.Name == name && s.Health == want }) {
 			return fmt.Errorf("%s is not %s", name, want)
 		}
 		return nil
@@ -94,9 +94,9 @@ func TestStormsSkewAndChurnTogether(t *testing.T) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	c := startCluster(t, forgetful())
 	l := c.startLoad()
-	outcomes := map[admin.Outcome]int{}
+	outcomes := map[api.Outcome]int{}
 	for round := range 16 {
-		m := admin.Move{Routes: loadBuckets, Replace: 1 + rng.IntN(3), In: time.Duration(1000+rng.IntN(1000)) * time.Millisecond}
+		m := api.Move{Routes: loadBuckets, Replace: 1 + rng.IntN(3), In: time.Duration(1000+rng.IntN(1000)) * time.Millisecond}
 		if round%4 == 1 {
 			m.In = time.Minute
 		}
@@ -120,7 +120,7 @@ func TestStormsSkewAndChurnTogether(t *testing.T) {
 	c.awaitComplete()
 	l.serverFails = true
 	l.verifyUnharmed()
-	if outcomes[admin.Unplanned] == 0 || outcomes[admin.HandedBack] == 0 {
+	if outcomes[api.Unplanned] == 0 || outcomes[api.HandedBack] == 0 {
 		t.Errorf("want both kinds of cancellation, got %v", outcomes)
 	}
 }
@@ -131,13 +131,13 @@ func TestAFixedWindowOpensWithTheWholeControlPlaneDown(t *testing.T) {
 	options.Settings = []string{"look-back=1s", "grace=1s"} // no renewal, so only the move can raise the window number
 	c := startCluster(t, options)
 	l := c.startLoad()
-	plan := c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 4 * time.Second})
+	plan := c.move(api.Move{Routes: loadBuckets, Replace: 3, In: 4 * time.Second})
 	boundary := opening(plan)
-	var next admin.Window
+	var next api.Window
 	c.eventually(func() error {
 		windows := c.windows(l.hot)
-		next = windows[slices.IndexFunc(windows, func(w admin.Window) bool { return w.Start.Equal(plan.Start) })]
-		if next.State == admin.Planned {
+		next = windows[slices.IndexFunc(windows, func(w api.Window) bool { return w.Start.Equal(plan.Start) })]
+		if next.State == api.Planned {
 			return fmt.Errorf("not fixed: %+v", next)
 		}
 		return nil
@@ -166,7 +166,7 @@ func TestEverythingRestartsAtABoundary(t *testing.T) {
 	c := startCluster(t, forgetful())
 	l := c.startLoad()
 	c.awaitFloorRise(l.hot)
-	time.Sleep(time.Until(opening(c.move(admin.Move{Routes: loadBuckets, Replace: 3, In: 3 * time.Second}))))
+	time.Sleep(time.Until(opening(c.move(api.Move{Routes: loadBuckets, Replace: 3, In: 3 * time.Second}))))
 	everything := slices.Concat(c.controls(), c.serversBut())
 	c.kill(everything...)
 	c.restart(everything...)

@@ -21,8 +21,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/chromedp/chromedp"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // appPage is an app's page. Its function sends pattern(size), and returns what a script can learn of the answer.
@@ -104,7 +104,7 @@ func (c *cluster) useFromBrowser(endpoint string) {
 		}},
 	}})
 	must(t, err)
-	ask[admin.Quota](c, "quota", "ink", "--bytes", "16MiB")
+	ask[api.Quota](c, "quota", "ink", "--bytes", "16MiB")
 	team := c.team("ink", "--write", "ink")
 	backend := team.user("s1").sdk
 	signer := s3.NewPresignClient(backend, s3.WithPresignClientFromClientOptions(func(o *s3.Options) { o.BaseEndpoint = &endpoint }))
@@ -154,7 +154,7 @@ func (c *cluster) useFromBrowser(endpoint string) {
 	must(t, root.expect("ink", "film", append(pattern(5<<20), pattern(10)...)))
 
 	// nginx has to pass over the dead server.
-	plan := c.move(admin.Move{Bucket: "ink", Replace: 3, In: 2 * time.Second})
+	plan := c.move(api.Move{Bucket: "ink", Replace: 3, In: 2 * time.Second})
 	c.kill("s2")
 	for i := 0; i < 10 || time.Since(plan.Start) < time.Second; i++ {
 		roundTrip("busy", 20<<10+i)

@@ -13,14 +13,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 func (c *cluster) awaitUsage(bucket string, files, size int64) {
 	c.t.Helper()
 	c.eventually(func() error {
-		if u := ask[[]admin.Usage](c, "usage", bucket)[0]; u.Files != files || u.Bytes != size || u.Certainty != "counted" {
+		if u := ask[[]api.Usage](c, "usage", bucket)[0]; u.Files != files || u.Bytes != size || u.Certainty != "counted" {
 			return fmt.Errorf("the usage is %+v, not %d files and %d bytes", u, files, size)
 		}
 		return nil
@@ -33,8 +33,8 @@ func TestQuota(t *testing.T) {
 	ctx, bucket := t.Context(), aws.String("ink")
 	a, b := c.user("s1"), c.user("s2")
 	must(t, a.createBucket("ink"))
-	ask[admin.Quota](c, "quota", "ink", "--bytes", "100KB")
-	if q := ask[admin.Quota](c, "quota", "ink", "--files", "3"); q.MaxBytes != 100_000 || q.MaxFiles != 3 {
+	ask[api.Quota](c, "quota", "ink", "--bytes", "100KB")
+	if q := ask[api.Quota](c, "quota", "ink", "--files", "3"); q.MaxBytes != 100_000 || q.MaxFiles != 3 {
 		t.Errorf("the quota is %+v", q)
 	}
 	const over = "QuotaExceeded"
@@ -80,7 +80,7 @@ func TestQuota(t *testing.T) {
 	}
 
 	// Far over its quota, a bucket can still shrink.
-	ask[admin.Quota](c, "quota", "ink", "--bytes", "1", "--files", "1")
+	ask[api.Quota](c, "quota", "ink", "--bytes", "1", "--files", "1")
 	must(t, a.put("ink", "a", make([]byte, 10)))
 	must(t, b.delete("ink", "b"))
 	c.awaitUsage("ink", 2, 10)
@@ -89,7 +89,7 @@ func TestQuota(t *testing.T) {
 	}
 
 	// Each of these has room when it begins, and those on s1 end together.
-	ask[admin.Quota](c, "quota", "ink", "--bytes", "5MiB", "--files", "none")
+	ask[api.Quota](c, "quota", "ink", "--bytes", "5MiB", "--files", "none")
 	last := c.stalledPut("s2", "ink/last", 2<<20)
 	var together []func() string
 	for i := range 8 {
@@ -112,12 +112,12 @@ func TestQuotaOfASplitBucketUnderLoad(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 6})
 	must(t, c.user("s1").createBucket("ink"))
 	for range 2 {
-		_, err := c.operator.Split(admin.Split{Bucket: "ink"})
+		_, err := c.operator.Split(api.Split{Bucket: "ink"})
 		must(t, err)
 		c.awaitComplete()
 	}
 	const quota, size, writers = 2_000_000, 1000, 12
-	ask[admin.Quota](c, "quota", "ink", "--bytes", fmt.Sprint(quota))
+	ask[api.Quota](c, "quota", "ink", "--bytes", fmt.Sprint(quota))
 	var stored atomic.Int64
 	var group sync.WaitGroup
 	for w := range writers {

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // raceForRoom ends a PUT of 1 MB on each of the servers at once, and returns how many were stored.
@@ -38,9 +38,9 @@ func TestOneOfSixRacingPutsGetsTheRoom(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 6})
 	for _, bucket := range []string{"whole", "split", "maimed"} {
 		must(t, c.user("s1").createBucket(bucket))
-		ask[admin.Quota](c, "quota", bucket, "--bytes", "1MiB")
+		ask[api.Quota](c, "quota", bucket, "--bytes", "1MiB")
 	}
-	_, err := c.operator.Split(admin.Split{Bucket: "split"})
+	_, err := c.operator.Split(api.Split{Bucket: "split"})
 	must(t, err)
 	c.awaitComplete()
 	for _, bucket := range []string{"whole", "split"} {
@@ -62,7 +62,7 @@ func TestEmptyFilesAndPartsAreNotFree(t *testing.T) {
 	const allowed = 200 // one for each 256 bytes
 	for _, bucket := range []string{"files", "parts"} {
 		must(t, u.createBucket(bucket))
-		ask[admin.Quota](c, "quota", bucket, "--bytes", "50KiB")
+		ask[api.Quota](c, "quota", bucket, "--bytes", "50KiB")
 	}
 	up, err := u.createUpload("parts", "k", "", "")
 	must(t, err)

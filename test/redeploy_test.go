@@ -15,6 +15,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // askTest is a redeploy's command. It leaves the restart to the test, whose children the servers are.
@@ -85,10 +86,10 @@ func (c *cluster) expectUnconsulted(server string) {
 	must(c.t, err)
 	for _, route := range routes {
 		for _, w := range slices.Backward(route.Windows) {
-			if w.State != admin.Planned && slices.Contains(w.Owners, server) {
+			if w.State != api.Planned && slices.Contains(w.Owners, server) {
 				c.t.Errorf("requests consult %s: %+v", server, route)
 			}
-			if w.State == admin.Settled || w.State == admin.Complete {
+			if w.State == api.Settled || w.State == api.Complete {
 				break
 			}
 		}
@@ -182,10 +183,10 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 
 	// Nothing reads during this one, since a read that finds the third owner slow writes its file to the borrower.
 	c.awaitComplete()
-	var before []admin.Server
+	var before []api.Server
 	c.eventually(func() error { // the figures in status lag behind the writes
 		before = c.status().Servers
-		if i := slices.IndexFunc(before, func(s admin.Server) bool { return s.Name != borrower && recordBytes(s) < files/2*inline }); i >= 0 {
+		if i := slices.IndexFunc(before, func(s api.Server) bool { return s.Name != borrower && recordBytes(s) < files/2*inline }); i >= 0 {
 			return fmt.Errorf("%s reports only %d bytes", before[i].Name, recordBytes(before[i]))
 		}
 		return nil
@@ -219,8 +220,8 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 	}
 
 	// Turns go in order of id, so the others' come first.
-	last := slices.MaxFunc(slices.DeleteFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == borrower }),
-		func(a, b admin.Server) int { return int(a.ID) - int(b.ID) }).Name
+	last := slices.MaxFunc(slices.DeleteFunc(c.status().Servers, func(s api.Server) bool { return s.Name == borrower }),
+		func(a, b api.Server) int { return int(a.ID) - int(b.ID) }).Name
 	c.kill(last)
 	c.wipe(last)
 	c.restart(last)
@@ -239,7 +240,7 @@ func TestRedeployWaitsForThirdCopiesAndMovesNoOldBytes(t *testing.T) {
 // restartEach redeploys, calls whileDown in between, and returns once every route is complete.
 func (c *cluster) restartEach(stop, whileDown func(server string) error) {
 	c.t.Helper()
-	_, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Restart: func(turn admin.Turn) error {
+	_, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Restart: func(turn api.Turn) error {
 		return errors.Join(stop(turn.Name), whileDown(turn.Name), c.Restart(turn.Name))
 	}})
 	must(c.t, err)
@@ -247,7 +248,7 @@ func (c *cluster) restartEach(stop, whileDown func(server string) error) {
 }
 
 // recordBytes is what a server's records take on its disk.
-func recordBytes(s admin.Server) int64 {
+func recordBytes(s api.Server) int64 {
 	for _, d := range s.Disks {
 		s.Used -= d.Used
 	}

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"testing"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/format"
 )
 
@@ -63,7 +63,7 @@ func TestRollingUpgradeFromFormat2(t *testing.T) {
 			})
 			c.prints("drain s1 --in 0s", "may be destroyed")
 			l.verify(singleFaultLimit)
-			scripted[admin.Audited](c, "audit --read")
+			scripted[api.Audited](c, "audit --read")
 		})
 	}
 }

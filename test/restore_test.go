@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // backUp stops every server to copy its directory, and returns what puts the copies back.
@@ -54,7 +54,7 @@ func TestSalvageUsesServersThatWereAllRestoredFromBackups(t *testing.T) {
 
 	restore(c.serversBut()...)
 	c.eventually(func() error {
-		if plan := scripted[admin.Salvaged](c.cluster, "salvage"); len(plan.Routes) != 1 || len(plan.Routes[0].RestoredFrom) != 3 {
+		if plan := scripted[api.Salvaged](c.cluster, "salvage"); len(plan.Routes) != 1 || len(plan.Routes[0].RestoredFrom) != 3 {
 			return fmt.Errorf("salvage would do this: %+v", plan)
 		}
 		return nil

@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 var soakFor = flag.Duration("soak", 2*time.Minute, "how long TestSoak runs before its last redeploy")
@@ -54,12 +55,12 @@ func soak(t *testing.T, start func(*testing.T, local.Options) *cluster, addition
 		var err error
 		added, err = c.AddServer(t.Context())
 		must(t, err)
-		c.awaitHealth(added, admin.Up)
+		c.awaitHealth(added, api.Up)
 	}
-	c.follow(c.operator.Rebalance(admin.Rebalance{Order: admin.Order{In: 2 * time.Second}}))
+	c.follow(c.operator.Rebalance(api.Rebalance{Order: api.Order{In: 2 * time.Second}}))
 	at(0.2)
 	const drained, lost = "s2", "s7"
-	c.follow(c.operator.Drain(admin.Drain{Order: admin.Order{In: 2 * time.Second}, Server: drained}))
+	c.follow(c.operator.Drain(api.Drain{Order: api.Order{In: 2 * time.Second}, Server: drained}))
 	c.kill(drained)
 	c.wipe(drained)
 	at(0.3)
@@ -74,12 +75,12 @@ func soak(t *testing.T, start func(*testing.T, local.Options) *cluster, addition
 	l.serverFails = true
 	l.verifyUnharmed()
 	c.expectThreeCopies(l.bench.Buckets())
-	if i := slices.IndexFunc(c.status().Servers, func(s admin.Server) bool { return s.Name == added && s.Routes > 0 }); i < 0 {
+	if i := slices.IndexFunc(c.status().Servers, func(s api.Server) bool { return s.Name == added && s.Routes > 0 }); i < 0 {
 		t.Errorf("the added server %s owns nothing", added)
 	}
 }
 
-func (c *cluster) follow(plan *admin.Moved, err error) {
+func (c *cluster) follow(plan *api.Moved, err error) {
 	c.t.Helper()
 	must(c.t, err)
 	_, err = c.operator.Follow(c.t.Context(), plan.Plan, patience, nil)
@@ -90,7 +91,7 @@ func (c *cluster) follow(plan *admin.Moved, err error) {
 func (c *cluster) redeploy(program, build string) {
 	c.t.Helper()
 	var mu sync.Mutex
-	done, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Batch: 2, Restart: func(turn admin.Turn) error {
+	done, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Batch: 2, Restart: func(turn api.Turn) error {
 		mu.Lock()
 		defer mu.Unlock()
 		c.Process(turn.Name).Command[0] = program
@@ -108,7 +109,7 @@ func (c *cluster) redeploy(program, build string) {
 	must(c.t, err)
 	c.logf("redeployed %d servers to build %q in %.0f s", len(done.Restarted), build, done.Seconds)
 	for _, s := range c.status().Servers {
-		if s.Health == admin.Up && s.Build != build {
+		if s.Health == api.Up && s.Build != build {
 			c.t.Errorf("%s runs build %q", s.Name, s.Build)
 		}
 	}
@@ -120,7 +121,7 @@ func (c *cluster) loseForGood(name string) {
 	c.kill(name)
 	died := time.Now()
 	c.wipe(name)
-	c.awaitHealth(name, admin.Down)
+	c.awaitHealth(name, api.Down)
 	if c.status().Routes.Short == 0 {
 		c.t.Errorf("%s is gone, and no route is said to be short of a copy", name)
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // Deleted and overwritten files leave every disk, and so do the tombstones and a former owner's records.
@@ -26,7 +26,7 @@ func TestForgettingFreesRecordsAndBytes(t *testing.T) {
 	for i := range files {
 		must(t, u.put(bucket, key(i), content(i, size)))
 	}
-	c.move(admin.Move{Bucket: bucket, Replace: 3, In: time.Second})
+	c.move(api.Move{Bucket: bucket, Replace: 3, In: time.Second})
 	c.awaitComplete()
 	var servers []string
 	var used int64

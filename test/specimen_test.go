@@ -26,8 +26,8 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"baton.example/baton/internal/control/ledger"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/sys/secret"
@@ -46,8 +46,8 @@ type specimen struct {
 	Version   config.Version
 	Root      keyPair
 	Halves    []half
-	Plans     []admin.Moved
-	Changes   []admin.Change
+	Plans     []api.Moved
+	Changes   []api.Change
 }
 
 // half is a bucket, and a split one that is named after it.
@@ -56,7 +56,7 @@ type half struct {
 	Files         []storedFile
 	Open          openUpload
 	Team, Revoked keyPair
-	Quota         admin.Quota
+	Quota         api.Quota
 	CORS          []types.CORSRule
 }
 
@@ -118,7 +118,7 @@ func TestSpecimensStillOpen(t *testing.T) {
 			c, s := openSpecimen(t, path)
 			c.expectDisksWereRead(s)
 			same(t, "the root credentials", keyPair{c.AccessKey, c.SecretKey}, s.Root)
-			same(t, "the record of changes", scripted[[]admin.Change](c, "changes --last 1000")[:len(s.Changes)], s.Changes)
+			same(t, "the record of changes", scripted[[]api.Change](c, "changes --last 1000")[:len(s.Changes)], s.Changes)
 			for _, plan := range s.Plans {
 				c.expectPlan(plan)
 			}
@@ -207,10 +207,10 @@ func (c *cluster) expectDisksWereRead(s specimen) {
 }
 
 // expectPlan wants a plan to be pending until its start, and carried out from then on.
-func (c *cluster) expectPlan(want admin.Moved) {
+func (c *cluster) expectPlan(want api.Moved) {
 	c.eventually(func() error {
-		status := scripted[admin.Status](c, "status")
-		if !slices.ContainsFunc(status.Plans, func(p admin.Plan) bool {
+		status := scripted[api.Status](c, "status")
+		if !slices.ContainsFunc(status.Plans, func(p api.Plan) bool {
 			return p.Plan == want.Plan && p.Start.Equal(want.Start) && p.Routes == want.Routes && !p.Cancelled &&
 				(p.Pending > 0) == status.Time.Before(want.Start)
 		}) {
@@ -222,7 +222,7 @@ func (c *cluster) expectPlan(want admin.Moved) {
 
 func (c *cluster) expectFiles(h half) {
 	t, split := c.t, h.Bucket+"-split"
-	same(t, "the routes of "+split, len(scripted[[]admin.Route](c, "routes --bucket "+split)), 2)
+	same(t, "the routes of "+split, len(scripted[[]api.Route](c, "routes --bucket "+split)), 2)
 	for _, server := range c.serversBut() {
 		u := c.user(server)
 		for _, f := range h.Files {
@@ -234,7 +234,7 @@ func (c *cluster) expectFiles(h half) {
 		wantCode(t, "a deleted bucket", "NoSuchBucket", u.expect(h.Bucket+"-deleted", "file", nil))
 	}
 	u := c.user("s2")
-	for bucket, usage := range map[string]admin.Usage{h.Bucket: {Files: 1, Bytes: h.Open.Size}, split: {}} {
+	for bucket, usage := range map[string]api.Usage{h.Bucket: {Files: 1, Bytes: h.Open.Size}, split: {}} {
 		var got, want []string
 		for _, f := range h.Files {
 			if f.Bucket == bucket {
@@ -263,7 +263,7 @@ func (c *cluster) expectTeams(h half) {
 	wantCode(t, "writing what a key may only read", "AccessDenied", team.put(h.Bucket+"-split", "new", nil))
 	wantCode(t, "a revoked key", "InvalidAccessKeyId", c.as(h.Revoked).user("s3").expect(h.Bucket, "new", nil))
 
-	same(t, "the quota", ask[admin.Quota](c, "quota", h.Bucket), h.Quota)
+	same(t, "the quota", ask[api.Quota](c, "quota", h.Bucket), h.Quota)
 	// The refusal comes before the body is read, so the client must wait for it.
 	large := c.signed("s2", http.MethodPut, h.Bucket+"/large", bytes.NewReader(make([]byte, h.Quota.MaxBytes/2)))
 	large.Header.Set("Expect", "100-continue")

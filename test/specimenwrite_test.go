@@ -14,8 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 var newSpecimen = flag.String("new-specimen", "", "write testdata/specimens/`NAME`.zip with this build")
@@ -40,11 +40,11 @@ func TestWriteSpecimen(t *testing.T) {
 	}
 	c.awaitComplete()
 	s.Halves = append(s.Halves, c.writeHalf("logged"))
-	s.Plans = []admin.Moved{
-		scripted[admin.Moved](c, "move --bucket indexed --in 8760h"),
-		scripted[admin.Moved](c, "move --bucket logged --in 20s"),
+	s.Plans = []api.Moved{
+		scripted[api.Moved](c, "move --bucket indexed --in 8760h"),
+		scripted[api.Moved](c, "move --bucket logged --in 20s"),
 	}
-	s.Changes, s.Version = scripted[[]admin.Change](c, "changes --last 1000"), c.status().Version
+	s.Changes, s.Version = scripted[[]api.Change](c, "changes --last 1000"), c.status().Version
 	c.kill(append(c.serversBut(), c.controls()...)...)
 
 	unread := []string{"secret", "cluster.json", "layout.json", "logs"}
@@ -122,7 +122,7 @@ func (c *cluster) writeHalf(bucket string) half {
 	h.Team = ask[keyPair](c, "key", "create", "test-only", "--write", bucket, "--read", split)
 	h.Revoked = ask[keyPair](c, "key", "create", "test-only-revoked", "--admin")
 	c.revoke(c.as(h.Revoked))
-	h.Quota = ask[admin.Quota](c, "quota", bucket, "--bytes", "7MB", "--files", "50")
+	h.Quota = ask[api.Quota](c, "quota", bucket, "--bytes", "7MB", "--files", "50")
 	h.CORS = []types.CORSRule{{
 		AllowedOrigins: []string{"https://*.example.com"}, AllowedMethods: []string{"GET", "PUT"}, AllowedHeaders: []string{"*"},
 		ExposeHeaders: []string{"ETag"}, MaxAgeSeconds: aws.Int32(600),

@@ -12,13 +12,14 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // shown returns a server as status shows it.
-func (c *cluster) shown(name string) admin.Server {
+func (c *cluster) shown(name string) api.Server {
 	c.t.Helper()
-	servers := scripted[admin.Status](c, "status").Servers
-	return servers[slices.IndexFunc(servers, func(s admin.Server) bool { return s.Name == name })]
+	servers := scripted[api.Status](c, "status").Servers
+	return servers[slices.IndexFunc(servers, func(s api.Server) bool { return s.Name == name })]
 }
 
 func TestStatusCountsEveryDiskAndNamesOneThatIsFullOrBad(t *testing.T) {

@@ -20,8 +20,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // ask runs an operator's command with --json.
@@ -55,9 +55,9 @@ func (c *cluster) as(key keyPair) *cluster {
 	return &cluster{Running: &local.Running{Cluster: &described}, t: c.t}
 }
 
-func (c *cluster) revoke(team *cluster) admin.Revoked {
+func (c *cluster) revoke(team *cluster) api.Revoked {
 	c.t.Helper()
-	return ask[admin.Revoked](c, "key", "revoke", team.AccessKey)
+	return ask[api.Revoked](c, "key", "revoke", team.AccessKey)
 }
 
 func wantCode(t *testing.T, what, code string, err error) {
@@ -112,19 +112,19 @@ func TestKeyCommands(t *testing.T) {
 	}
 	chief := c.team("chief", "--admin")
 	must(t, chief.user("s2").createBucket("more"))
-	keys := ask[[]admin.Key](c, "key", "list", "--bucket", "brand")
+	keys := ask[[]api.Key](c, "key", "list", "--bucket", "brand")
 	if len(keys) != 2 || !keys[0].Admin || keys[1].AccessKey != ink.AccessKey || !slices.Equal(keys[1].Read, []string{"brand"}) {
 		t.Errorf("the keys that can read brand are %+v", keys)
 	}
 
 	// The controller may get an order twice, even after the key has been revoked.
 	repeat := func() string {
-		key, err := c.operator.CreateKey(admin.CreateKey{Token: 7, Name: "twice", Read: []string{"moss"}})
+		key, err := c.operator.CreateKey(api.CreateKey{Token: 7, Name: "twice", Read: []string{"moss"}})
 		must(t, err)
 		return key.AccessKey
 	}
 	first, second := repeat(), repeat()
-	ask[admin.Revoked](c, "key", "revoke", first)
+	ask[api.Revoked](c, "key", "revoke", first)
 	if late := repeat(); second != first || late == first {
 		t.Errorf("one order made %s and %s, and after the revocation %s", first, second, late)
 	}
@@ -232,7 +232,7 @@ func TestKeysQuotasAndCORSOutliveFaults(t *testing.T) {
 		CORSRules: []types.CORSRule{{AllowedOrigins: []string{"https://ink.test"}, AllowedMethods: []string{"PUT"}}},
 	}})
 	must(t, err)
-	ask[admin.Quota](c, "quota", "ink", "--bytes", "100KiB")
+	ask[api.Quota](c, "quota", "ink", "--bytes", "100KiB")
 	ink, revoked := c.team("ink", "--write", "ink"), c.team("revoked", "--write", "ink")
 	c.revoke(revoked)
 	for i := range 5 {
@@ -259,7 +259,7 @@ func TestKeysQuotasAndCORSOutliveFaults(t *testing.T) {
 	}
 
 	victim := c.owners("ink")[0]
-	plan := c.move(admin.Move{Bucket: "ink", Replace: 3, In: 3 * time.Second})
+	plan := c.move(api.Move{Bucket: "ink", Replace: 3, In: 3 * time.Second})
 	time.Sleep(time.Until(opening(plan).Add(-500 * time.Millisecond)))
 	c.kill(victim)
 	for until := plan.Start.Add(2 * time.Second); time.Now().Before(until); {
@@ -278,7 +278,7 @@ func TestKeysQuotasAndCORSOutliveFaults(t *testing.T) {
 	}
 	c.restart(slices.Concat(c.controls(), c.serversBut())...)
 	holdOn("after a restart of all, with the control plane rebuilt", c.serversBut())
-	if keys := ask[[]admin.Key](c, "key", "list"); len(keys) != 1 || keys[0].AccessKey != ink.AccessKey {
+	if keys := ask[[]api.Key](c, "key", "list"); len(keys) != 1 || keys[0].AccessKey != ink.AccessKey {
 		t.Errorf("the keys are %+v", keys)
 	}
 }

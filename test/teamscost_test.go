@@ -16,8 +16,8 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/bench/storm"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // These benchmarks run against the store that $BATON_CLUSTER describes, and leave their keys and a bucket in it.
@@ -98,7 +98,7 @@ func BenchmarkKeys(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer hangUp()
-	order, present := admin.CreateKey{Name: "team", Write: []string{bucket}}, 0
+	order, present := api.CreateKey{Name: "team", Write: []string{bucket}}, 0
 	for _, keys := range []int{10, 40000} {
 		began := time.Now()
 		var group errgroup.Group
@@ -110,7 +110,7 @@ func BenchmarkKeys(b *testing.B) {
 			b.Fatal(err)
 		}
 		b.Logf("reaching %d keys, 64 at a time, took %v", keys, time.Since(began))
-		var made []*admin.Key
+		var made []*api.Key
 		timeCalls(b, fmt.Sprint(keys, "/create"), func() error {
 			key, err := operator.CreateKey(order)
 			made = append(made, key)

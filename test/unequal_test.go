@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/check/bench/storm"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // smallDisks is a cluster whose disks are in memory, and a bucket of files that take one blob each.
@@ -68,9 +68,9 @@ func (c *smallDisks) readFiles() {
 	}
 }
 
-func (c *smallDisks) disksOf(server string) []admin.Disk {
+func (c *smallDisks) disksOf(server string) []api.Disk {
 	servers := c.status().Servers
-	return servers[slices.IndexFunc(servers, func(s admin.Server) bool { return s.Name == server })].Disks
+	return servers[slices.IndexFunc(servers, func(s api.Server) bool { return s.Name == server })].Disks
 }
 
 func TestALargeDiskThatIsAddedBesideAFullOneTakesEveryWriteAndItsShare(t *testing.T) {
@@ -151,7 +151,7 @@ func TestADiskThatTheServerCannotSpareIsDrainedOntoOtherServers(t *testing.T) {
 	c.addFiles(160)
 	c.awaitComplete()
 	dir := c.dirs["s1"][1]
-	if drained := scripted[admin.Moved](c.cluster, "drain s1 --in 0s --dir "+dir); drained.Slots == 0 {
+	if drained := scripted[api.Moved](c.cluster, "drain s1 --in 0s --dir "+dir); drained.Slots == 0 {
 		t.Fatalf("no slot had to move: %+v", c.disksOf("s1"))
 	}
 	c.destroy("s1", dir)

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/format"
 )
 
@@ -154,7 +154,7 @@ func TestRollingUpgradeToTheNextFormat(t *testing.T) {
 		c.switchTo(next, slices.Concat(c.controls(), c.serversBut("s4"))...)
 		c.kill("s4")
 		c.eventually(func() error {
-			if s := c.status().Servers[3]; s.Health != admin.Down {
+			if s := c.status().Servers[3]; s.Health != api.Down {
 				return fmt.Errorf("%s is %s", s.Name, s.Health)
 			}
 			return nil

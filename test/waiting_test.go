@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // saysWhileWaiting runs a command line until it has written something to stderr, and then ends it.
@@ -59,12 +59,12 @@ func TestCommandsSayWhatTheyWaitForAndFinishedPlansSaySo(t *testing.T) {
 		return row[strings.LastIndex(row, "  ")+2:]
 	}
 
-	later := scripted[admin.Moved](c, "move --bucket bucket --in 1h")
+	later := scripted[api.Moved](c, "move --bucket bucket --in 1h")
 	c.saysWhileWaiting("wait --until settled", "plan "+later.Plan+" starts at")
 	same(t, "a plan for later", state(later.Plan), "planned")
 	c.prints("cancel "+later.Plan, "is cancelled")
 
-	now := scripted[admin.Moved](c, "move --bucket bucket --in 0s")
+	now := scripted[api.Moved](c, "move --bucket bucket --in 0s")
 	c.awaitComplete()
 	same(t, "a finished plan", state(now.Plan), "complete")
 
@@ -78,7 +78,7 @@ func TestCommandsSayWhatTheyWaitForAndFinishedPlansSaySo(t *testing.T) {
 	// The route cannot complete without all three owners.
 	dead := c.owners("bucket")[1]
 	c.kill(dead)
-	c.awaitHealth(dead, admin.Down)
+	c.awaitHealth(dead, api.Down)
 	c.saysWhileWaiting("wait --until complete", "servers down: ["+dead+"]")
 	c.saysWhileWaiting("redeploy --exec true", "waiting for "+dead+", which is down")
 	c.saysWhileWaiting("drain "+leaver+" --in 0s", "servers down: ["+dead+"]")

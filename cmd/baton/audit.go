@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // auditNewsEvery is how often an audit says how far it has come.
@@ -25,8 +26,8 @@ It runs at the pace of background work, and deletes nothing. It fails if a file 
 	}
 	bucket := cmd.Flags().String("bucket", "", "check only the files of this `BUCKET`")
 	read := cmd.Flags().Bool("read", false, "read every copy, and verify its bytes too")
-	var found *admin.Audited
-	operate(cmd, func(client *admin.Client, _ []string) (_ *admin.Audited, err error) {
+	var found *api.Audited
+	operate(cmd, func(client *admin.Client, _ []string) (_ *api.Audited, err error) {
 		found, err = client.Audit(admin.Audit{Bucket: *bucket, Read: *read, Progress: auditProgress(cmd.ErrOrStderr())})
 		return found, err
 	}, showAudited)
@@ -34,9 +35,9 @@ It runs at the pace of background work, and deletes nothing. It fails if a file 
 	return cmd
 }
 
-func auditProgress(w io.Writer) func(*admin.Audited, string) {
+func auditProgress(w io.Writer) func(*api.Audited, string) {
 	saidAt := time.Now()
-	return func(a *admin.Audited, waiting string) {
+	return func(a *api.Audited, waiting string) {
 		if time.Since(saidAt) < auditNewsEvery {
 			return
 		}
@@ -48,7 +49,7 @@ func auditProgress(w io.Writer) func(*admin.Audited, string) {
 	}
 }
 
-func auditText(a *admin.Audited) string {
+func auditText(a *api.Audited) string {
 	text := fmt.Sprintf("%s checked: %d short, %d lost", plural(a.Checked, "file"), a.Short, len(a.Lost))
 	if a.Unreachable > 0 {
 		text += fmt.Sprintf(", %d unreachable", a.Unreachable)
@@ -56,9 +57,9 @@ func auditText(a *admin.Audited) string {
 	return text
 }
 
-func showAudited(w io.Writer, a *admin.Audited) {
+func showAudited(w io.Writer, a *api.Audited) {
 	header := "FINDING\tBUCKET\tKEY\n"
-	list := func(finding string, files []admin.File, count int) {
+	list := func(finding string, files []api.File, count int) {
 		for _, f := range files {
 			fmt.Fprintf(w, "%s%s\t%s\t%q\n", header, finding, f.Bucket, f.Key)
 			header = ""
@@ -78,12 +79,12 @@ func showAudited(w io.Writer, a *admin.Audited) {
 
 // auditedSalvage is the result of a salvage, and of the audit that follows it.
 type auditedSalvage struct {
-	*admin.Salvaged
-	Audit *admin.Audited `json:"audit,omitempty"`
+	*api.Salvaged
+	Audit *api.Audited `json:"audit,omitempty"`
 }
 
 // auditAfter finds what a salvage has lost. The salvage stands whatever becomes of the audit, so that fails nothing.
-func auditAfter(cmd *cobra.Command, client *admin.Client, salvaged *admin.Salvaged) auditedSalvage {
+func auditAfter(cmd *cobra.Command, client *admin.Client, salvaged *api.Salvaged) auditedSalvage {
 	if !salvaged.Done {
 		return auditedSalvage{Salvaged: salvaged}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 func changesCommand() *cobra.Command {
@@ -22,10 +23,10 @@ func changesCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	last := cmd.Flags().Int("last", 20, "how many to show; the config keeps 1,000")
-	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Change, error) { return client.Changes(*last) }, showChanges)
+	return operate(cmd, func(client *admin.Client, _ []string) ([]api.Change, error) { return client.Changes(*last) }, showChanges)
 }
 
-func showChanges(w io.Writer, changes []admin.Change) {
+func showChanges(w io.Writer, changes []api.Change) {
 	fmt.Fprintln(w, "TIME\tVERSION\tBY\tPLAN\tORDER")
 	for _, c := range changes {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", timeText(c.Time), c.Version, printable(c.By), c.Plan, printable(c.Order))

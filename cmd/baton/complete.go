@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/sys/abandon"
 )
 
@@ -24,7 +25,7 @@ func completeNames(cmd *cobra.Command) {
 		"BUCKET": fromCluster(func(client *admin.Client, prefix string) ([]string, error) {
 			return client.BucketNames(prefix, completedBuckets)
 		}),
-		"STATE": cobra.FixedCompletions([]string{string(admin.Settled), string(admin.Complete)}, cobra.ShellCompDirectiveNoFileComp),
+		"STATE": cobra.FixedCompletions([]string{string(api.Settled), string(api.Complete)}, cobra.ShellCompDirectiveNoFileComp),
 	}
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		if placeholder, _ := pflag.UnquoteUsage(flag); byPlaceholder[placeholder] != nil {

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/control/ledger"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
@@ -75,7 +76,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { exitSoon(log) })
 
 	var serving atomic.Pointer[control.Member]
-	watch.WatchCluster(func() *admin.Status {
+	watch.WatchCluster(func() *api.Status {
 		if member := serving.Load(); member != nil {
 			return member.Status()
 		}
@@ -87,7 +88,8 @@ func (f *controlFlags) run(ctx context.Context) error {
 	defer network.Close()
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {
 		member := control.Start(control.Options{
-			Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log), Operator: admin.NewClient(rt, network, f.Members),
+			Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log),
+			Audit: admin.NewClient(rt, network, f.Members).AuditAll,
 		})
 		serving.Store(member)
 		watch.Ready.Store(true)

@@ -8,11 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // drainDir first has the controller make room on the server's other disks, and then has the server empty the one.
 func drainDir(
-	cmd *cobra.Command, client *admin.Client, order admin.DrainDir, run func(*admin.Client, func(admin.Order) (*admin.Moved, error)) (outcome, error),
+	cmd *cobra.Command, client *admin.Client, order api.DrainDir, run func(*admin.Client, func(api.Order) (*api.Moved, error)) (outcome, error),
 ) (outcome, error) {
 	ctx := cmd.Context()
 	if timeout, err := cmd.Flags().GetDuration("timeout"); err == nil && cmd.Flags().Changed("timeout") {
@@ -20,7 +21,7 @@ func drainDir(
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timed out after %v", timeout))
 		defer cancel()
 	}
-	result, err := run(client, func(o admin.Order) (*admin.Moved, error) {
+	result, err := run(client, func(o api.Order) (*api.Moved, error) {
 		order.Order = o
 		return client.DrainDir(order)
 	})

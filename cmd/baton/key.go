@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -22,12 +23,12 @@ func keyCommand() *cobra.Command {
 }
 
 type createdKey struct {
-	*admin.Key
+	*api.Key
 	SecretKey string `json:"secret_key"`
 }
 
 func createKeyCommand() *cobra.Command {
-	var order admin.CreateKey
+	var order api.CreateKey
 	cmd := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Create an access key, and print its secret",
@@ -59,7 +60,7 @@ func createKeyCommand() *cobra.Command {
 }
 
 func listKeysCommand() *cobra.Command {
-	var query admin.KeysQuery
+	var query api.KeysQuery
 	cmd := &cobra.Command{
 		Use:     "list",
 		Short:   "List the access keys and their rights",
@@ -68,8 +69,8 @@ func listKeysCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&query.Name, "name", "", "only the keys of this name")
 	cmd.Flags().StringVar(&query.Bucket, "bucket", "", "only the keys that can read this `BUCKET`")
-	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Key, error) { return client.Keys(query) },
-		func(w io.Writer, keys []admin.Key) {
+	return operate(cmd, func(client *admin.Client, _ []string) ([]api.Key, error) { return client.Keys(query) },
+		func(w io.Writer, keys []api.Key) {
 			fmt.Fprintln(w, "NAME\tACCESS KEY\tCREATED\tRIGHTS")
 			for _, k := range keys {
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.AccessKey, timeText(k.Created), rightsText(k))
@@ -77,7 +78,7 @@ func listKeysCommand() *cobra.Command {
 		})
 }
 
-func rightsText(k admin.Key) string {
+func rightsText(k api.Key) string {
 	var rights []string
 	if k.Admin {
 		rights = append(rights, "admin")
@@ -99,8 +100,8 @@ func revokeKeyCommand() *cobra.Command {
 		Example: "  baton key revoke BATONAAAAAAAAAAAAAAA",
 		Args:    arguments(1),
 	}
-	return operate(cmd, func(client *admin.Client, args []string) (*admin.Revoked, error) { return client.RevokeKey(args[0]) },
-		func(w io.Writer, r *admin.Revoked) {
+	return operate(cmd, func(client *admin.Client, args []string) (*api.Revoked, error) { return client.RevokeKey(args[0]) },
+		func(w io.Writer, r *api.Revoked) {
 			fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
 			if len(r.Unreachable) > 0 {
 				fmt.Fprintf(w, "Could not reach %s. A server that returns learns of it before it serves a key.\n", strings.Join(r.Unreachable, ", "))

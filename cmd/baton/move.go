@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 func moveCommand() *cobra.Command {
@@ -20,7 +21,7 @@ func moveCommand() *cobra.Command {
   baton move --from s1 --for 10m`,
 		Args: cobra.NoArgs,
 	}
-	var move admin.Move
+	var move api.Move
 	flags := cmd.Flags()
 	flags.IntVar(&move.Routes, "routes", 0, "move any `N` routes")
 	flags.StringVar(&move.Bucket, "bucket", "", "move the routes of this `BUCKET`")
@@ -47,10 +48,10 @@ func moveCommand() *cobra.Command {
 		move.In, move.At, move.DryRun = order.In, order.At, order.DryRun
 		return move.Check()
 	}
-	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Moved, error) { return client.Move(move) }, showMoved)
+	return operate(cmd, func(client *admin.Client, _ []string) (*api.Moved, error) { return client.Move(move) }, showMoved)
 }
 
-func showMoved(w io.Writer, m *admin.Moved) {
+func showMoved(w io.Writer, m *api.Moved) {
 	subject := "Plan " + m.Plan
 	if m.Plan == "" {
 		subject = "Dry run: the plan"
@@ -84,14 +85,14 @@ func cancelCommand() *cobra.Command {
 		Example: "  baton cancel p12",
 		Args:    arguments(1),
 	}
-	return operate(cmd, func(client *admin.Client, args []string) (*admin.Cancelled, error) { return client.Cancel(args[0]) }, showCancelled)
+	return operate(cmd, func(client *admin.Client, args []string) (*api.Cancelled, error) { return client.Cancel(args[0]) }, showCancelled)
 }
 
-func showCancelled(w io.Writer, c *admin.Cancelled) {
-	if c.Unplanned+c.SlotsUnplanned > 0 || c.Outcome == admin.Unplanned {
+func showCancelled(w io.Writer, c *api.Cancelled) {
+	if c.Unplanned+c.SlotsUnplanned > 0 || c.Outcome == api.Unplanned {
 		fmt.Fprintf(w, "Plan %s is cancelled: %s will stay unchanged.\n", c.Plan, routesAndSlots(c.Unplanned, c.SlotsUnplanned))
 	}
-	if c.Outcome == admin.HandedBack {
+	if c.Outcome == api.HandedBack {
 		fmt.Fprintf(w, "Plan %s was already fixed: %s will be handed back at %s.\n", c.Plan, routesAndSlots(c.HandedBack, c.SlotsHandedBack), timeText(c.Start))
 	}
 }
@@ -103,15 +104,15 @@ func waitCommand() *cobra.Command {
 		Example: "  baton wait --until complete --timeout 30m",
 		Args:    cobra.NoArgs,
 	}
-	until := (*admin.State)(cmd.Flags().String("until", "", "the `STATE` to wait for: settled or complete"))
+	until := (*api.State)(cmd.Flags().String("until", "", "the `STATE` to wait for: settled or complete"))
 	timeout := cmd.Flags().Duration("timeout", 5*time.Minute, "fail after this long")
-	ask := func(client *admin.Client, _ []string) (*admin.Status, error) {
+	ask := func(client *admin.Client, _ []string) (*api.Status, error) {
 		if *timeout < 0 {
 			return nil, errors.New("--timeout must not be negative")
 		}
 		return client.Wait(cmd.Context(), *until, *timeout, nil)
 	}
-	return operate(cmd, ask, func(w io.Writer, s *admin.Status) {
+	return operate(cmd, ask, func(w io.Writer, s *api.Status) {
 		fmt.Fprintf(w, "Every route is %s (%s).\n", *until, routeCount(s.Routes.Total))
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -36,10 +36,10 @@ func newsTo(w io.Writer) func(line string) {
 }
 
 // planProgress draws a bar on a terminal. Elsewhere it writes a line when there is news.
-func planProgress() func(*admin.Progress) {
+func planProgress() func(*api.Progress) {
 	bar, say := percentBar(), newsTo(os.Stderr)
 	var most int64
-	return func(p *admin.Progress) {
+	return func(p *api.Progress) {
 		left := p.BytesLeft + int64(p.RoutesLeft+p.GroupsLeft) // each counts as a byte, so that empty ones move the bar too
 		most = max(most, left, 1)
 		percent := int(100 * float64(most-left) / float64(most))
@@ -57,10 +57,10 @@ func planProgress() func(*admin.Progress) {
 }
 
 // redeployProgress draws a bar on a terminal. Elsewhere it writes a line when there is news, and for each restart.
-func redeployProgress() func(*admin.RedeployState) {
+func redeployProgress() func(*api.RedeployState) {
 	bar, say := percentBar(), newsTo(os.Stderr)
 	var restart string
-	return func(s *admin.RedeployState) {
+	return func(s *api.RedeployState) {
 		done := s.Count(config.Restarted, config.Skipped)
 		line := fmt.Sprintf("%d of %d servers done", done, len(s.Turns))
 		if s.Waiting != "" && !s.Ended {

@@ -11,11 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 func quotaCommand() *cobra.Command {
-	var order admin.SetQuota
+	var order api.SetQuota
 	cmd := &cobra.Command{
 		Use:     "quota BUCKET",
 		Short:   "Set or show the limits on what a bucket holds",
@@ -25,10 +26,10 @@ func quotaCommand() *cobra.Command {
 	}
 	cmd.Flags().Func("bytes", "the most that its files may add up to, as a `size` such as 500GiB, or none", limitFlag(&order.Bytes, config.ParseSize))
 	cmd.Flags().Func("files", "the most files that it may hold, as a `number`, or none", limitFlag(&order.Files, parseCount))
-	return operate(cmd, func(client *admin.Client, args []string) (*admin.Quota, error) {
+	return operate(cmd, func(client *admin.Client, args []string) (*api.Quota, error) {
 		order.Bucket = args[0]
 		return client.SetQuota(order)
-	}, func(w io.Writer, q *admin.Quota) {
+	}, func(w io.Writer, q *api.Quota) {
 		fmt.Fprintf(w, "BUCKET\tMAX SIZE\tMAX FILES\n%s\t%s\t%s\n", q.Bucket, limitText(q.MaxBytes, byteCount), limitText(q.MaxFiles, humanize.Comma))
 	})
 }
@@ -74,9 +75,9 @@ func usageCommand() *cobra.Command {
 		Example: "  baton usage\n  baton usage ink-designs",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	return operate(cmd, func(client *admin.Client, args []string) ([]admin.Usage, error) {
+	return operate(cmd, func(client *admin.Client, args []string) ([]api.Usage, error) {
 		return client.Usage(strings.Join(args, ""))
-	}, func(w io.Writer, all []admin.Usage) {
+	}, func(w io.Writer, all []api.Usage) {
 		fmt.Fprintln(w, "BUCKET\tSIZE\tMAX SIZE\tFILES\tMAX FILES\tCERTAINTY")
 		for _, u := range all {
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", u.Bucket,

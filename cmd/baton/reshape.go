@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/env"
 )
@@ -17,8 +18,8 @@ import (
 const soon = 5 * time.Second
 
 // orderFlags adds --in, --at and --dry-run, and checks them before the command runs.
-func orderFlags(cmd *cobra.Command, defaultIn time.Duration) *admin.Order {
-	order, flags := &admin.Order{}, cmd.Flags()
+func orderFlags(cmd *cobra.Command, defaultIn time.Duration) *api.Order {
+	order, flags := &api.Order{}, cmd.Flags()
 	flags.DurationVar(&order.In, "in", defaultIn, "start this long from now")
 	flags.TimeVar(&order.At, "at", time.Time{}, []string{time.RFC3339}, "start at this `TIME`, such as 2030-01-31T04:00:00Z")
 	flags.BoolVar(&order.DryRun, "dry-run", false, "say what would move, and change nothing")
@@ -36,14 +37,14 @@ func orderFlags(cmd *cobra.Command, defaultIn time.Duration) *admin.Order {
 
 // outcome is the result of a command that makes a plan and may see it through.
 type outcome struct {
-	*admin.Moved
+	*api.Moved
 	Complete bool   `json:"complete"`
 	Dir      string `json:"dir,omitempty"` // of a drain of one disk
 }
 
 // planning adds the flags of such a command. The function that it returns places the order and follows the plan.
 // A plan for later is not waited for, unless always is set or --wait is given.
-func planning(cmd *cobra.Command, defaultIn time.Duration, always bool) func(*admin.Client, func(admin.Order) (*admin.Moved, error)) (outcome, error) {
+func planning(cmd *cobra.Command, defaultIn time.Duration, always bool) func(*admin.Client, func(api.Order) (*api.Moved, error)) (outcome, error) {
 	flags, order := cmd.Flags(), orderFlags(cmd, defaultIn)
 	usage := "return only once the handovers are complete"
 	if !always {
@@ -51,7 +52,7 @@ func planning(cmd *cobra.Command, defaultIn time.Duration, always bool) func(*ad
 	}
 	wait := flags.Bool("wait", true, usage)
 	timeout := flags.Duration("timeout", 0, "stop waiting, and fail, after this long; the plan goes on")
-	return func(client *admin.Client, place func(admin.Order) (*admin.Moved, error)) (outcome, error) {
+	return func(client *admin.Client, place func(api.Order) (*api.Moved, error)) (outcome, error) {
 		if !flags.Changed("timeout") {
 			*timeout = env.Forever
 		}
@@ -103,11 +104,11 @@ func drainCommand() *cobra.Command {
 		case cmd.Flags().Changed("dir") && *undo:
 			return outcome{Complete: true, Dir: *dir}, client.UndrainDir(args[0], *dir)
 		case cmd.Flags().Changed("dir"):
-			return drainDir(cmd, client, admin.DrainDir{Server: args[0], Dir: *dir}, run)
+			return drainDir(cmd, client, api.DrainDir{Server: args[0], Dir: *dir}, run)
 		case *undo:
 			return outcome{Complete: true}, client.Undrain(args[0])
 		}
-		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Drain(admin.Drain{Order: o, Server: args[0]}) })
+		return run(client, func(o api.Order) (*api.Moved, error) { return client.Drain(api.Drain{Order: o, Server: args[0]}) })
 	}, showOutcome)
 }
 
@@ -120,7 +121,7 @@ func rebalanceCommand() *cobra.Command {
 	}
 	run := planning(cmd, soon, false)
 	return operate(cmd, func(client *admin.Client, _ []string) (outcome, error) {
-		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Rebalance(admin.Rebalance{Order: o}) })
+		return run(client, func(o api.Order) (*api.Moved, error) { return client.Rebalance(api.Rebalance{Order: o}) })
 	}, showOutcome)
 }
 
@@ -133,6 +134,6 @@ func splitCommand() *cobra.Command {
 	}
 	run := planning(cmd, 0, false)
 	return operate(cmd, func(client *admin.Client, args []string) (outcome, error) {
-		return run(client, func(o admin.Order) (*admin.Moved, error) { return client.Split(admin.Split{Order: o, Bucket: args[0]}) })
+		return run(client, func(o api.Order) (*api.Moved, error) { return client.Split(api.Split{Order: o, Bucket: args[0]}) })
 	}, showOutcome)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 func salvageCommand() *cobra.Command {
@@ -24,7 +25,7 @@ After going ahead it runs an audit, which names the files whose bytes are lost.`
 	}
 	confirm := cmd.Flags().Bool("accept-data-loss", false, "go ahead; this cannot be undone")
 	return operate(cmd, func(client *admin.Client, args []string) (auditedSalvage, error) {
-		salvaged, err := client.Salvage(admin.Salvage{Servers: args, Confirm: *confirm})
+		salvaged, err := client.Salvage(api.Salvage{Servers: args, Confirm: *confirm})
 		if err != nil {
 			return auditedSalvage{}, err
 		}
@@ -32,7 +33,7 @@ After going ahead it runs an audit, which names the files whose bytes are lost.`
 	}, showAuditedSalvage)
 }
 
-func showSalvaged(w io.Writer, s *admin.Salvaged) {
+func showSalvaged(w io.Writer, s *api.Salvaged) {
 	if len(s.Routes) == 0 {
 		fmt.Fprintln(w, "No route needs salvaging.")
 	} else {
@@ -53,7 +54,7 @@ func showSalvaged(w io.Writer, s *admin.Salvaged) {
 	if len(s.Routes) > 0 {
 		fmt.Fprintln(w, "\nA lost write leaves the key's older value, and a lost deletion brings a file back.")
 	}
-	if slices.ContainsFunc(s.Routes, func(r admin.LostRoute) bool { return len(r.RestoredFrom) > 0 }) {
+	if slices.ContainsFunc(s.Routes, func(r api.LostRoute) bool { return len(r.RestoredFrom) > 0 }) {
 		fmt.Fprintln(w, "Files that were deleted since those backups were made come back. Start every restored server before you go ahead.")
 	}
 	showLostGroups(w, s.Groups)
@@ -67,7 +68,7 @@ func showSalvaged(w io.Writer, s *admin.Salvaged) {
 	}
 }
 
-func showLostGroups(w io.Writer, groups []admin.LostGroup) {
+func showLostGroups(w io.Writer, groups []api.LostGroup) {
 	if len(groups) == 0 {
 		return
 	}

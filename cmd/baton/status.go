@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // endedPlansShown is how many of the latest plans status shows even though they are complete.
@@ -24,10 +25,10 @@ func statusCommand() *cobra.Command {
 		Example: "  baton status\n  baton status --json",
 		Args:    cobra.NoArgs,
 	}
-	return operate(cmd, func(client *admin.Client, _ []string) (*admin.Status, error) { return client.Status() }, showStatus)
+	return operate(cmd, func(client *admin.Client, _ []string) (*api.Status, error) { return client.Status() }, showStatus)
 }
 
-func showStatus(w io.Writer, s *admin.Status) {
+func showStatus(w io.Writer, s *api.Status) {
 	r := s.Routes
 	fmt.Fprintf(w, "Config:\tversion %d, in format %d, at %s\n", s.Version, s.Format, timeText(s.Time))
 	fmt.Fprint(w, "Settings:\t")
@@ -97,7 +98,7 @@ func showStatus(w io.Writer, s *admin.Status) {
 	}
 }
 
-func showMigration(w io.Writer, s *admin.Status) {
+func showMigration(w io.Writer, s *api.Status) {
 	var left []string
 	for _, server := range s.Servers {
 		if server.Old != nil {
@@ -113,7 +114,7 @@ func showMigration(w io.Writer, s *admin.Status) {
 }
 
 // showDisks lists the disks of the servers that have several, or one that has failed.
-func showDisks(w io.Writer, servers []admin.Server) {
+func showDisks(w io.Writer, servers []api.Server) {
 	header := "\nSERVER\tDISK\tSIZE\tPIECES\tFREE\tROOM\tPROBLEM\n"
 	for _, v := range servers {
 		if len(v.Disks) < 2 && v.FailedDisks() == 0 {
@@ -132,7 +133,7 @@ func showDisks(w io.Writer, servers []admin.Server) {
 	}
 }
 
-func healthText(s admin.Server) string {
+func healthText(s api.Server) string {
 	text := string(s.Health)
 	switch {
 	case !s.MissesFiles():
@@ -144,7 +145,7 @@ func healthText(s admin.Server) string {
 	if s.FailedDisks() > 0 {
 		text += ", disk failed"
 	}
-	if !s.Full && slices.ContainsFunc(s.Disks, func(d admin.Disk) bool { return d.Full }) {
+	if !s.Full && slices.ContainsFunc(s.Disks, func(d api.Disk) bool { return d.Full }) {
 		text += ", disk full"
 	}
 	switch {
@@ -156,7 +157,7 @@ func healthText(s admin.Server) string {
 	return text
 }
 
-func planState(p admin.Plan, now time.Time) string {
+func planState(p api.Plan, now time.Time) string {
 	switch {
 	case p.Overdue > 0:
 		return fmt.Sprintf("overdue on %s", routeCount(p.Overdue))
@@ -183,10 +184,10 @@ func routesCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	bucket := cmd.Flags().String("bucket", "", "list only the routes of this `BUCKET`")
-	return operate(cmd, func(client *admin.Client, _ []string) ([]admin.Route, error) { return client.Routes(*bucket) }, showRoutes)
+	return operate(cmd, func(client *admin.Client, _ []string) ([]api.Route, error) { return client.Routes(*bucket) }, showRoutes)
 }
 
-func showRoutes(w io.Writer, routes []admin.Route) {
+func showRoutes(w io.Writer, routes []api.Route) {
 	fmt.Fprintln(w, "BUCKET\tHASHES\tWINDOW\tSTATE\tSTART\tEND\tOWNERS\tNOTE")
 	for _, r := range routes {
 		head := r.Bucket + "\t" + hashesText(r.From, r.To)

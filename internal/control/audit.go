@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -29,7 +29,7 @@ func (m *Member) auditWhenWanted() {
 		}
 		began, since := t.time.now(), m.rt.Elapsed()
 		m.opts.Log.Warn("starting an audit, since a damaged piece has no other copy")
-		found, err := m.opts.Operator.Audit(admin.Audit{Abandoned: func() bool { return m.tasks.Stopped() || m.term.Load() != t }})
+		found, err := m.opts.Audit(func() bool { return m.tasks.Stopped() || m.term.Load() != t })
 		pause = max(pause, m.rt.Elapsed()-since)
 		if err == nil && found.Unreachable > 0 {
 			err = found.Err()
@@ -50,7 +50,7 @@ func (m *Member) auditWhenWanted() {
 func (r *heartbeats) wantsAudit(c *config.Config, health place.Healths) (latest config.Time) {
 	for s := range c.Servers() {
 		b, _ := r.last(s)
-		if describeHealth(health, s.ID) == admin.Up {
+		if describeHealth(health, s.ID) == api.Up {
 			latest = max(latest, b.files.WantsAudit)
 		}
 	}
@@ -61,14 +61,14 @@ func (r *heartbeats) wantsAudit(c *config.Config, health place.Healths) (latest 
 //
 // A route counts by the owner that shows the most: one that has just joined it, or has only borrowed it, may lack the marks.
 // One that is down may have missed a deletion, so it counts only while no owner is up.
-func (m *Member) countFiles(s *admin.Status, c *config.Config) {
+func (m *Member) countFiles(s *api.Status, c *config.Config) {
 	lost := map[config.RouteID]int64{}
-	isUp := func(id config.ServerID) bool { return s.Servers[id-1].Health != admin.Down }
+	isUp := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
 	for server := range c.Servers() {
 		b, _ := m.heartbeats.last(server)
 		if isUp(server.ID) {
 			s.Garbage += b.files.Garbage
-			s.Auditing = s.Auditing || m.opts.Operator != nil && b.files.WantsAudit > config.Time(m.audited.Load())
+			s.Auditing = s.Auditing || m.opts.Audit != nil && b.files.WantsAudit > config.Time(m.audited.Load())
 		}
 		for _, loss := range b.files.Lost {
 			r := c.Route(loss.Route)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -47,7 +47,7 @@ func TestANewBucketNeedsThreeServersAndTwoUp(t *testing.T) {
 func TestDeletion(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.move(admin.Move{Routes: 1, In: time.Hour})
+		c.move(api.Move{Routes: 1, In: time.Hour})
 		id := c.route().Span.Bucket
 		closing := wire.BucketChange{Action: wire.CloseBucket, ID: id}
 		at := c.change(closing).Version
@@ -76,7 +76,7 @@ func TestAClosedBucketReopensAndThenMoves(t *testing.T) {
 		c.create(1)
 		old := c.route()
 		c.change(wire.BucketChange{Action: wire.CloseBucket, ID: old.Span.Bucket})
-		c.move(admin.Move{Routes: 1})
+		c.move(api.Move{Routes: 1})
 		time.Sleep(closedFor - time.Second)
 		equal(c, "closed", c.route().Last().Closed, true)
 		time.Sleep(time.Second)

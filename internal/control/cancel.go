@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 // cancel undoes a plan, route by route. The outcome is kept with the plan, so that a repeat changes nothing.
-func (d *draft) cancel(c *admin.Cancel) (*admin.Cancelled, error) {
+func (d *draft) cancel(c *api.Cancel) (*api.Cancelled, error) {
 	plan, err := planNamed(d.config, c.Plan)
 	switch {
 	case err != nil:
@@ -111,11 +111,11 @@ func handBack(owners config.Owners, h config.Handover) config.Owners {
 	return owners
 }
 
-func describeCancelled(p *config.Plan) *admin.Cancelled {
-	c := &admin.Cancelled{Plan: p.ID.String(), Outcome: admin.Unplanned, Unplanned: p.Cancelled.Unplanned, HandedBack: p.Cancelled.HandedBack}
+func describeCancelled(p *config.Plan) *api.Cancelled {
+	c := &api.Cancelled{Plan: p.ID.String(), Outcome: api.Unplanned, Unplanned: p.Cancelled.Unplanned, HandedBack: p.Cancelled.HandedBack}
 	c.SlotsUnplanned, c.SlotsHandedBack = p.Cancelled.SlotsUnplanned, p.Cancelled.SlotsHandedBack
 	if c.HandedBack+c.SlotsHandedBack > 0 {
-		c.Outcome, c.Start = admin.HandedBack, p.Cancelled.Start.Std()
+		c.Outcome, c.Start = api.HandedBack, p.Cancelled.Start.Std()
 	}
 	return c
 }

@@ -8,7 +8,7 @@ import (
 	"sort"
 	"strings"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -16,7 +16,7 @@ import (
 // noteChange adds to the draft who gave the order that has just changed it.
 func noteChange[Args any](d *draft, from *wire.Admin, args *Args) {
 	arguments, wanted := "", true
-	if a, ok := any(args).(admin.Logged); ok {
+	if a, ok := any(args).(api.Logged); ok {
 		arguments, wanted = a.Arguments()
 	}
 	if !wanted {
@@ -52,13 +52,13 @@ func (m *Member) logChanges(c *config.Config) {
 	}
 }
 
-func listChanges(c *config.Config, query admin.ChangesQuery) (*[]admin.Change, error) {
+func listChanges(c *config.Config, query api.ChangesQuery) (*[]api.Change, error) {
 	if query.Last < 1 {
 		return nil, fmt.Errorf("--last must be at least 1, not %d", query.Last)
 	}
-	changes := []admin.Change{}
+	changes := []api.Change{}
 	for _, a := range c.Changes[max(0, len(c.Changes)-query.Last):] {
-		change := admin.Change{Version: a.Version, Time: a.Time.Std(), By: a.By, Order: a.Order}
+		change := api.Change{Version: a.Version, Time: a.Time.Std(), By: a.By, Order: a.Order}
 		if a.Plan != 0 {
 			change.Plan = a.Plan.String()
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -230,7 +231,7 @@ func (c *cluster) route() *config.Route {
 	return cfg.Route(cfg.BucketNamed("b0").Routes[0].ID)
 }
 
-func (c *cluster) move(m admin.Move) *admin.Moved {
+func (c *cluster) move(m api.Move) *api.Moved {
 	c.Helper()
 	moved, err := c.admin.Move(m)
 	if err != nil {
@@ -239,7 +240,7 @@ func (c *cluster) move(m admin.Move) *admin.Moved {
 	return moved
 }
 
-func (c *cluster) cancel(m *admin.Moved) admin.Cancelled {
+func (c *cluster) cancel(m *api.Moved) api.Cancelled {
 	c.Helper()
 	cancelled, err := c.admin.Cancel(m.Plan)
 	if err != nil {
@@ -252,7 +253,7 @@ func (c *cluster) cancel(m *admin.Moved) admin.Cancelled {
 func (c *cluster) complete() {
 	c.Helper()
 	c.work(true)
-	if _, err := c.admin.Wait(c.Context(), admin.Complete, 2*time.Minute, nil); err != nil {
+	if _, err := c.admin.Wait(c.Context(), api.Complete, 2*time.Minute, nil); err != nil {
 		c.Fatal(err)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -13,14 +13,14 @@ import (
 const groupGrace = time.Minute
 
 // withClosedGroups runs a test on the groups of s1, which are empty. A drain that is far off has closed them.
-func withClosedGroups(t *testing.T, test func(*cluster, *admin.Moved)) {
+func withClosedGroups(t *testing.T, test func(*cluster, *api.Moved)) {
 	settings := config.DefaultSettings()
 	settings.Grace = groupGrace
 	withCluster(t, 6, Options{Settings: settings}, func(c *cluster) {
 		c.create(1)
 		c.work(true)
 		quiesce()
-		test(c, must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{In: 10 * groupGrace}}))(c))
+		test(c, must(c.admin.Drain(api.Drain{Server: "s1", Order: api.Order{In: 10 * groupGrace}}))(c))
 	})
 }
 
@@ -31,7 +31,7 @@ func (c *cluster) setStored(id record.GroupID, bytes int64) {
 }
 
 func TestClosedGroupsThatStayEmptyAreDeleted(t *testing.T) {
-	withClosedGroups(t, func(c *cluster, drain *admin.Moved) {
+	withClosedGroups(t, func(c *cluster, drain *api.Moved) {
 		held := c.groups(func(g *config.Group) bool { return g.HasHolder(1) })
 		c.setStored(held[len(held)-1].ID, gib)
 		time.Sleep(groupGrace / 2)
@@ -64,7 +64,7 @@ func (c *cluster) sealWithALateBlob() *config.Group {
 }
 
 func TestASealedGroupStaysUntilItsLateBlobIsDead(t *testing.T) {
-	withClosedGroups(t, func(c *cluster, _ *admin.Moved) {
+	withClosedGroups(t, func(c *cluster, _ *api.Moved) {
 		c.setStored(c.sealWithALateBlob().ID, 0)
 		quiesce()
 		equal(c, "groups once the blob is dead", c.memberships(1), 0)
@@ -72,7 +72,7 @@ func TestASealedGroupStaysUntilItsLateBlobIsDead(t *testing.T) {
 }
 
 func TestAReportFromBeforeTheSealDeletesNoGroup(t *testing.T) {
-	withClosedGroups(t, func(c *cluster, _ *admin.Moved) {
+	withClosedGroups(t, func(c *cluster, _ *api.Moved) {
 		g := c.sealWithALateBlob()
 		c.silence(true, g.Holders...)
 		c.failOver()

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -17,7 +17,7 @@ import (
 const drainDirKind config.Kind = "drain-dir"
 
 // drainDir plans to move slots off a server until its other disks can take all that it has, with a tenth to spare if it can.
-func (d *draft) drainDir(order *admin.DrainDir) (*admin.Moved, error) {
+func (d *draft) drainDir(order *api.DrainDir) (*api.Moved, error) {
 	s := d.config.ServerNamed(order.Server)
 	if s == nil {
 		return nil, fmt.Errorf("there is no server %q", order.Server)

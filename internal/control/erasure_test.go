@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -28,7 +28,7 @@ func TestFloorsRiseDuringALongLoan(t *testing.T) {
 		c.create(1)
 		c.work(true)
 		lenders := c.route().Last().Owners
-		c.move(admin.Move{Routes: 1, Replace: 2, In: 5 * time.Second, For: 10 * time.Minute})
+		c.move(api.Move{Routes: 1, Replace: 2, In: 5 * time.Second, For: 10 * time.Minute})
 		c.expectFloorsToRise(30 * time.Second)
 		equal(c, "still a loan while the floor is young", c.route().Last().Loan, true)
 		c.expectFloorsToRise(9 * time.Minute)
@@ -42,7 +42,7 @@ func TestFloorsRiseWhileAMoveIsOverdue(t *testing.T) {
 	withCluster(t, 6, erasing(), func(c *cluster) {
 		c.create(1)
 		c.work(true)
-		c.move(admin.Move{Routes: 1, Replace: 3, In: 30 * time.Second})
+		c.move(api.Move{Routes: 1, Replace: 3, In: 30 * time.Second})
 		heirs := c.route().Planned[0].Owners
 		c.kill(heirs[:2]...)
 		c.expectFloorsToRise(5 * time.Minute)

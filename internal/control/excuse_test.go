@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -29,7 +29,7 @@ func TestARedeployCopiesNoBlobHoweverLongAServerIsAway(t *testing.T) {
 		withFleet(t, servers, 8, func(f *fleet) {
 			f.store(100 * mib)
 			before := f.config().LastGroup
-			_, err := f.redeploy(f.Context(), func(t admin.Turn) error {
+			_, err := f.redeploy(f.Context(), func(t api.Turn) error {
 				f.stop(t.ID)
 				time.Sleep(20 * time.Second)
 				f.set(func() { f.checkSpared(t.ID) })
@@ -53,7 +53,7 @@ func TestARedeployCopiesNoBlobHoweverLongAServerIsAway(t *testing.T) {
 func TestTheStandInGroupOutlastsOneMoreFault(t *testing.T) {
 	withFleet(t, 4, 8, func(f *fleet) {
 		f.store(100 * mib)
-		_, err := f.redeploy(f.Context(), func(t admin.Turn) error {
+		_, err := f.redeploy(f.Context(), func(t api.Turn) error {
 			f.stop(t.ID)
 			if t.ID == 2 {
 				f.kill(3)
@@ -83,7 +83,7 @@ func TestNoServerStopsUntilTheOtherHoldersHaveFinished(t *testing.T) {
 func TestTheNextBatchWaitsForTheLastOnesPieces(t *testing.T) {
 	withFleet(t, 6, 8, func(f *fleet) {
 		f.store(100 * mib)
-		f.fails(func(t admin.Turn) error {
+		f.fails(func(t api.Turn) error {
 			f.stall(true, t.ID)
 			return f.restart(t)
 		}, "waiting for s1 to fetch the pieces that it missed")
@@ -93,7 +93,7 @@ func TestTheNextBatchWaitsForTheLastOnesPieces(t *testing.T) {
 
 func TestAnAbandonedRedeployExcusesNobody(t *testing.T) {
 	withFleet(t, 4, 8, func(f *fleet) {
-		f.fails(func(admin.Turn) error { return errors.New("no such package") }, "no such package")
+		f.fails(func(api.Turn) error { return errors.New("no such package") }, "no such package")
 		equal(f.cluster, "excused servers", len(f.config().Excused()), 1)
 		time.Sleep(max(abandonedAfter, f.config().Settings.ReplaceAfter) + time.Second)
 		equal(f.cluster, "excused servers", len(f.config().Excused()), 0)

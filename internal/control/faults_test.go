@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -72,7 +72,7 @@ func TestAServersWordThatItHasHealedEndsWithItsBoot(t *testing.T) {
 
 func TestSalvageReleasesAGroupWhoseServersAreAllUp(t *testing.T) {
 	withTwoLostDisks(t, func(c *cluster, id record.GroupID) {
-		report := must(c.admin.Salvage(admin.Salvage{}))(c)
+		report := must(c.admin.Salvage(api.Salvage{}))(c)
 		equal(c, "groups at stake", len(report.Groups), 1)
 		equal(c, "its survivors", len(report.Groups[0].Survivors), 1)
 
@@ -80,14 +80,14 @@ func TestSalvageReleasesAGroupWhoseServersAreAllUp(t *testing.T) {
 		third := slices.DeleteFunc(c.config().Group(id).Members(), func(id config.ServerID) bool { return id <= 2 })[0]
 		c.stall(true, third)
 		c.boot(third, true)
-		must(c.admin.Salvage(admin.Salvage{Confirm: true}))(c)
+		must(c.admin.Salvage(api.Salvage{Confirm: true}))(c)
 		equal(c, "groups shown with two faults", c.groupCounts().TwoFaults, 0)
 		c.loseDisk(third, id)
 		c.stall(false, third)
 		quiesce()
 		equal(c, "groups that wait after a third fault", c.incomplete(), 1)
 
-		must(c.admin.Salvage(admin.Salvage{Confirm: true}))(c)
+		must(c.admin.Salvage(api.Salvage{Confirm: true}))(c)
 		c.complete()
 		equal(c, "the group is marked for good", c.config().Group(id).Salvaged, true)
 	})

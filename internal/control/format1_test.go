@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -48,7 +48,7 @@ func (c *cluster) expectOldHolders(want ...config.ServerID) {
 }
 
 func (c *cluster) drainAtOnce(id config.ServerID) (finished func() bool) {
-	plan, err := c.admin.Drain(admin.Drain{Server: name(id)})
+	plan, err := c.admin.Drain(api.Drain{Server: name(id)})
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -63,7 +63,7 @@ func TestAnOldHolderIsNotDrainedBeforeItHasMigrated(t *testing.T) {
 		drained := c.drainAtOnce(1)
 		equal(c, "drained with old bytes", drained(), false)
 		equal(c, "still an owner", c.config().Route(1).Names(1), false)
-		status, err := c.admin.Wait(c.Context(), admin.Settled, time.Minute, nil)
+		status, err := c.admin.Wait(c.Context(), api.Settled, time.Minute, nil)
 		if err != nil || status.Servers[0].Drained || status.Routes.Migrating != 1 || status.Awaited.Complete == 0 {
 			c.Fatalf("%+v, %v", status, err)
 		}
@@ -91,7 +91,7 @@ func TestADeadOldHolderIsLetGoOnlyIfTheOthersHaveMigrated(t *testing.T) {
 		c.drainAtOnce(1)
 		time.Sleep(time.Minute)
 		c.expectOldHolders(1)
-		if _, err := c.admin.Salvage(admin.Salvage{Servers: []string{"s1"}, Confirm: true}); err != nil {
+		if _, err := c.admin.Salvage(api.Salvage{Servers: []string{"s1"}, Confirm: true}); err != nil {
 			c.Fatal(err)
 		}
 		time.Sleep(2 * time.Second)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -57,9 +57,9 @@ func (c *cluster) disturb(random *rand.Rand) {
 	case 6:
 		c.setCapacity(c.usedOn(id), id)
 	case 7:
-		_, _ = c.admin.Drain(admin.Drain{Server: name(id)})
+		_, _ = c.admin.Drain(api.Drain{Server: name(id)})
 	case 8:
-		_, _ = c.admin.Rebalance(admin.Rebalance{})
+		_, _ = c.admin.Rebalance(api.Rebalance{})
 	case 9:
 		_, _ = c.admin.Cancel(c.config().LastPlan.String())
 	case 10:

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
 // countGroups adds the groups to a status whose servers are in order of id, and marks their members as needed.
-func (t *term) countGroups(s *admin.Status, c *config.Config, needed []bool) {
+func (t *term) countGroups(s *api.Status, c *config.Config, needed []bool) {
 	spaces := t.member.heartbeats.spaces(c.ServerCount())
 	for i := range s.Servers {
 		addDisks(&s.Servers[i])
@@ -22,7 +22,7 @@ func (t *term) countGroups(s *admin.Status, c *config.Config, needed []bool) {
 	now := config.TimeOf(s.Time)
 	planned, due := futureHolders(c, endOfTime), futureHolders(c, now)
 	measured := t.member.rt.Elapsed()-t.began >= measuredAfter
-	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != admin.Down }
+	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
 	writable := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].Full }
 	for _, g := range t.holdings.all(c) {
 		addHoldings(s, g)
@@ -61,7 +61,7 @@ func oneIf(condition bool) int {
 	return 0
 }
 
-func addHoldings(s *admin.Status, g group) {
+func addHoldings(s *api.Status, g group) {
 	for _, id := range g.Members() {
 		held, r := &s.Servers[id-1].Held, g.on(id)
 		held.Pieces += r.Pieces
@@ -74,10 +74,10 @@ func addHoldings(s *admin.Status, g group) {
 	}
 }
 
-func describeDisks(disks []wire.DiskState) []admin.Disk {
-	described := make([]admin.Disk, len(disks))
+func describeDisks(disks []wire.DiskState) []api.Disk {
+	described := make([]api.Disk, len(disks))
 	for i, d := range disks {
-		described[i] = admin.Disk{
+		described[i] = api.Disk{
 			Dir: d.Dir, Capacity: d.Capacity, Used: d.Used, Room: d.Room, Problem: d.Problem, Retiring: d.Retiring,
 			Free: max(d.Free, d.Room), // format 2 reports only the room
 			Full: d.Problem == "" && !d.Retiring && spaceOf(disks[i:i+1]).full(),
@@ -88,7 +88,7 @@ func describeDisks(disks []wire.DiskState) []admin.Disk {
 
 // addDisks turns the figures of a server's records into those of the whole server.
 // The records share the first disk with pieces, so its free space is not counted twice.
-func addDisks(s *admin.Server) {
+func addDisks(s *api.Server) {
 	var free, room int64
 	for _, d := range s.Disks {
 		if d.Problem == "" {
@@ -100,7 +100,7 @@ func addDisks(s *admin.Server) {
 
 // addGroupsLeft adds to a plan's progress the groups that it has yet to hand over completely.
 // A drain is over once its server is no member of any group, however that came about.
-func (t *term) addGroupsLeft(progress *admin.Progress, c *config.Config, plan *config.Plan) {
+func (t *term) addGroupsLeft(progress *api.Progress, c *config.Config, plan *config.Plan) {
 	health := *t.health.Load()
 	alive := func(id config.ServerID) bool { return int(id) >= len(health) || health[id] != place.Down }
 	add := func(id record.GroupID) {

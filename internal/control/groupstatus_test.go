@@ -4,24 +4,24 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 func (c *cluster) waitIsHeldUp(reason string) {
 	c.Helper()
 	quiesce()
-	_, err := c.admin.Wait(c.Context(), admin.Complete, time.Second, nil)
+	_, err := c.admin.Wait(c.Context(), api.Complete, time.Second, nil)
 	c.refused(err, reason)
 }
 
-func (c *cluster) groupCounts() admin.GroupCounts { return must(c.admin.Status())(c).Groups }
+func (c *cluster) groupCounts() api.GroupCounts { return must(c.admin.Status())(c).Groups }
 
 func TestWaitAndStatusSayWhyGroupsAreNotComplete(t *testing.T) {
 	withGroups(t, 6, func(c *cluster) {
 		id := c.strangers()[0] // no route waits for it
 		held := int(c.usedOn(id) / gib)
-		shown := must(c.admin.Wait(c.Context(), admin.Complete, time.Second, nil))(c).Servers[id-1]
+		shown := must(c.admin.Wait(c.Context(), api.Complete, time.Second, nil))(c).Servers[id-1]
 		equal(c, "its bytes", shown.PieceBytes, c.usedOn(id))
 
 		c.kill(id)
@@ -66,7 +66,7 @@ func TestADrainReturnsOnlyOnceItsServerIsNoMember(t *testing.T) {
 		id := c.strangers()[0]
 		c.store(-gib + mib) // every slot moves at once, and the server is left a former holder
 		c.stall(true, c.serverIDs()...)
-		plan := must(c.admin.Drain(admin.Drain{Server: name(id)}))(c)
+		plan := must(c.admin.Drain(api.Drain{Server: name(id)}))(c)
 		if _, err := c.admin.Follow(c.Context(), plan.Plan, time.Minute, nil); err == nil {
 			c.Fatal("the server may be destroyed while its pieces are needed")
 		}
@@ -82,8 +82,8 @@ func TestADrainReturnsOnlyOnceItsServerIsNoMember(t *testing.T) {
 func TestARebalanceOfSlotsAloneIsWaitedFor(t *testing.T) {
 	withGroups(t, 3, func(c *cluster) {
 		c.boot(4, true)
-		plan := must(c.admin.Rebalance(admin.Rebalance{Order: admin.Order{In: time.Minute}}))(c)
-		_, err := c.admin.Wait(c.Context(), admin.Settled, time.Second, nil)
+		plan := must(c.admin.Rebalance(api.Rebalance{Order: api.Order{In: time.Minute}}))(c)
+		_, err := c.admin.Wait(c.Context(), api.Settled, time.Second, nil)
 		c.refused(err, "15 of 30 groups are not settled (plan p1 starts at")
 		c.follow(plan)
 		equal(c, "bytes on the new server", c.usedOn(4), 15*gib)

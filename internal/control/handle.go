@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -84,43 +84,43 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 
 func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply {
 	switch from.Command {
-	case admin.CommandMove:
+	case api.CommandMove:
 		return order(t, from, payload, (*draft).move)
-	case admin.CommandSplit:
+	case api.CommandSplit:
 		return order(t, from, payload, (*draft).split)
-	case admin.CommandRedeploy:
+	case api.CommandRedeploy:
 		return order(t, from, payload, (*draft).redeploy)
-	case admin.CommandDrain:
+	case api.CommandDrain:
 		return order(t, from, payload, (*draft).drain)
-	case admin.CommandDrainDir:
+	case api.CommandDrainDir:
 		return order(t, from, payload, (*draft).drainDir)
-	case admin.CommandUndrain:
+	case api.CommandUndrain:
 		return order(t, from, payload, (*draft).undrain)
-	case admin.CommandRebalance:
+	case api.CommandRebalance:
 		return order(t, from, payload, (*draft).rebalance)
-	case admin.CommandSalvage:
+	case api.CommandSalvage:
 		return order(t, from, payload, (*draft).salvage)
-	case admin.CommandCancel:
+	case api.CommandCancel:
 		return order(t, from, payload, (*draft).cancel)
-	case admin.CommandCreateKey:
+	case api.CommandCreateKey:
 		return order(t, from, payload, (*draft).createKey)
-	case admin.CommandRevokeKey:
+	case api.CommandRevokeKey:
 		return order(t, from, payload, (*draft).revokeKey)
-	case admin.CommandQuota:
+	case api.CommandQuota:
 		return order(t, from, payload, (*draft).setQuota)
-	case admin.CommandKeys:
+	case api.CommandKeys:
 		return query(m, payload, listKeys)
-	case admin.CommandStatus:
+	case api.CommandStatus:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
-	case admin.CommandRoutes:
-		return query(m, payload, func(c *config.Config, query admin.RoutesQuery) (*admin.RoutesPage, error) {
+	case api.CommandRoutes:
+		return query(m, payload, func(c *config.Config, query api.RoutesQuery) (*api.RoutesPage, error) {
 			return listRoutes(c, t.time.now(), query)
 		})
-	case admin.CommandOverview:
+	case api.CommandOverview:
 		return m.read(func(c *config.Config) *wire.Reply { return result(m.overview(t, c)) })
-	case admin.CommandChanges:
+	case api.CommandChanges:
 		return query(m, payload, listChanges)
-	case admin.CommandProgress:
+	case api.CommandProgress:
 		return query(m, payload, t.planProgress)
 	}
 	return wire.Fail(fmt.Errorf("the controller has no command %q", from.Command))

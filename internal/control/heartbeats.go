@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -89,5 +89,5 @@ func (r *heartbeats) witness(s *config.Server) *wire.Sender {
 // One that is down is not waited for: the sweep finds those blobs.
 func (t *term) hasNotes(s *config.Server) bool {
 	b, _ := t.member.heartbeats.last(s)
-	return b.hasNotes && describeHealth(*t.health.Load(), s.ID) == admin.Up
+	return b.hasNotes && describeHealth(*t.health.Load(), s.ID) == api.Up
 }

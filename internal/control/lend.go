@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -119,7 +119,7 @@ func (r *rollout) stillProves(route *config.Route, n record.WindowNum, batch []c
 
 func (r *rollout) ask(route *config.Route, leaving []config.ServerID) {
 	w := route.Window(route.Settled)
-	r.state.Unproven = append(r.state.Unproven, admin.Claim{Under: wire.NewUnder(route, w), Owners: w.Owners, Leaving: leaving})
+	r.state.Unproven = append(r.state.Unproven, api.Claim{Under: wire.NewUnder(route, w), Owners: w.Owners, Leaving: leaving})
 	if r.state.Addresses == nil {
 		r.state.Addresses = map[config.ServerID]string{}
 	}

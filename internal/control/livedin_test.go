@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -98,27 +98,27 @@ func TestEveryOrderGoesThroughOnALivedInFleet(t *testing.T) {
 		"move": func(c *cluster) {
 			for replace := 3; replace > 0; replace-- {
 				records := c.measureStored()
-				moved := c.move(admin.Move{Routes: livedInBuckets, Replace: replace})
+				moved := c.move(api.Move{Routes: livedInBuckets, Replace: replace})
 				c.follow(moved)
 				equal(c, "the bytes that it announced", moved.Bytes, int64(replace)*livedInBuckets*records)
 			}
 			equal(c, "bytes of pieces copied", c.takeCopied(), 0)
 		},
 		"loan": func(c *cluster) {
-			c.move(admin.Move{From: "s1", For: 10 * time.Second})
+			c.move(api.Move{From: "s1", For: 10 * time.Second})
 			c.complete()
 		},
 		"split": func(c *cluster) {
-			c.follow(must(c.admin.Split(admin.Split{Bucket: "b0"}))(c))
+			c.follow(must(c.admin.Split(api.Split{Bucket: "b0"}))(c))
 			halves := c.routes()
 			equal(c, "owners that differ between the halves", replaced(halves[0].Last().Owners, halves[1].Last().Owners), 3)
 		},
 		"drain": func(c *cluster) {
-			c.follow(must(c.admin.Drain(admin.Drain{Server: "s1"}))(c))
+			c.follow(must(c.admin.Drain(api.Drain{Server: "s1"}))(c))
 			equal(c, "its routes and groups", c.naming(1)+c.memberships(1), 0)
 		},
 		"rebalance": func(c *cluster) {
-			c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
+			c.follow(must(c.admin.Rebalance(api.Rebalance{}))(c))
 			for _, id := range c.serverIDs() {
 				if routes, fair := c.naming(id), 3*livedInBuckets/c.config().ServerCount(); max(routes-fair, fair-routes) > 1 {
 					c.Errorf("s%d has %d routes, and its due is %d", id, routes, fair)
@@ -161,7 +161,7 @@ func TestARebalanceEvensOutALivedInFleetAndMovesLittle(t *testing.T) {
 				for _, id := range c.serverIDs() {
 					least += max(0, fair-float64(c.usedOn(id)))
 				}
-				c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
+				c.follow(must(c.admin.Rebalance(api.Rebalance{}))(c))
 				quiesce()
 				for _, id := range c.serverIDs() {
 					worst = max(worst, math.Abs(float64(c.usedOn(id))/fair-1))
@@ -187,7 +187,7 @@ func TestARouteWithADeadOwnerIsNotComplete(t *testing.T) {
 		c.kill(dead)
 		time.Sleep(2 * time.Minute)
 		equal(c, "its groups", c.memberships(dead), 0)
-		_, err := c.admin.Wait(c.Context(), admin.Complete, time.Second, nil)
+		_, err := c.admin.Wait(c.Context(), api.Complete, time.Second, nil)
 		c.refused(err, "1 of 1 routes and 0 of")
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/format"
@@ -42,8 +42,8 @@ type Options struct {
 	Log          *slog.Logger
 	// Unsupported ends the process. It is called if the cluster has a format that this program does not speak.
 	Unsupported func(error)
-	// Operator, if set, lets the controller run an audit when a server asks for one.
-	Operator *admin.Client
+	// Audit, if set, checks every file. The controller calls it when a server asks for an audit.
+	Audit func(abandoned func() bool) (*api.Audited, error)
 }
 
 // Member is one member of the control plane.
@@ -73,7 +73,7 @@ func Start(opts Options) *Member {
 	}
 	m.wake = m.tasks.NewSignal()
 	m.tasks.Go(m.run)
-	if opts.Operator != nil {
+	if opts.Audit != nil {
 		m.rt.Go(m.auditWhenWanted) // Stop does not wait for its calls
 	}
 	return m

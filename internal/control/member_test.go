@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -26,7 +26,7 @@ func TestAFollowerOnlyAnswersWatch(t *testing.T) {
 		follower := c.members[1]
 		for _, req := range []*wire.Request{
 			{Register: &wire.Register{}}, {Report: &wire.Report{}}, {Bucket: &wire.BucketChange{}},
-			{Latest: &wire.Latest{}}, {Admin: &wire.Admin{Command: admin.CommandStatus}}, {Witness: &wire.Witness{}},
+			{Latest: &wire.Latest{}}, {Admin: &wire.Admin{Command: api.CommandStatus}}, {Witness: &wire.Witness{}},
 		} {
 			equal(c, "status", follower.Handle(req).Status, wire.NotLeader)
 		}
@@ -58,7 +58,7 @@ func TestOverridesTakeEffectAndStay(t *testing.T) {
 func TestALateMemberStartsFromASnapshot(t *testing.T) {
 	withCluster(t, 6, Options{CompactEvery: 5}, func(c *cluster) {
 		c.create(200)
-		c.move(admin.Move{Routes: 50, In: time.Hour})
+		c.move(api.Move{Routes: 50, In: time.Hour})
 		time.Sleep(3 * compactDelay)
 		ledger := &fakeLedger{fakeLog: c.log}
 		_, snapshot, _ := ledger.Read(0, 0)
@@ -123,7 +123,7 @@ func TestWitnessIsTheFurthestReportOfThePresentBoot(t *testing.T) {
 func TestProgress(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.move(admin.Move{Routes: 1, Replace: 3})
+		c.move(api.Move{Routes: 1, Replace: 3})
 		r := c.route()
 		old, owners := r.Windows[0].Owners, r.Last().Owners
 		pulled, finished := wire.RouteProgress{Route: r.ID, Pulled: 2}, wire.RouteProgress{Route: r.ID, Pulled: 2, Finished: 2}
@@ -158,8 +158,8 @@ func TestProgress(t *testing.T) {
 func TestAnOvertakenWindowSettlesButNeverCompletes(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.move(admin.Move{Routes: 1})
-		c.move(admin.Move{Routes: 1})
+		c.move(api.Move{Routes: 1})
+		c.move(api.Move{Routes: 1})
 		r := c.route()
 		for _, id := range r.Window(2).Owners {
 			c.report(id, wire.RouteProgress{Route: r.ID, Pulled: 2, Finished: 2})
@@ -186,7 +186,7 @@ func TestPeriodicRenewals(t *testing.T) {
 			batches[r.Last().FixedAt]++
 		}
 		equal(c, "batches", len(batches), buckets/renewalBatch)
-		if _, err := c.admin.Wait(c.Context(), admin.Complete, 0, nil); err != nil {
+		if _, err := c.admin.Wait(c.Context(), api.Complete, 0, nil); err != nil {
 			c.Fatal("a periodic renewal held up wait:", err)
 		}
 		c.work(true)

@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 // move plans one boundary.
-func (d *draft) move(m *admin.Move) (*admin.Moved, error) {
+func (d *draft) move(m *api.Move) (*api.Moved, error) {
 	if err := m.Check(); err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (d *draft) serverNamed(name string) (config.ServerID, error) {
 }
 
 // choose returns the routes of a move, and how many of those that it names were skipped because to will own them anyway.
-func (d *draft) choose(m *admin.Move, start config.Time, from, to config.ServerID) (routes []*config.Route, skipped int, err error) {
+func (d *draft) choose(m *api.Move, start config.Time, from, to config.ServerID) (routes []*config.Route, skipped int, err error) {
 	if routes, err = d.candidates(m.Bucket, from); err != nil {
 		return nil, 0, err
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -16,7 +16,7 @@ func TestABoundaryIsOneDelta(t *testing.T) {
 		withCluster(t, servers, Options{}, func(c *cluster) {
 			c.create(5000)
 			before := c.config()
-			moved := c.move(admin.Move{Routes: 5000, Replace: 3, In: 10 * time.Second})
+			moved := c.move(api.Move{Routes: 5000, Replace: 3, In: 10 * time.Second})
 			time.Sleep(10*time.Second - fixAhead - 2*tick)
 			equal(c, "version while planned", c.config().Version, before.Version+1)
 			time.Sleep(4 * tick)
@@ -38,12 +38,12 @@ func TestRepeatsChangeNothing(t *testing.T) {
 		c.create(1)
 		old := c.route().Last().Owners
 		c.failAppends(lostWrite, lostReply)
-		order := admin.Move{Token: 7, Routes: 1}
+		order := api.Move{Token: 7, Routes: 1}
 		moved := c.move(order)
 		c.complete()
 		c.failAppends(lostReply)
 		cancelled := c.cancel(moved)
-		equal(c, "outcome", cancelled.Outcome, admin.HandedBack)
+		equal(c, "outcome", cancelled.Outcome, api.HandedBack)
 		c.complete()
 		c.failOver()
 		equal(c, "the move again", *c.move(order), *moved)
@@ -55,12 +55,12 @@ func TestRepeatsChangeNothing(t *testing.T) {
 }
 
 func TestCancellingAnEarlierPlanLeavesTheLaterOne(t *testing.T) {
-	for outcome, in := range map[admin.Outcome]time.Duration{admin.Unplanned: 20 * time.Second, admin.HandedBack: 0} {
+	for outcome, in := range map[api.Outcome]time.Duration{api.Unplanned: 20 * time.Second, api.HandedBack: 0} {
 		withCluster(t, 9, Options{}, func(c *cluster) {
 			c.create(1)
 			old := c.route().Last().Owners
-			first := c.move(admin.Move{From: name(old[0]), In: in})
-			c.move(admin.Move{From: name(old[1]), In: 30 * time.Second})
+			first := c.move(api.Move{From: name(old[0]), In: in})
+			c.move(api.Move{From: name(old[1]), In: 30 * time.Second})
 			both := ownersAt(c.route(), endOfTime)
 			equal(c, "replaced by both", replaced(old, both), 2)
 			equal(c, "outcome", c.cancel(first).Outcome, outcome)
@@ -75,17 +75,17 @@ func TestALoanNeverCompletesAndComesBack(t *testing.T) {
 		c.create(1)
 		c.work(true)
 		old := c.route().Last().Owners
-		loan := c.move(admin.Move{From: name(old[0]), For: time.Hour})
+		loan := c.move(api.Move{From: name(old[0]), For: time.Hour})
 		time.Sleep(5 * time.Second)
 		c.boot(old[2], true)
-		c.move(admin.Move{From: name(old[1])})
+		c.move(api.Move{From: name(old[1])})
 		time.Sleep(5 * time.Second)
 		r := c.route()
 		equal(c, "settled", r.Settled, 4)
 		equal(c, "all pulled", r.AllPulled, 1)
 		equal(c, "loans", r.Window(2).Loan && r.Window(3).Loan && r.Window(4).Loan, true)
 
-		equal(c, "outcome", c.cancel(loan).Outcome, admin.HandedBack)
+		equal(c, "outcome", c.cancel(loan).Outcome, api.HandedBack)
 		c.complete()
 		equal(c, "owners", c.route().Last().Owners, config.Owners{old[0], r.Last().Owners[1], old[2]})
 	})
@@ -95,10 +95,10 @@ func TestAPlanWaitsForTwoHealthyOwnersOnBothSides(t *testing.T) {
 	for _, side := range []config.Time{0, endOfTime} {
 		withCluster(t, 6, Options{}, func(c *cluster) {
 			c.create(1)
-			c.move(admin.Move{Routes: 1, Replace: 3, In: 10 * time.Second})
+			c.move(api.Move{Routes: 1, Replace: 3, In: 10 * time.Second})
 			owners := ownersAt(c.route(), side)
 			c.kill(owners[0], owners[1])
-			_, err := c.admin.Wait(c.Context(), admin.Settled, time.Minute, nil)
+			_, err := c.admin.Wait(c.Context(), api.Settled, time.Minute, nil)
 			equal(c, "wait failed", err != nil, true)
 			equal(c, "last window", c.route().Last().Num, 1)
 			c.silence(false, owners[0])
@@ -111,7 +111,7 @@ func TestAPlanWaitsForTwoHealthyOwnersOnBothSides(t *testing.T) {
 func TestAWindowOpensEvenIfTheClocksNeverReachIt(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.move(admin.Move{Routes: 1})
+		c.move(api.Move{Routes: 1})
 		equal(c, "window", c.route().Current(0, 0).Num, 1)
 		time.Sleep(openAfter)
 		equal(c, "window later", c.route().Current(0, 0).Num, 2)
@@ -122,7 +122,7 @@ func TestBadOrders(t *testing.T) {
 	withCluster(t, 4, Options{}, func(c *cluster) {
 		c.create(1)
 		owner, before := name(c.route().Last().Owners[0]), c.config().Version
-		for want, order := range map[string]admin.Move{
+		for want, order := range map[string]api.Move{
 			"say what to move":       {},
 			"the cluster has 1":      {Routes: 2},
 			"needs 5 servers":        {Routes: 1, Replace: 2},
@@ -148,23 +148,23 @@ func TestBadOrders(t *testing.T) {
 func TestPlanHistoryIsBoundedAndKeepsWhatIsPending(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		order := admin.Move{Routes: 1, In: time.Hour}
+		order := api.Move{Routes: 1, In: time.Hour}
 		pending := c.move(order)
 		for range maxPlans {
 			c.cancel(c.move(order))
 		}
 		status, _ := c.admin.Status()
 		equal(c, "plans", len(status.Plans), maxPlans)
-		equal(c, "outcome", c.cancel(pending).Outcome, admin.Unplanned)
+		equal(c, "outcome", c.cancel(pending).Outcome, api.Unplanned)
 	})
 }
 
 func TestRoutesListsEveryWindowWithItsEnd(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(routesPage + 1)
-		c.move(admin.Move{Bucket: "b0"})
-		c.move(admin.Move{Bucket: "b0", In: 2 * time.Second})
-		c.move(admin.Move{Bucket: "b0", In: time.Minute})
+		c.move(api.Move{Bucket: "b0"})
+		c.move(api.Move{Bucket: "b0", In: 2 * time.Second})
+		c.move(api.Move{Bucket: "b0", In: time.Minute})
 		c.route()
 		routes, err := c.admin.Routes("")
 		equal(c, "error", err, nil)
@@ -193,9 +193,9 @@ func TestChurn(t *testing.T) {
 				// An order may be refused. It must not be drafted into an invalid delta, which fails the test.
 				switch random.IntN(10) {
 				case 0, 1:
-					_, _ = c.admin.Move(admin.Move{Routes: 1 + random.IntN(5), Replace: random.IntN(4), In: span(), For: span()})
+					_, _ = c.admin.Move(api.Move{Routes: 1 + random.IntN(5), Replace: random.IntN(4), In: span(), For: span()})
 				case 2:
-					_, _ = c.admin.Move(admin.Move{From: name(server), To: name(server%7 + 1), In: span(), For: span()})
+					_, _ = c.admin.Move(api.Move{From: name(server), To: name(server%7 + 1), In: span(), For: span()})
 				case 3:
 					_, _ = c.admin.Cancel((c.config().LastPlan - config.PlanID(random.IntN(3))).String())
 				case 4:

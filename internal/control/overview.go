@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -15,24 +15,24 @@ import (
 const overviewChanges, overviewBuckets = 50, 5
 
 // Status returns nil unless the member is the controller. It does not ask the ledger, so it may lag.
-func (m *Member) Status() *admin.Status {
+func (m *Member) Status() *api.Status {
 	if t := m.term.Load(); t != nil {
 		return m.status(t, m.Config())
 	}
 	return nil
 }
 
-func (m *Member) overview(t *term, c *config.Config) (*admin.Overview, error) {
-	o := &admin.Overview{Status: m.status(t, c), ByServer: map[string]admin.Traffic{}}
+func (m *Member) overview(t *term, c *config.Config) (*api.Overview, error) {
+	o := &api.Overview{Status: m.status(t, c), ByServer: map[string]api.Traffic{}}
 	o.Boundaries = boundaries(c, config.TimeOf(o.Time))
 	var all wire.Traffic
 	for _, s := range o.Servers {
-		if b, _ := m.heartbeats.last(c.Server(s.ID)); s.Health == admin.Up && b.traffic != nil {
+		if b, _ := m.heartbeats.last(c.Server(s.ID)); s.Health == api.Up && b.traffic != nil {
 			all.Add(b.traffic)
 			o.ByServer[s.Name] = describeTraffic(b.traffic)
 		}
 	}
-	changes, err := listChanges(c, admin.ChangesQuery{Last: overviewChanges})
+	changes, err := listChanges(c, api.ChangesQuery{Last: overviewChanges})
 	if err != nil {
 		return nil, err
 	}
@@ -41,25 +41,25 @@ func (m *Member) overview(t *term, c *config.Config) (*admin.Overview, error) {
 	return o, nil
 }
 
-func (t *term) busiestBuckets(c *config.Config) []admin.BusyBucket {
+func (t *term) busiestBuckets(c *config.Config) []api.BusyBucket {
 	ops := map[record.BucketID]float64{}
 	for r := range c.Routes() {
 		if load := t.loads.of(r); load.Ops > 0 {
 			ops[r.Span.Bucket] += load.Ops
 		}
 	}
-	busiest := []admin.BusyBucket{}
+	busiest := []api.BusyBucket{}
 	for id, rate := range ops {
 		if rate >= 1 {
-			busiest = append(busiest, admin.BusyBucket{Name: c.Bucket(id).Name, Ops: rate})
+			busiest = append(busiest, api.BusyBucket{Name: c.Bucket(id).Name, Ops: rate})
 		}
 	}
-	slices.SortFunc(busiest, func(a, b admin.BusyBucket) int { return cmp.Or(cmp.Compare(b.Ops, a.Ops), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(busiest, func(a, b api.BusyBucket) int { return cmp.Or(cmp.Compare(b.Ops, a.Ops), cmp.Compare(a.Name, b.Name)) })
 	return busiest[:min(len(busiest), overviewBuckets)]
 }
 
-func describeTraffic(t *wire.Traffic) admin.Traffic {
-	return admin.Traffic{Rate: t.Rate(), Failed: float64(t.Failed), P50: t.Quantile(0.5), P99: t.Quantile(0.99), P999: t.Quantile(0.999)}
+func describeTraffic(t *wire.Traffic) api.Traffic {
+	return api.Traffic{Rate: t.Rate(), Failed: float64(t.Failed), P50: t.Quantile(0.5), P99: t.Quantile(0.99), P999: t.Quantile(0.999)}
 }
 
 // cause is what the windows of one boundary have in common.
@@ -71,13 +71,13 @@ type cause struct {
 // timeline sorts windows into boundaries.
 type timeline struct {
 	config *config.Config
-	rows   map[cause]*admin.Boundary
+	rows   map[cause]*api.Boundary
 	drains map[config.ServerID]config.PlanID
 }
 
 // boundaries returns those of the plans that are kept, and whatever else is under way, in order of start.
-func boundaries(c *config.Config, now config.Time) []admin.Boundary {
-	t := timeline{config: c, rows: map[cause]*admin.Boundary{}, drains: map[config.ServerID]config.PlanID{}}
+func boundaries(c *config.Config, now config.Time) []api.Boundary {
+	t := timeline{config: c, rows: map[cause]*api.Boundary{}, drains: map[config.ServerID]config.PlanID{}}
 	for p := range c.Plans() {
 		if p.Server != 0 && p.Cancelled == nil && c.Server(p.Server).Leaves != 0 {
 			t.drains[p.Server] = p.ID
@@ -89,11 +89,11 @@ func boundaries(c *config.Config, now config.Time) []admin.Boundary {
 	for p := range c.Plans() {
 		t.addPlan(p)
 	}
-	list := make([]admin.Boundary, 0, len(t.rows))
+	list := make([]api.Boundary, 0, len(t.rows))
 	for _, b := range t.rows {
 		list = append(list, *b)
 	}
-	slices.SortFunc(list, func(a, b admin.Boundary) int {
+	slices.SortFunc(list, func(a, b api.Boundary) int {
 		return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Plan, b.Plan), cmp.Compare(a.Cause, b.Cause))
 	})
 	return list
@@ -102,15 +102,15 @@ func boundaries(c *config.Config, now config.Time) []admin.Boundary {
 // addRoute counts the windows after the floor.
 func (t *timeline) addRoute(r *config.Route, now config.Time) {
 	before := r.Windows[0].Owners
-	count := func(w config.Window, state admin.State) {
+	count := func(w config.Window, state api.State) {
 		b := t.row(t.causeOf(&w, before), w.Start)
 		switch {
-		case state == admin.Settled:
+		case state == api.Settled:
 			b.Settled++
 			if r.Last().Loan {
 				b.OnLoan++
 			}
-		case state == admin.Open:
+		case state == api.Open:
 			b.Settling++
 		case w.Loan || w.Back || w.Owners == before:
 			b.Scheduled++
@@ -124,22 +124,22 @@ func (t *timeline) addRoute(r *config.Route, now config.Time) {
 	}
 	for _, p := range r.Planned {
 		start := max(p.Start, r.Last().Start) // a redeploy's hand-back is due from the beginning of time
-		count(config.Window{Plan: p.Plan, Start: start, Owners: p.Owners, Loan: p.Loan, Back: p.Back}, admin.Planned)
+		count(config.Window{Plan: p.Plan, Start: start, Owners: p.Owners, Loan: p.Loan, Back: p.Back}, api.Planned)
 	}
 }
 
 func (t *timeline) causeOf(w *config.Window, before config.Owners) cause {
 	switch plan := t.config.Plan(w.Plan); {
 	case plan != nil && w.Back:
-		return cause{plan.ID, admin.CauseHandBack}
+		return cause{plan.ID, api.CauseHandBack}
 	case plan != nil:
 		return causeOfPlan(plan)
 	case w.Back:
-		return cause{name: admin.CauseHandBack}
+		return cause{name: api.CauseHandBack}
 	case w.Periodic:
-		return cause{name: admin.CauseRenewal}
+		return cause{name: api.CauseRenewal}
 	case w.Owners == before:
-		return cause{name: admin.CauseRestart}
+		return cause{name: api.CauseRestart}
 	}
 	// What reaches a draining server after its plan was made, the controller evicts without a plan.
 	for _, id := range before {
@@ -148,22 +148,22 @@ func (t *timeline) causeOf(w *config.Window, before config.Owners) cause {
 		}
 	}
 	if w.Loan {
-		return cause{name: admin.CauseRedeploy}
+		return cause{name: api.CauseRedeploy}
 	}
-	return cause{name: admin.CauseReplacement}
+	return cause{name: api.CauseReplacement}
 }
 
 func causeOfPlan(p *config.Plan) cause {
 	if p.End != 0 {
-		return cause{p.ID, admin.CauseLoan}
+		return cause{p.ID, api.CauseLoan}
 	}
 	return cause{p.ID, string(p.Kind)}
 }
 
-func (t *timeline) row(why cause, start config.Time) *admin.Boundary {
+func (t *timeline) row(why cause, start config.Time) *api.Boundary {
 	b := t.rows[why]
 	if b == nil {
-		b = &admin.Boundary{Cause: why.name, Start: start.Std()}
+		b = &api.Boundary{Cause: why.name, Start: start.Std()}
 		if why.plan != 0 {
 			b.Plan = why.plan.String()
 		}
@@ -176,12 +176,12 @@ func (t *timeline) row(why cause, start config.Time) *admin.Boundary {
 
 // addPlan takes those of a plan's routes that are not under way to be complete.
 func (t *timeline) addPlan(p *config.Plan) {
-	complete := func(b *admin.Boundary, routes int) {
+	complete := func(b *api.Boundary, routes int) {
 		b.Complete = max(0, routes-b.Scheduled-b.Copying-b.Settling-b.Settled)
 	}
 	out := t.row(causeOfPlan(p), p.Start)
 	out.Bytes, out.Cancelled = p.Bytes, p.Cancelled != nil
-	if i := slices.IndexFunc(t.config.Changes, func(c config.Change) bool { return c.Plan == p.ID }); i >= 0 && !strings.HasPrefix(t.config.Changes[i].Order, admin.CommandCancel) {
+	if i := slices.IndexFunc(t.config.Changes, func(c config.Change) bool { return c.Plan == p.ID }); i >= 0 && !strings.HasPrefix(t.config.Changes[i].Order, api.CommandCancel) {
 		out.Order = t.config.Changes[i].Order
 	}
 	moved, back, backAt := p.Routes, 0, p.End
@@ -195,6 +195,6 @@ func (t *timeline) addPlan(p *config.Plan) {
 	}
 	complete(out, moved)
 	if back > 0 {
-		complete(t.row(cause{p.ID, admin.CauseHandBack}, backAt), back)
+		complete(t.row(cause{p.ID, api.CauseHandBack}, backAt), back)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -28,7 +28,7 @@ func TestTheTimelineFollowsAMoveAndItsHandBack(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(10)
 		c.shows()
-		moved := c.move(admin.Move{Routes: 4, In: 10 * time.Second})
+		moved := c.move(api.Move{Routes: 4, In: 10 * time.Second})
 		c.shows("p1 move 0 4 0 0 0")
 		time.Sleep(9 * time.Second)
 		c.shows("p1 move 0 4 0 0 0")
@@ -47,7 +47,7 @@ func TestTheTimelineNamesLoansDrainsAndRestarts(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
 		c.work(true)
-		c.move(admin.Move{Routes: 1, In: 5 * time.Second, For: time.Minute})
+		c.move(api.Move{Routes: 1, In: 5 * time.Second, For: time.Minute})
 		c.shows("p1 loan 1 0 0 0 0", "p1 hand-back 1 0 0 0 0")
 		time.Sleep(10 * time.Second)
 		c.shows("p1 loan 0 0 0 1 0", "p1 hand-back 1 0 0 0 0")
@@ -55,7 +55,7 @@ func TestTheTimelineNamesLoansDrainsAndRestarts(t *testing.T) {
 		c.work(false)
 		owner := c.route().Last().Owners[0]
 		c.boot(owner, true)
-		if _, err := c.admin.Drain(admin.Drain{Server: name(owner), Order: admin.Order{In: time.Minute}}); err != nil {
+		if _, err := c.admin.Drain(api.Drain{Server: name(owner), Order: api.Order{In: time.Minute}}); err != nil {
 			c.Fatal(err)
 		}
 		time.Sleep(5 * time.Second)
@@ -67,12 +67,12 @@ func TestOnlyOrdersThatChangeTheConfigAreRecorded(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
 		c.admin = c.admin.As("ana@desk")
-		c.move(admin.Move{Bucket: "b0", DryRun: true})
-		if _, err := c.admin.Move(admin.Move{Bucket: "absent"}); err == nil {
+		c.move(api.Move{Bucket: "b0", DryRun: true})
+		if _, err := c.admin.Move(api.Move{Bucket: "absent"}); err == nil {
 			c.Fatal("a missing bucket was moved")
 		}
 		c.failAppends(lostWrite, lostReply)
-		moved := c.move(admin.Move{Bucket: "b0", Replace: 2, In: time.Hour})
+		moved := c.move(api.Move{Bucket: "b0", Replace: 2, In: time.Hour})
 		c.failOver()
 		c.admin = c.admin.As("bo@desk")
 		c.cancel(moved)

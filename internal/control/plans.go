@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // makePlan takes an operator's order. fill completes the plan and leaves the delta alone, so an order that is refused
 // or only tried changes nothing.
-func (d *draft) makePlan(o admin.Order, fill func(*config.Plan) error) (*admin.Moved, error) {
+func (d *draft) makePlan(o api.Order, fill func(*config.Plan) error) (*api.Moved, error) {
 	if err := o.Check(); err != nil {
 		return nil, err
 	}
@@ -97,8 +97,8 @@ func (d *draft) schedule(r *config.Route, plan *config.Plan, h config.Handover) 
 	d.reschedule(r, steps)
 }
 
-func describe(p *config.Plan) *admin.Moved {
-	moved := &admin.Moved{Kind: p.Kind, Routes: p.Routes, Slots: p.Slots, Bytes: p.Bytes, Splits: p.Splits, Start: p.Start.Std(), Skipped: p.Skipped}
+func describe(p *config.Plan) *api.Moved {
+	moved := &api.Moved{Kind: p.Kind, Routes: p.Routes, Slots: p.Slots, Bytes: p.Bytes, Splits: p.Splits, Start: p.Start.Std(), Skipped: p.Skipped}
 	if p.ID != 0 {
 		moved.Plan = p.ID.String()
 	}
@@ -108,12 +108,12 @@ func describe(p *config.Plan) *admin.Moved {
 	return moved
 }
 
-func (d *draft) startOf(o admin.Order) (config.Time, error) {
+func (d *draft) startOf(o api.Order) (config.Time, error) {
 	if o.At.IsZero() {
 		return d.now + config.Time(o.In), nil
 	}
 	now := d.now.Std()
-	if in := o.At.Sub(now); in < -fixAhead || in > admin.Horizon {
+	if in := o.At.Sub(now); in < -fixAhead || in > api.Horizon {
 		return 0, fmt.Errorf("--at %s is not within the coming year: it is now %s", o.At.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return config.TimeOf(o.At), nil

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -37,23 +37,23 @@ func (d *draft) driverSilence() time.Duration {
 type rollout struct {
 	*draft
 	*config.Redeploy // a copy, which the step edits
-	state            admin.RedeployState
+	state            api.RedeployState
 }
 
 // redeploy takes the redeploy one step further, for its driver alone.
-func (d *draft) redeploy(step *admin.RedeployStep) (*admin.RedeployState, error) {
+func (d *draft) redeploy(step *api.RedeployStep) (*api.RedeployState, error) {
 	old := d.config.Redeploy
 	mine, unfinished := old != nil && old.Driver == step.Driver, old != nil && !old.Ended
-	claims := step.Action == admin.StepClaim || step.Action == admin.StepAbort
+	claims := step.Action == api.StepClaim || step.Action == api.StepAbort
 	r := &rollout{draft: d, Redeploy: &config.Redeploy{}}
 	switch {
 	case step.Driver == 0 || step.Batch < 0:
 		return nil, errors.New("a redeploy needs a token, and batches of at least one server")
 	case !mine && (old != nil && !claims || unfinished && d.driverSilence() < driverGone):
-		return &admin.RedeployState{Rival: &admin.Rival{Operator: old.Operator, Steps: d.term.driver.steps}}, nil
+		return &api.RedeployState{Rival: &api.Rival{Operator: old.Operator, Steps: d.term.driver.steps}}, nil
 	case mine || unfinished:
 		r.Turns, r.Ended, r.StandIn = slices.Clone(old.Turns), old.Ended, old.StandIn
-	case step.Action != admin.StepClaim:
+	case step.Action != api.StepClaim:
 		return nil, errors.New("no redeploy is under way")
 	default:
 		if err := r.begin(); err != nil {
@@ -67,9 +67,9 @@ func (d *draft) redeploy(step *admin.RedeployStep) (*admin.RedeployState, error)
 	r.record(step)
 	switch {
 	case r.Ended:
-	case step.Action == admin.StepAbort:
+	case step.Action == api.StepAbort:
 		r.Ended = true
-	case step.Action == admin.StepAdvance:
+	case step.Action == api.StepAdvance:
 		r.advance(step)
 	}
 	if mine && r.Ended == old.Ended && r.StandIn == old.StandIn && slices.Equal(r.Turns, old.Turns) {
@@ -99,7 +99,7 @@ func (r *rollout) serversUp() (n int) {
 }
 
 // record notes how restarts have ended. That a turn is over is all that it takes for its routes to go back.
-func (r *rollout) record(step *admin.RedeployStep) {
+func (r *rollout) record(step *api.RedeployStep) {
 	for i := range r.Turns {
 		switch t := &r.Turns[i]; {
 		case t.Stage != config.Stopping:
@@ -115,7 +115,7 @@ func (r *rollout) isBack(t config.Turn) bool {
 	return t.Stopped != 0 && r.config.Server(t.Server).Boot > t.Stopped && r.health[t.Server] == place.Up
 }
 
-func (r *rollout) advance(step *admin.RedeployStep) {
+func (r *rollout) advance(step *api.RedeployStep) {
 	for i := range r.Turns {
 		t := &r.Turns[i]
 		isDown, leaves := r.health[t.Server] == place.Down, r.config.Server(t.Server).Leaves != 0
@@ -189,10 +189,10 @@ func (r *rollout) names(servers []config.ServerID) string {
 	return strings.Join(names, ", ")
 }
 
-func (r *rollout) describe() *admin.RedeployState {
+func (r *rollout) describe() *api.RedeployState {
 	for _, t := range r.Turns {
 		s := r.config.Server(t.Server)
-		r.state.Turns = append(r.state.Turns, admin.Turn{
+		r.state.Turns = append(r.state.Turns, api.Turn{
 			ID: s.ID, Name: s.Name, Zone: s.Zone, Address: s.Address, Endpoint: s.Endpoint, Build: s.Build, Stage: t.Stage, Back: r.isBack(t),
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -105,14 +106,14 @@ func (f *fleet) startAgain(id config.ServerID) {
 	f.boot(id, true)
 }
 
-func (f *fleet) restart(t admin.Turn) error {
+func (f *fleet) restart(t api.Turn) error {
 	f.stop(t.ID)
 	time.Sleep(2 * silence)
 	f.startAgain(t.ID)
 	return nil
 }
 
-func (f *fleet) redeploy(ctx context.Context, restart func(admin.Turn) error) (*admin.Redeployed, error) {
+func (f *fleet) redeploy(ctx context.Context, restart func(api.Turn) error) (*admin.Redeployed, error) {
 	return f.operator.Redeploy(ctx, admin.Redeploy{Restart: restart, Timeout: 30 * time.Second, Operator: "the test"})
 }
 
@@ -125,7 +126,7 @@ func (f *fleet) finish() *admin.Redeployed {
 	return done
 }
 
-func (f *fleet) fails(restart func(admin.Turn) error, with string) {
+func (f *fleet) fails(restart func(api.Turn) error, with string) {
 	f.Helper()
 	if _, err := f.redeploy(f.Context(), restart); err == nil || !strings.Contains(err.Error(), with) {
 		f.Fatalf("got %v, want an error with %q", err, with)
@@ -201,7 +202,7 @@ func TestARedeployWaitsForAServerThatIsDownWithNothingOnLoan(t *testing.T) {
 func TestAFailedRestartKeepsItsLoansUntilItIsRepeatedOrAbandoned(t *testing.T) {
 	for _, next := range []string{"resume", "abort", "abandon"} {
 		withFleet(t, 6, 40, func(f *fleet) {
-			f.fails(func(t admin.Turn) error {
+			f.fails(func(t api.Turn) error {
 				if t.ID != 2 {
 					return f.restart(t)
 				}
@@ -233,7 +234,7 @@ func TestARedeployResumesFromAnyStep(t *testing.T) {
 	for steps, ended := 1, false; !ended && !t.Failed(); steps++ {
 		withFleet(t, 4, 8, func(f *fleet) {
 			var running sync.WaitGroup
-			restart := func(t admin.Turn) error {
+			restart := func(t api.Turn) error {
 				running.Go(func() {
 					f.stop(t.ID)
 					time.Sleep(5 * tick)
@@ -244,7 +245,7 @@ func TestARedeployResumesFromAnyStep(t *testing.T) {
 			ctx, interrupt := context.WithCancel(f.Context())
 			defer interrupt()
 			left := steps
-			_, err := f.operator.Redeploy(ctx, admin.Redeploy{Restart: restart, Timeout: time.Minute, Progress: func(*admin.RedeployState) {
+			_, err := f.operator.Redeploy(ctx, admin.Redeploy{Restart: restart, Timeout: time.Minute, Progress: func(*api.RedeployState) {
 				left--
 				if left == 0 {
 					interrupt()
@@ -267,7 +268,7 @@ func TestARedeployResumesFromAnyStep(t *testing.T) {
 
 func TestASecondRedeployIsRefused(t *testing.T) {
 	withFleet(t, 4, 8, func(f *fleet) {
-		_, err := f.redeploy(f.Context(), func(t admin.Turn) error {
+		_, err := f.redeploy(f.Context(), func(t api.Turn) error {
 			if t.ID == 3 {
 				f.failOver()
 			}
@@ -289,7 +290,7 @@ func TestASecondRedeployIsRefused(t *testing.T) {
 func TestADriverThatWasReplacedDoesNotStartAnother(t *testing.T) {
 	withFleet(t, 4, 8, func(f *fleet) {
 		var paused sync.Once
-		_, err := f.operator.Redeploy(f.Context(), admin.Redeploy{Restart: f.restart, Timeout: time.Hour, Progress: func(*admin.RedeployState) {
+		_, err := f.operator.Redeploy(f.Context(), admin.Redeploy{Restart: f.restart, Timeout: time.Hour, Progress: func(*api.RedeployState) {
 			paused.Do(func() { f.finish() })
 		}})
 		if err == nil || !strings.Contains(err.Error(), "another redeploy has taken over") {
@@ -301,7 +302,7 @@ func TestADriverThatWasReplacedDoesNotStartAnother(t *testing.T) {
 
 func TestOrdersDuringALoanKeepTheirEffectAndSpareTheStoppedServer(t *testing.T) {
 	withFleet(t, 6, 12, func(f *fleet) {
-		_, err := f.redeploy(f.Context(), func(t admin.Turn) (err error) {
+		_, err := f.redeploy(f.Context(), func(t api.Turn) (err error) {
 			if t.ID != 1 {
 				return f.restart(t)
 			}
@@ -309,9 +310,9 @@ func TestOrdersDuringALoanKeepTheirEffectAndSpareTheStoppedServer(t *testing.T) 
 			for i := range 12 { // s1 still reports, and must get none of these
 				f.change(wire.BucketChange{Name: fmt.Sprint("new", i)})
 			}
-			_, errSplit := f.admin.Split(admin.Split{Bucket: f.bucketLentBy(1)})
-			_, errFrom := f.admin.Move(admin.Move{From: "s1"})
-			_, errTo := f.admin.Move(admin.Move{Routes: 2, To: "s1", In: time.Second})
+			_, errSplit := f.admin.Split(api.Split{Bucket: f.bucketLentBy(1)})
+			_, errFrom := f.admin.Move(api.Move{From: "s1"})
+			_, errTo := f.admin.Move(api.Move{Routes: 2, To: "s1", In: time.Second})
 			time.Sleep(10 * time.Second)
 			f.startAgain(1)
 			return errors.Join(errSplit, errFrom, errTo)
@@ -342,9 +343,9 @@ func (f *fleet) bucketLentBy(id config.ServerID) string {
 
 func TestARedeployWaitsForAnOperatorsLoan(t *testing.T) {
 	withFleet(t, 4, 8, func(f *fleet) {
-		loan := f.move(admin.Move{Routes: 8, For: 20 * time.Second})
+		loan := f.move(api.Move{Routes: 8, For: 20 * time.Second})
 		time.Sleep(time.Second)
-		_, err := f.redeploy(f.Context(), func(t admin.Turn) error {
+		_, err := f.redeploy(f.Context(), func(t api.Turn) error {
 			if time.Now().Before(loan.End.Add(-fixAhead)) {
 				f.Errorf("%s was stopped during the loan", t.Name)
 			}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -26,7 +26,7 @@ func (c *cluster) leavingNow(id config.ServerID) (routes []*config.Route) {
 	return routes
 }
 
-func (c *cluster) counts() admin.RouteCounts { return must(c.admin.Status())(c).Routes }
+func (c *cluster) counts() api.RouteCounts { return must(c.admin.Status())(c).Routes }
 
 func TestADeadServerIsReplacedUnderTheCapByAllOfItsZone(t *testing.T) {
 	withCluster(t, 12, replacing(8), func(c *cluster) {
@@ -59,7 +59,7 @@ func TestRoutesWithFewestCopiesAreReplacedFirst(t *testing.T) {
 		// The last route passes from one owner to a successor that has not fetched the bytes when both old owners die.
 		r := c.config().Route(c.config().LastRoute)
 		old := r.Last().Owners
-		c.move(admin.Move{Bucket: c.config().Bucket(r.Span.Bucket).Name, From: name(old[0])})
+		c.move(api.Move{Bucket: c.config().Bucket(r.Span.Bucket).Name, From: name(old[0])})
 		time.Sleep(time.Second)
 		for _, id := range c.config().Route(r.ID).Last().Owners {
 			c.report(id, wire.RouteProgress{Route: r.ID, Pulled: 2})
@@ -93,7 +93,7 @@ func TestLosingAnyPartyToALoanEndsIt(t *testing.T) {
 			c.create(1)
 			c.work(true)
 			old := c.route().Last().Owners
-			c.move(admin.Move{From: name(old[0]), For: 24 * time.Hour})
+			c.move(api.Move{From: name(old[0]), For: 24 * time.Hour})
 			time.Sleep(5 * time.Second)
 			lent := c.route().Last().Owners
 			dead := map[string]config.ServerID{"lender": old[0], "borrower": lent[0], "other owner": old[1]}[party]
@@ -111,7 +111,7 @@ func TestSalvage(t *testing.T) {
 		c.create(1)
 		c.work(true)
 		old := c.route().Last().Owners
-		order := admin.Salvage{Servers: []string{name(old[0]), name(old[1])}}
+		order := api.Salvage{Servers: []string{name(old[0]), name(old[1])}}
 		_, err := c.admin.Salvage(order)
 		c.refused(err, "is up")
 		c.kill(old[0], old[1])
@@ -128,7 +128,7 @@ func TestSalvage(t *testing.T) {
 		order.Confirm = true
 		must(c.admin.Salvage(order))(c)
 		equal(c, "routes refusing", c.counts().Refusing, 0)
-		equal(c, "the health of a server given up", must(c.admin.Status())(c).Servers[old[0]-1].Health, admin.Down)
+		equal(c, "the health of a server given up", must(c.admin.Status())(c).Servers[old[0]-1].Health, api.Down)
 		// Neither the old process, nor a new one on the old disk, counts.
 		equal(c, "the old process counts", c.route().Windows[0].Counts(old[0], 0), false)
 		c.boot(old[0], true)
@@ -143,7 +143,7 @@ func TestSalvage(t *testing.T) {
 func TestSalvageOfEmptiedDisksGoesBackToWhatAllThreePulled(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.move(admin.Move{Bucket: "b0", Replace: 3})
+		c.move(api.Move{Bucket: "b0", Replace: 3})
 		r := c.route()
 		lost := r.Last().Owners[:2]
 		for _, id := range lost {
@@ -153,7 +153,7 @@ func TestSalvageOfEmptiedDisksGoesBackToWhatAllThreePulled(t *testing.T) {
 		for _, id := range lost {
 			c.boot(id, false)
 		}
-		report := must(c.admin.Salvage(admin.Salvage{Confirm: true}))(c)
+		report := must(c.admin.Salvage(api.Salvage{Confirm: true}))(c)
 		equal(c, "at stake since", report.Routes[0].Since, r.Last().Start.Std())
 		time.Sleep(time.Second)
 		equal(c, "settled", c.route().Settled, 1)
@@ -169,6 +169,6 @@ func TestAServerThatCannotHearIsDown(t *testing.T) {
 			time.Sleep(reportEvery)
 			c.call(&wire.Request{From: wire.Sender{Server: 1, Boot: c.config().Server(1).Boot}, Report: &wire.Report{}})
 		}
-		equal(c, "health", must(c.admin.Status())(c).Servers[0].Health, admin.Down)
+		equal(c, "health", must(c.admin.Status())(c).Servers[0].Health, api.Down)
 	})
 }

@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 // rebalance plans the moves that even out the servers. Routes that have plans of their own are left to them.
-func (d *draft) rebalance(order *admin.Rebalance) (*admin.Moved, error) {
+func (d *draft) rebalance(order *api.Rebalance) (*api.Moved, error) {
 	return d.makePlan(order.Order, func(plan *config.Plan) error {
 		if d.elapsed-d.term.began < measuredAfter {
 			return errUnmeasured
@@ -53,7 +53,7 @@ func (d *draft) rebalance(order *admin.Rebalance) (*admin.Moved, error) {
 func (d *draft) leaving(id config.ServerID) bool { return d.config.Server(id).Leaves != 0 }
 
 // drain plans to move off a server what it will own at the start. Whatever other plans would still bring it is evicted later.
-func (d *draft) drain(order *admin.Drain) (*admin.Moved, error) {
+func (d *draft) drain(order *api.Drain) (*api.Moved, error) {
 	s := d.config.ServerNamed(order.Server)
 	if s == nil {
 		return nil, fmt.Errorf("there is no server %q", order.Server)
@@ -114,7 +114,7 @@ func routesIn(items []*place.Item) (routes []*config.Route) {
 }
 
 // undrain lets a drained server take routes again. It moves none.
-func (d *draft) undrain(order *admin.Undrain) (*admin.Undrain, error) {
+func (d *draft) undrain(order *api.Undrain) (*api.Undrain, error) {
 	s := d.config.ServerNamed(order.Server)
 	if s == nil {
 		return nil, fmt.Errorf("there is no server %q", order.Server)
@@ -137,12 +137,12 @@ func awaits(r *config.Route, plan *config.Plan) bool {
 }
 
 // planProgress says how much of a plan is left. A drain is over once nothing needs its server, however that came about.
-func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin.Progress, error) {
+func (t *term) planProgress(c *config.Config, query api.ProgressQuery) (*api.Progress, error) {
 	plan, err := planNamed(c, query.Plan)
 	if err != nil {
 		return nil, err
 	}
-	progress := &admin.Progress{Moved: *describe(plan), Cancelled: plan.Cancelled != nil}
+	progress := &api.Progress{Moved: *describe(plan), Cancelled: plan.Cancelled != nil}
 	left := func(r *config.Route) {
 		progress.RoutesLeft++
 		progress.BytesLeft += int64(t.loads.of(r).Records)
@@ -171,7 +171,7 @@ func (t *term) planProgress(c *config.Config, query admin.ProgressQuery) (*admin
 	spaces := t.member.heartbeats.spaces(c.ServerCount())
 	reported := t.member.heartbeats.disks(c.ServerCount())
 	for s := range c.Servers() {
-		if describeHealth(*t.health.Load(), s.ID) == admin.Down && s.Leaves == 0 {
+		if describeHealth(*t.health.Load(), s.ID) == api.Down && s.Leaves == 0 {
 			progress.Down = append(progress.Down, s.Name)
 		} else if (reported[s.ID].Full() || spaces[s.ID].full()) && s.Leaves == 0 {
 			progress.Full = append(progress.Full, s.Name)

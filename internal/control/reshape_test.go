@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -28,7 +28,7 @@ func (c *cluster) refused(err error, want string) {
 	}
 }
 
-func (c *cluster) follow(m *admin.Moved) {
+func (c *cluster) follow(m *api.Moved) {
 	c.Helper()
 	c.work(true)
 	must(c.admin.Follow(c.Context(), m.Plan, 2*time.Minute, nil))(c)
@@ -68,13 +68,13 @@ func TestASplitRunsOnScheduleAndSpreadsItsHalves(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
 		c.measure(1000, 0)
-		split := func(o admin.Order) *admin.Moved { return must(c.admin.Split(admin.Split{Order: o, Bucket: "b0"}))(c) }
-		version, dry := c.config().Version, split(admin.Order{DryRun: true})
-		equal(c, "the dry run", *dry, admin.Moved{Kind: config.Split, Splits: 1, Routes: 1, Bytes: 1500, Start: dry.Start})
+		split := func(o api.Order) *api.Moved { return must(c.admin.Split(api.Split{Order: o, Bucket: "b0"}))(c) }
+		version, dry := c.config().Version, split(api.Order{DryRun: true})
+		equal(c, "the dry run", *dry, api.Moved{Kind: config.Split, Splits: 1, Routes: 1, Bytes: 1500, Start: dry.Start})
 		equal(c, "the config after a dry run", c.config().Version, version)
-		equal(c, "the outcome", c.cancel(split(admin.Order{In: time.Second})).Outcome, admin.Unplanned)
+		equal(c, "the outcome", c.cancel(split(api.Order{In: time.Second})).Outcome, api.Unplanned)
 
-		plan := split(admin.Order{In: time.Minute})
+		plan := split(api.Order{In: time.Minute})
 		c.failOver()
 		time.Sleep(59 * time.Second)
 		equal(c, "routes before the start", len(c.routes()), 1)
@@ -82,7 +82,7 @@ func TestASplitRunsOnScheduleAndSpreadsItsHalves(t *testing.T) {
 		halves := c.routes()
 		equal(c, "owners that differ between the halves", replaced(halves[0].Last().Owners, halves[1].Last().Owners), 3)
 
-		plan = split(admin.Order{})
+		plan = split(api.Order{})
 		c.follow(plan)
 		equal(c, "routes", len(c.routes()), 4)
 		_, err := c.admin.Cancel(plan.Plan)
@@ -91,7 +91,7 @@ func TestASplitRunsOnScheduleAndSpreadsItsHalves(t *testing.T) {
 }
 
 func TestCancelAndLoansFollowARouteThroughASplit(t *testing.T) {
-	for what, move := range map[string]admin.Move{
+	for what, move := range map[string]api.Move{
 		"planned": {Bucket: "b0", In: time.Hour}, "fixed": {Bucket: "b0"}, "lent": {Bucket: "b0", For: time.Hour},
 	} {
 		withCluster(t, 4, Options{}, func(c *cluster) {
@@ -99,7 +99,7 @@ func TestCancelAndLoansFollowARouteThroughASplit(t *testing.T) {
 			c.work(true)
 			owners, moved := c.route().Last().Owners, c.move(move)
 			time.Sleep(5 * time.Second)
-			split := must(c.admin.Split(admin.Split{Bucket: "b0"}))(c)
+			split := must(c.admin.Split(api.Split{Bucket: "b0"}))(c)
 			time.Sleep(time.Second)
 			if split.Routes > 0 {
 				c.cancel(split)
@@ -148,12 +148,12 @@ func TestADrainedServerLeavesAndItsNameComesBack(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(40)
 		// Both of these would give s1 routes after the drain.
-		c.move(admin.Move{From: "s4", To: "s1", In: time.Hour})
-		c.move(admin.Move{From: "s1", For: time.Hour})
-		plan := must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{In: 10 * time.Second}}))(c)
+		c.move(api.Move{From: "s4", To: "s1", In: time.Hour})
+		c.move(api.Move{From: "s1", For: time.Hour})
+		plan := must(c.admin.Drain(api.Drain{Server: "s1", Order: api.Order{In: 10 * time.Second}}))(c)
 		c.follow(plan)
 		equal(c, "routes that name s1", c.naming(1), 0)
-		_, err := c.admin.Move(admin.Move{Routes: 1, To: "s1"})
+		_, err := c.admin.Move(api.Move{Routes: 1, To: "s1"})
 		c.refused(err, "is drained")
 		c.boot(1, true)
 		c.change(wire.BucketChange{Name: "late"})
@@ -174,15 +174,15 @@ func TestDrainDryRunCancelAndRefusal(t *testing.T) {
 	withCluster(t, 4, Options{}, func(c *cluster) {
 		c.create(10)
 		c.measure(100, 0)
-		drain := func(server string, o admin.Order) (*admin.Moved, error) {
-			return c.admin.Drain(admin.Drain{Server: server, Order: o})
+		drain := func(server string, o api.Order) (*api.Moved, error) {
+			return c.admin.Drain(api.Drain{Server: server, Order: o})
 		}
-		dry := must(drain("s1", admin.Order{DryRun: true}))(c)
+		dry := must(drain("s1", api.Order{DryRun: true}))(c)
 		equal(c, "routes and bytes", [2]int{dry.Routes, int(dry.Bytes)}, [2]int{5, 500})
 		equal(c, "leaves, after a dry run", c.config().Server(1).Leaves, 0)
 
-		plan := must(drain("s1", admin.Order{In: time.Minute}))(c)
-		_, err := drain("s2", admin.Order{})
+		plan := must(drain("s1", api.Order{In: time.Minute}))(c)
+		_, err := drain("s2", api.Order{})
 		c.refused(err, "needs three")
 		c.refused(c.admin.Undrain("s1"), "cancel that")
 		c.cancel(plan)
@@ -192,9 +192,9 @@ func TestDrainDryRunCancelAndRefusal(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		equal(c, "routes that name s1", c.naming(1), 5)
 
-		c.follow(must(drain("s1", admin.Order{}))(c))
+		c.follow(must(drain("s1", api.Order{}))(c))
 		must(0, c.admin.Undrain("s1"))(c)
-		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
+		c.follow(must(c.admin.Rebalance(api.Rebalance{}))(c))
 		equal(c, "routes that name s1 after a rebalance", c.naming(1), 5)
 	})
 }
@@ -204,7 +204,7 @@ func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
 		c.create(1)
 		// The owners pull at once, and would need two minutes to finish.
 		for range 2 * maxChain {
-			_, err := c.admin.Move(admin.Move{Bucket: "b0"})
+			_, err := c.admin.Move(api.Move{Bucket: "b0"})
 			r := c.route()
 			if err == nil {
 				for _, id := range r.Last().Owners {
@@ -222,8 +222,8 @@ func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
 }
 
 func TestCancellingOneOfTwoDrainsLeavesTheOther(t *testing.T) {
-	drain := func(c *cluster, in time.Duration) *admin.Moved {
-		return must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{In: in}}))(c)
+	drain := func(c *cluster, in time.Duration) *api.Moved {
+		return must(c.admin.Drain(api.Drain{Server: "s1", Order: api.Order{In: in}}))(c)
 	}
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(10)
@@ -258,7 +258,7 @@ func TestALatePlanIsNotCompleteOnceItIsFixed(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
 		c.work(true)
-		plan := c.move(admin.Move{Bucket: "b0", Replace: 3, In: 10 * time.Second})
+		plan := c.move(api.Move{Bucket: "b0", Replace: 3, In: 10 * time.Second})
 		old, next := c.route().Last().Owners, ownersAt(c.route(), endOfTime)
 		c.kill(next[0], next[1])
 		time.Sleep(20 * time.Second)
@@ -282,10 +282,10 @@ func TestADrainEndsALoanThatInvolvesItsServer(t *testing.T) {
 				c.create(1)
 				c.work(true)
 				old := c.route().Last().Owners
-				c.move(admin.Move{From: name(old[0]), For: time.Hour})
+				c.move(api.Move{From: name(old[0]), For: time.Hour})
 				time.Sleep(5 * time.Second)
 				id := map[string]config.ServerID{"lender": old[0], "borrower": c.route().Last().Owners[0], "bystander": old[1]}[party]
-				c.follow(must(c.admin.Drain(admin.Drain{Server: name(id), Order: admin.Order{In: 5 * time.Second}}))(c))
+				c.follow(must(c.admin.Drain(api.Drain{Server: name(id), Order: api.Order{In: 5 * time.Second}}))(c))
 				equal(c, "routes that name it", c.naming(id), 0)
 			})
 		})

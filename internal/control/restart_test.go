@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -32,7 +32,7 @@ func TestARestartRenewsAtOnceWithoutAVouch(t *testing.T) {
 func TestARestartOpensAWindowThatWasWaitingForItsStart(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.move(admin.Move{Routes: 1, In: fixAhead})
+		c.move(api.Move{Routes: 1, In: fixAhead})
 		owners := c.route().Window(2).Owners
 		c.boot(owners[0], true)
 		w := c.route().Current(config.TimeOf(time.Now()), 0)
@@ -122,7 +122,7 @@ func TestOrdinaryRestartsOnALongLoanEarnNoProbation(t *testing.T) {
 	withCluster(t, 4, Options{Settings: settings}, func(c *cluster) {
 		c.create(1)
 		c.work(true)
-		c.move(admin.Move{Routes: 1, Replace: 1, In: fixAhead, For: 24 * time.Hour})
+		c.move(api.Move{Routes: 1, Replace: 1, In: fixAhead, For: 24 * time.Hour})
 		for restart := range freeRenewals + 4 {
 			time.Sleep(crashLoopGap + time.Minute)
 			id := c.route().Last().Owners[0]

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -82,12 +82,12 @@ func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
 		c.complete()
 		c.compareExposure("after a replacement", 0.05, 230)
 
-		c.follow(must(c.admin.Drain(admin.Drain{Server: "s1"}))(c))
+		c.follow(must(c.admin.Drain(api.Drain{Server: "s1"}))(c))
 		for id := range config.ServerID(3) {
 			c.boot(61+id, true)
 		}
 		c.store(gib)
-		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
+		c.follow(must(c.admin.Rebalance(api.Rebalance{}))(c))
 		c.compareExposure("after adding three servers", 0.05, 290)
 		for i := range 1000 {
 			c.change(wire.BucketChange{Name: fmt.Sprint("later", i)})

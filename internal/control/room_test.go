@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -57,8 +57,8 @@ func TestStatusAndWaitTellOfAFullDisk(t *testing.T) {
 			c.Helper()
 			equal(c, "routes short", c.counts().Short, c.naming(1))
 			equal(c, "routes out of space", c.counts().Full, 0)
-			must(c.admin.Wait(c.Context(), admin.Settled, time.Second, nil))(c)
-			_, err := c.admin.Wait(c.Context(), admin.Complete, time.Second, nil)
+			must(c.admin.Wait(c.Context(), api.Settled, time.Second, nil))(c)
+			_, err := c.admin.Wait(c.Context(), api.Complete, time.Second, nil)
 			c.refused(err, reason)
 		}
 		c.leaveRoom(0, 1)
@@ -87,23 +87,23 @@ func TestOrdersGoWhereThereIsRoomOrAreRefused(t *testing.T) {
 		c.measure(100*mib, 0)
 		others, owner := c.strangers(), name(c.route().Last().Owners[0])
 		c.leaveRoom(50*mib, others...)
-		_, err := c.admin.Move(admin.Move{Bucket: "b0", Replace: 1})
+		_, err := c.admin.Move(api.Move{Bucket: "b0", Replace: 1})
 		c.refused(err, `no room for a route of bucket "b0": its records need 100.0 MiB`)
-		_, err = c.admin.Drain(admin.Drain{Server: owner})
+		_, err = c.admin.Drain(api.Drain{Server: owner})
 		c.refused(err, "no room")
-		c.cancel(c.move(admin.Move{Bucket: "b0", Replace: 1, In: time.Hour, For: time.Hour})) // a loan copies nothing
-		equal(c, "the routes that a split moves", must(c.admin.Split(admin.Split{Order: admin.Order{DryRun: true}, Bucket: "b0"}))(c).Routes, 0)
+		c.cancel(c.move(api.Move{Bucket: "b0", Replace: 1, In: time.Hour, For: time.Hour})) // a loan copies nothing
+		equal(c, "the routes that a split moves", must(c.admin.Split(api.Split{Order: api.Order{DryRun: true}, Bucket: "b0"}))(c).Routes, 0)
 
 		c.leaveRoom(0, others...)
-		_, err = c.admin.Move(admin.Move{Bucket: "b0", Replace: 1, For: time.Hour})
+		_, err = c.admin.Move(api.Move{Bucket: "b0", Replace: 1, For: time.Hour})
 		c.refused(err, "no room")
 
 		for _, roomy := range others {
 			c.leaveRoom(0, others...)
 			c.leaveRoom(200*mib, roomy)
-			_, err = c.admin.Move(admin.Move{Bucket: "b0", Replace: 2})
+			_, err = c.admin.Move(api.Move{Bucket: "b0", Replace: 2})
 			c.refused(err, "no room")
-			moved := c.move(admin.Move{Bucket: "b0", Replace: 1, In: time.Hour})
+			moved := c.move(api.Move{Bucket: "b0", Replace: 1, In: time.Hour})
 			equal(c, "the move goes to the server with room", c.route().Planned[0].Owners.Has(roomy), true)
 			c.cancel(moved)
 		}
@@ -116,12 +116,12 @@ func TestPlannedMovesUseUpRoom(t *testing.T) {
 		c.measure(100*mib, 0)
 		c.boot(4, true)
 		c.leaveRoom(250*mib, 4)
-		_, err := c.admin.Move(admin.Move{Routes: 3, To: "s4", In: time.Hour})
+		_, err := c.admin.Move(api.Move{Routes: 3, To: "s4", In: time.Hour})
 		c.refused(err, "s4 has 27.3 MiB left")
-		c.move(admin.Move{Bucket: "b0", To: "s4", In: time.Hour})
+		c.move(api.Move{Bucket: "b0", To: "s4", In: time.Hour})
 		c.setDisks(wire.Usage{Used: 100 * mib, Free: 150 * mib}, 4) // what it has copied ahead counts only once
-		c.move(admin.Move{Bucket: "b1", To: "s4", In: time.Hour})
-		_, err = c.admin.Move(admin.Move{Bucket: "b2", To: "s4", In: time.Hour})
+		c.move(api.Move{Bucket: "b1", To: "s4", In: time.Hour})
+		_, err = c.admin.Move(api.Move{Bucket: "b2", To: "s4", In: time.Hour})
 		c.refused(err, "no room")
 	})
 }
@@ -131,7 +131,7 @@ func TestAPlannedWindowWaitsForOwnersThatHaveFilledUp(t *testing.T) {
 		c.create(1)
 		c.work(true)
 		others := c.strangers()
-		c.move(admin.Move{Bucket: "b0", Replace: 2, In: 10 * time.Second})
+		c.move(api.Move{Bucket: "b0", Replace: 2, In: 10 * time.Second})
 		c.leaveRoom(0, others...)
 		time.Sleep(time.Minute)
 		equal(c, "the last window", c.route().Last().Num, 1)
@@ -190,12 +190,12 @@ func TestARebalanceFillsNoDiskAndRelievesAFullOne(t *testing.T) {
 		c.create(100)
 		c.measure(10*mib, 0)
 		c.setDisks(wire.Usage{Used: 400 * mib, Free: mib, Reserved: mib}, 2)
-		_, err := c.admin.Rebalance(admin.Rebalance{})
+		_, err := c.admin.Rebalance(api.Rebalance{})
 		c.refused(err, "the disk of s2 is full")
 		c.boot(4, true) // in the zone of s1
 		c.boot(5, true) // in that of s2
 		c.leaveRoom(110*mib, 4)
-		c.follow(must(c.admin.Rebalance(admin.Rebalance{}))(c))
+		c.follow(must(c.admin.Rebalance(api.Rebalance{}))(c))
 		if small, full := c.naming(4), c.naming(2); small < 5 || small > 9 || full > 36 {
 			c.Errorf("a server with room for 10 routes got %d, and one with room for 36 kept %d", small, full)
 		}

@@ -1,7 +1,7 @@
 package control
 
 import (
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
@@ -9,8 +9,8 @@ import (
 // routesPage is about how many routes one answer holds.
 const routesPage = 2000
 
-func listRoutes(c *config.Config, now config.Time, query admin.RoutesQuery) (*admin.RoutesPage, error) {
-	page := &admin.RoutesPage{}
+func listRoutes(c *config.Config, now config.Time, query api.RoutesQuery) (*api.RoutesPage, error) {
+	page := &api.RoutesPage{}
 	var routes []*config.Route
 	if query.Bucket != "" {
 		var err error
@@ -27,7 +27,7 @@ func listRoutes(c *config.Config, now config.Time, query admin.RoutesQuery) (*ad
 		}
 	}
 	for _, r := range routes {
-		page.Routes = append(page.Routes, admin.Route{
+		page.Routes = append(page.Routes, api.Route{
 			ID: r.ID, Bucket: c.Bucket(r.Span.Bucket).Name, BucketID: r.Span.Bucket, From: r.Span.From, To: r.Span.To,
 			Windows: listWindows(c, r, now),
 		})
@@ -36,9 +36,9 @@ func listRoutes(c *config.Config, now config.Time, query admin.RoutesQuery) (*ad
 }
 
 // listWindows returns the fixed windows, the planned ones and the next periodic renewal, in order.
-func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []admin.Window) {
+func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []api.Window) {
 	latest := r.Windows[0].Start
-	add := func(start config.Time, owners config.Owners, w admin.Window) {
+	add := func(start config.Time, owners config.Owners, w api.Window) {
 		latest = max(latest, start)
 		w.Number, w.Start, w.End = r.Floor()+record.WindowNum(len(windows)), latest.Std(), renewalDue(c, latest).Std()
 		for _, id := range owners {
@@ -50,10 +50,10 @@ func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []
 		windows = append(windows, w)
 	}
 	renewalStart := func() config.Time { return max(renewalDue(c, latest), now+config.Time(renewalGap)) }
-	renewal := admin.Window{State: admin.Planned, Renewal: true}
+	renewal := api.Window{State: api.Planned, Renewal: true}
 
 	for _, w := range r.Windows {
-		add(w.Start, w.Owners, admin.Window{State: stateOf(r, w.Num, now), Renewal: w.Periodic, Loan: w.Loan, Closed: w.Closed})
+		add(w.Start, w.Owners, api.Window{State: stateOf(r, w.Num, now), Renewal: w.Periodic, Loan: w.Loan, Closed: w.Closed})
 	}
 	start := renewalStart()
 	renewsFirst := !r.Last().Loan && !planIsNear(c, r, start)
@@ -65,7 +65,7 @@ func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []
 		add(start, r.Last().Owners, renewal)
 	}
 	for _, p := range r.Planned {
-		w := admin.Window{State: admin.Planned, Loan: p.Loan}
+		w := api.Window{State: api.Planned, Loan: p.Loan}
 		if c.Plan(p.Plan) != nil {
 			w.Plan = p.Plan.String()
 		}
@@ -78,14 +78,14 @@ func listWindows(c *config.Config, r *config.Route, now config.Time) (windows []
 }
 
 // stateOf returns the state of a fixed window. One that a later window has overtaken counts as settled.
-func stateOf(r *config.Route, n record.WindowNum, now config.Time) admin.State {
+func stateOf(r *config.Route, n record.WindowNum, now config.Time) api.State {
 	switch {
 	case n == r.Floor():
-		return admin.Complete
+		return api.Complete
 	case n <= r.Settled:
-		return admin.Settled
+		return api.Settled
 	case n <= r.Current(now, 0).Num:
-		return admin.Open
+		return api.Open
 	}
-	return admin.Fixed
+	return api.Fixed
 }

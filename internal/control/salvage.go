@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 // salvage gives up on servers, and makes the routes that can never have a quorum again serve what is left of them.
 // It is the only decision that can lose an acknowledged write, so it changes nothing unless it is confirmed.
-func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
+func (d *draft) salvage(order *api.Salvage) (*api.Salvaged, error) {
 	var delta config.Delta
 	for _, name := range order.Servers {
 		switch s := d.config.ServerNamed(name); {
@@ -24,7 +24,7 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 		}
 	}
 	kept := func(id config.ServerID) bool { return !slices.Contains(delta.GiveUp, id) }
-	result := &admin.Salvaged{Servers: append([]string{}, order.Servers...), Routes: []admin.LostRoute{}, Done: order.Confirm}
+	result := &api.Salvaged{Servers: append([]string{}, order.Servers...), Routes: []api.LostRoute{}, Done: order.Confirm}
 	var items []*place.Item
 	backups, err := d.backups()
 	if err != nil {
@@ -83,8 +83,8 @@ func (d *draft) salvage(order *admin.Salvage) (*admin.Salvaged, error) {
 
 // writeOff adds the windows that can never have a quorum, and describes the worst of them. It goes back to the last
 // window that all three owners pulled, because the survivor of a later one may not have the older records.
-func (d *draft) writeOff(r *config.Route, kept func(config.ServerID) bool, delta *config.Delta) admin.LostRoute {
-	lost := admin.LostRoute{Bucket: d.config.Bucket(r.Span.Bucket).Name, From: r.Span.From, To: r.Span.To, Bytes: int64(d.term.loads.of(r).Bytes)}
+func (d *draft) writeOff(r *config.Route, kept func(config.ServerID) bool, delta *config.Delta) api.LostRoute {
+	lost := api.LostRoute{Bucket: d.config.Bucket(r.Span.Bucket).Name, From: r.Span.From, To: r.Span.To, Bytes: int64(d.term.loads.of(r).Bytes)}
 	for n := r.AllPulled; n <= r.Last().Num; n++ {
 		w := r.Window(n)
 		voters := votersOf(d.config, w.Owners[:], kept)
@@ -141,10 +141,10 @@ func (m *slotMover) planSalvage(named []config.ServerID) (salvaged []salvagedGro
 	return salvaged, nil
 }
 
-func (m *slotMover) describeSalvage(salvaged []salvagedGroup) []admin.LostGroup {
-	described := []admin.LostGroup{}
+func (m *slotMover) describeSalvage(salvaged []salvagedGroup) []api.LostGroup {
+	described := []api.LostGroup{}
 	for _, s := range salvaged {
-		lost, faulty := admin.LostGroup{Group: s.ID, Bytes: s.bytes, Survivors: []string{}}, slices.Concat(s.lost, s.GivenUp, s.wipedBut(0))
+		lost, faulty := api.LostGroup{Group: s.ID, Bytes: s.bytes, Survivors: []string{}}, slices.Concat(s.lost, s.GivenUp, s.wipedBut(0))
 		for _, id := range s.Members() {
 			if !slices.Contains(faulty, id) {
 				lost.Survivors = append(lost.Survivors, m.config.Server(id).Name)

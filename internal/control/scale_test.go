@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/wire"
@@ -75,7 +75,7 @@ func BenchmarkController(b *testing.B) {
 		run("status", func(*testing.B) { m.status(t, m.Config()) })
 		run("plan-a-quarter", func(b *testing.B) {
 			d := t.newDraft()
-			if _, err := d.move(&admin.Move{Token: 1, Routes: size.buckets / 4, Replace: 3}); err != nil {
+			if _, err := d.move(&api.Move{Token: 1, Routes: size.buckets / 4, Replace: 3}); err != nil {
 				b.Fatal(err)
 			}
 			delta := d.delta.Encode()

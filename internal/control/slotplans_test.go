@@ -9,17 +9,17 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 func TestADrainMovesEverySlotAndGivesUpOnNobody(t *testing.T) {
 	withGroups(t, 9, func(c *cluster) {
 		used, slots := c.usedOn(1), c.memberships(1)
-		dry := must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{DryRun: true}}))(c)
+		dry := must(c.admin.Drain(api.Drain{Server: "s1", Order: api.Order{DryRun: true}}))(c)
 		equal(c, "the slots of a dry run", dry.Slots, slots)
 		equal(c, "its bytes", dry.Bytes, used)
-		must(c.admin.Drain(admin.Drain{Server: "s1", Order: admin.Order{In: time.Minute}}))(c)
+		must(c.admin.Drain(api.Drain{Server: "s1", Order: api.Order{In: time.Minute}}))(c)
 		time.Sleep(55 * time.Second)
 		equal(c, "bytes copied before the start", c.takeCopied(), 0)
 		equal(c, "open groups that it holds", c.openOn(1), 0)
@@ -38,7 +38,7 @@ func TestADrainMovesEverySlotAndGivesUpOnNobody(t *testing.T) {
 func TestADrainIsRefusedWithoutRoomForThePieces(t *testing.T) {
 	withGroups(t, 4, func(c *cluster) {
 		c.setCapacity(c.usedOn(4)+5*gib, 4)
-		_, err := c.admin.Drain(admin.Drain{Server: "s1"})
+		_, err := c.admin.Drain(api.Drain{Server: "s1"})
 		c.refused(err, "no room for its pieces of group")
 		equal(c, "it is leaving", c.config().Server(1).Leaves, 0)
 	})
@@ -47,7 +47,7 @@ func TestADrainIsRefusedWithoutRoomForThePieces(t *testing.T) {
 func TestADrainGoesOnIfItsServerDies(t *testing.T) {
 	withGroups(t, 6, func(c *cluster) {
 		c.stall(true, 4)
-		must(c.admin.Drain(admin.Drain{Server: "s1"}))(c)
+		must(c.admin.Drain(api.Drain{Server: "s1"}))(c)
 		quiesce()
 		equal(c, "moves to one server at once", len(c.moving()), maxPlannedMoves)
 		c.kill(1)
@@ -96,7 +96,7 @@ func TestARebalanceEvensOutDisksBySizeAndMovesLittle(t *testing.T) {
 				for id := range sizes {
 					least += max(0, fair(id)-float64(c.usedOn(id)))
 				}
-				plan := must(c.admin.Rebalance(admin.Rebalance{}))(c)
+				plan := must(c.admin.Rebalance(api.Rebalance{}))(c)
 				c.watch(time.Minute, nil)
 				for id := range sizes {
 					worst = max(worst, math.Abs(float64(c.usedOn(id))-fair(id))/fair(id))
@@ -107,7 +107,7 @@ func TestARebalanceEvensOutDisksBySizeAndMovesLittle(t *testing.T) {
 					c.Errorf("it copied %d GiB, and foretold %d", copied/gib, plan.Bytes/gib)
 				}
 				equal(c, "groups that leave out a zone", len(c.groups(func(g *config.Group) bool { return !spansZones(g) })), 0)
-				equal(c, "the slots of a second rebalance", must(c.admin.Rebalance(admin.Rebalance{}))(c).Slots, 0)
+				equal(c, "the slots of a second rebalance", must(c.admin.Rebalance(api.Rebalance{}))(c).Slots, 0)
 			})
 		})
 	}
@@ -117,13 +117,13 @@ func TestCancellingARebalanceHandsItsSlotsBack(t *testing.T) {
 	withGroups(t, 3, func(c *cluster) {
 		c.boot(4, true)
 		quiesce()
-		later := must(c.admin.Rebalance(admin.Rebalance{Order: admin.Order{In: time.Minute}}))(c)
+		later := must(c.admin.Rebalance(api.Rebalance{Order: api.Order{In: time.Minute}}))(c)
 		equal(c, "slots that stay", c.cancel(later).SlotsUnplanned, later.Slots)
 		time.Sleep(2 * time.Minute)
 		equal(c, "bytes copied", c.takeCopied(), 0)
 
 		c.stall(true, 4)
-		now := must(c.admin.Rebalance(admin.Rebalance{}))(c)
+		now := must(c.admin.Rebalance(api.Rebalance{}))(c)
 		quiesce()
 		undone := c.cancel(now)
 		equal(c, "slots that go back", undone.SlotsHandedBack, maxPlannedMoves)

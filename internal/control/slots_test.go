@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -134,7 +134,7 @@ func TestAGroupThatHasLostADiskGivesUpOnNobodyUnasked(t *testing.T) {
 			equal(c, "members that are given up beside a lost disk", len(g.GivenUp), 0)
 		}
 
-		order := admin.Salvage{Servers: []string{"s1"}}
+		order := api.Salvage{Servers: []string{"s1"}}
 		report := must(c.admin.Salvage(order))(c)
 		equal(c, "groups at stake", len(report.Groups), shared)
 		equal(c, "s2 is a survivor", slices.Contains(report.Groups[0].Survivors, "s2"), false)
@@ -167,7 +167,7 @@ func TestSalvageGivesUpOnTwoHolders(t *testing.T) {
 	withGroups(t, 6, func(c *cluster) {
 		shared := len(c.withBoth(1, 2))
 		c.kill(1, 2)
-		report := must(c.admin.Salvage(admin.Salvage{Servers: []string{"s1", "s2"}, Confirm: true}))(c)
+		report := must(c.admin.Salvage(api.Salvage{Servers: []string{"s1", "s2"}, Confirm: true}))(c)
 		equal(c, "groups at stake", len(report.Groups), shared)
 		equal(c, "the size of one", report.Groups[0].Bytes, gib)
 		time.Sleep(30 * time.Second)

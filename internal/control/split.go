@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -13,7 +13,7 @@ import (
 const splitBatch = 16
 
 // split plans the split of a bucket. What it says will move is a forecast, since owners are chosen when it happens.
-func (d *draft) split(s *admin.Split) (*admin.Moved, error) {
+func (d *draft) split(s *api.Split) (*api.Moved, error) {
 	return d.makePlan(s.Order, func(plan *config.Plan) error {
 		routes, err := routesNamed(d.config, s.Bucket)
 		if err != nil {

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 )
 
 // Of four servers in three zones, s2 has a zone to itself.
 func TestANewBucketSparesAStoppedServerAndThenSpansTheZones(t *testing.T) {
 	withFleet(t, 4, 2, func(f *fleet) {
-		_, err := f.redeploy(f.Context(), func(t admin.Turn) error {
+		_, err := f.redeploy(f.Context(), func(t api.Turn) error {
 			if t.ID != 2 {
 				return f.restart(t)
 			}

@@ -6,30 +6,30 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
 // status walks every route and group, on the task of the request that asked.
-func (m *Member) status(t *term, c *config.Config) *admin.Status {
+func (m *Member) status(t *term, c *config.Config) *api.Status {
 	now := t.time.now()
-	s := &admin.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []admin.Server{}, Plans: []admin.Plan{}}
+	s := &api.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
 	s.Format = c.Format
 	judged := *t.health.Load()
 	for server := range c.Servers() {
 		b, _ := m.heartbeats.last(server)
-		s.Servers = append(s.Servers, admin.Server{
+		s.Servers = append(s.Servers, api.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Weight: cmp.Or(server.Weight, 1),
 			Health: describeHealth(judged, server.ID), Used: b.usage.Used, Free: b.usage.Free, ClockOffset: b.offset,
 			Room: b.usage.Room(), Full: b.usage.Full(), CatchingUp: b.usage.Behind && !b.usage.Full(),
-			Held: admin.Held{Disks: describeDisks(b.disks)},
+			Held: api.Held{Disks: describeDisks(b.disks)},
 		})
-		if b.usage.EraseLate && describeHealth(judged, server.ID) == admin.Up {
+		if b.usage.EraseLate && describeHealth(judged, server.ID) == api.Up {
 			s.Erasing.Servers = append(s.Erasing.Servers, server.Name)
 		}
 		if b.old != nil {
-			s.Servers[server.ID-1].Old = &admin.OldBytes{Bytes: b.old.Bytes, Stuck: b.old.Stuck, Problem: b.old.Problem}
+			s.Servers[server.ID-1].Old = &api.OldBytes{Bytes: b.old.Bytes, Stuck: b.old.Stuck, Problem: b.old.Problem}
 		}
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
@@ -40,7 +40,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	for server := range c.Servers() {
 		needed[server.ID] = t.hasNotes(server)
 		sound[server.ID] = server.Boot
-		if shown := &s.Servers[server.ID-1]; shown.Health == admin.Down || shown.MissesFiles() {
+		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() {
 			sound[server.ID] = c.Version
 		}
 	}
@@ -88,7 +88,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 		for _, h := range p.Groups {
 			pending[p.ID] += oneIf(isPlanned(c, p, h))
 		}
-		s.Plans = append(s.Plans, admin.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
+		s.Plans = append(s.Plans, api.Plan{Moved: *describe(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
 	t.countGroups(s, c, needed)
 	m.countFiles(s, c)
@@ -97,7 +97,7 @@ func (m *Member) status(t *term, c *config.Config) *admin.Status {
 	}
 	countLeavers(s, c, needed)
 	// Shorter names first puts s2 before s10.
-	slices.SortFunc(s.Servers, func(a, b admin.Server) int {
+	slices.SortFunc(s.Servers, func(a, b api.Server) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	return s
@@ -114,14 +114,14 @@ func holdsUpPlan(c *config.Config, p *config.Plan, needed []bool) bool {
 	})
 }
 
-func describeHealth(h place.Healths, id config.ServerID) admin.Health {
+func describeHealth(h place.Healths, id config.ServerID) api.Health {
 	switch {
 	case int(id) >= len(h) || h[id] == place.Unknown:
-		return admin.Unknown
+		return api.Unknown
 	case h[id] == place.Up:
-		return admin.Up
+		return api.Up
 	}
-	return admin.Down
+	return api.Down
 }
 
 // atRest reports whether a route is complete on three sound owners. Nearly all are, and need no closer look.
@@ -132,7 +132,7 @@ func atRest(r *config.Route, sound []config.Version) bool {
 }
 
 // countRoute needs s.Servers in order of id.
-func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.Time) {
+func countRoute(s *api.Status, c *config.Config, r *config.Route, now config.Time) {
 	last := r.Last()
 	s.Routes.Total++
 	if r.Span.From == 0 {
@@ -145,11 +145,11 @@ func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.T
 		s.Routes.Planned++
 	}
 	switch stateOf(r, last.Num, now) {
-	case admin.Complete:
+	case api.Complete:
 		s.Routes.Complete++
-	case admin.Settled:
+	case api.Settled:
 		s.Routes.Settled++
-	case admin.Open:
+	case api.Open:
 		s.Routes.Open++
 	default:
 		s.Routes.Fixed++
@@ -164,17 +164,17 @@ func countRoute(s *admin.Status, c *config.Config, r *config.Route, now config.T
 }
 
 // countAwaited needs s.Servers in order of id.
-func countAwaited(s *admin.Status, c *config.Config, r *config.Route) {
+func countAwaited(s *api.Status, c *config.Config, r *config.Route) {
 	last := r.Last()
 	// The renewal that a restarted owner is about to get is awaited as a plan is.
 	more := len(r.Planned) > 0 || slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
-		return bootedSince(c, id, last) && s.Servers[id-1].Health != admin.Down
+		return bootedSince(c, id, last) && s.Servers[id-1].Health != api.Down
 	})
 	if more || !last.Periodic && r.Settled < last.Num {
 		s.Awaited.Settled++
 	}
 	missed := slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
-		return s.Servers[id-1].Health == admin.Down || s.Servers[id-1].MissesFiles()
+		return s.Servers[id-1].Health == api.Down || s.Servers[id-1].MissesFiles()
 	})
 	if more || missed || len(c.OldHolders(r)) > 0 || !last.Periodic && r.Floor() < last.Num {
 		s.Awaited.Complete++
@@ -182,8 +182,8 @@ func countAwaited(s *admin.Status, c *config.Config, r *config.Route) {
 }
 
 // countRisks needs s.Servers in order of id.
-func countRisks(s *admin.Status, c *config.Config, r *config.Route) {
-	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != admin.Down }
+func countRisks(s *api.Status, c *config.Config, r *config.Route) {
+	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
 	whole := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].MissesFiles() }
 	if copies(c, r, whole) < len(config.Owners{}) {
 		s.Routes.Short++
@@ -207,7 +207,7 @@ func countRisks(s *admin.Status, c *config.Config, r *config.Route) {
 }
 
 // countLeavers marks the servers that are leaving, and drops those that have left: drained, and then switched off.
-func countLeavers(s *admin.Status, c *config.Config, needed []bool) {
+func countLeavers(s *api.Status, c *config.Config, needed []bool) {
 	inUse, missing := 0, 0
 	for i := range s.Servers {
 		switch server := &s.Servers[i]; {
@@ -215,11 +215,11 @@ func countLeavers(s *admin.Status, c *config.Config, needed []bool) {
 			server.Draining, server.Drained = needed[server.ID], !needed[server.ID]
 		case needed[server.ID]:
 			inUse++
-			if server.Health == admin.Down {
+			if server.Health == api.Down {
 				missing++
 			}
 		}
 	}
 	s.MassOutage = inMassOutage(inUse, missing)
-	s.Servers = slices.DeleteFunc(s.Servers, func(server admin.Server) bool { return server.Drained && server.Health != admin.Up })
+	s.Servers = slices.DeleteFunc(s.Servers, func(server api.Server) bool { return server.Drained && server.Health != api.Up })
 }

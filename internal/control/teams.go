@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
@@ -22,7 +22,7 @@ func bucketNamed(c *config.Config, name string) (*config.Bucket, error) {
 	return nil, fmt.Errorf("there is no bucket %q", name)
 }
 
-func (d *draft) createKey(order *admin.CreateKey) (*admin.Key, error) {
+func (d *draft) createKey(order *api.CreateKey) (*api.Key, error) {
 	if err := order.Check(); err != nil {
 		return nil, err
 	}
@@ -53,18 +53,18 @@ func (d *draft) createKey(order *admin.CreateKey) (*admin.Key, error) {
 	return new(describeKey(d.config, &k)), nil
 }
 
-func (d *draft) revokeKey(order *admin.RevokeKey) (*admin.Revoked, error) {
+func (d *draft) revokeKey(order *api.RevokeKey) (*api.Revoked, error) {
 	if d.config.Key(order.Key) == nil {
-		return &admin.Revoked{Version: d.config.Version}, nil
+		return &api.Revoked{Version: d.config.Version}, nil
 	}
 	if !slices.Contains(d.delta.RevokeKeys, order.Key) {
 		d.delta.RevokeKeys = append(d.delta.RevokeKeys, order.Key)
 	}
-	return &admin.Revoked{Version: d.config.Version + 1}, nil
+	return &api.Revoked{Version: d.config.Version + 1}, nil
 }
 
-func describeKey(c *config.Config, k *config.Key) admin.Key {
-	key := admin.Key{AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Admin: k.Admin, Read: []string{}, Write: []string{}}
+func describeKey(c *config.Config, k *config.Key) api.Key {
+	key := api.Key{AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Admin: k.Admin, Read: []string{}, Write: []string{}}
 	for _, g := range k.Grants {
 		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {
 			key.Write = append(key.Write, b.Name)
@@ -77,14 +77,14 @@ func describeKey(c *config.Config, k *config.Key) admin.Key {
 	return key
 }
 
-func listKeys(c *config.Config, query admin.KeysQuery) (_ *admin.KeysPage, err error) {
+func listKeys(c *config.Config, query api.KeysQuery) (_ *api.KeysPage, err error) {
 	var bucket *config.Bucket
 	if query.Bucket != "" {
 		if bucket, err = bucketNamed(c, query.Bucket); err != nil {
 			return nil, err
 		}
 	}
-	page, size := &admin.KeysPage{}, 0
+	page, size := &api.KeysPage{}, 0
 	for k := range c.KeysFrom(query.From) {
 		if query.Only && k.ID.Token != query.From {
 			break
@@ -100,7 +100,7 @@ func listKeys(c *config.Config, query admin.KeysQuery) (_ *admin.KeysPage, err e
 	return page, nil
 }
 
-func (d *draft) setQuota(order *admin.SetQuota) (*admin.QuotaSet, error) {
+func (d *draft) setQuota(order *api.SetQuota) (*api.QuotaSet, error) {
 	b, err := bucketNamed(d.config, order.Bucket)
 	if err != nil {
 		return nil, err
@@ -122,5 +122,5 @@ func (d *draft) setQuota(order *admin.SetQuota) (*admin.QuotaSet, error) {
 	if len(d.delta.Quotas) > 0 {
 		version++
 	}
-	return &admin.QuotaSet{Quota: admin.Quota{Bucket: b.Name, MaxBytes: quota.Bytes, MaxFiles: quota.Files}, Version: version}, nil
+	return &api.QuotaSet{Quota: api.Quota{Bucket: b.Name, MaxBytes: quota.Bytes, MaxFiles: quota.Files}, Version: version}, nil
 }

@@ -1,11 +1,11 @@
 package s3
 
-import "baton.example/baton/internal/ops/admin"
+import "baton.example/baton/internal/proto/api"
 
 func (q *request) getUsage() error {
 	usage, err := q.Backend.Usage(q.bucket)
 	if err != nil {
 		return err
 	}
-	return q.respondJSON(admin.UsageOf(usage))
+	return q.respondJSON(api.UsageOf(usage))
 }

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/internal/check/bench"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -52,13 +52,13 @@ func spreadCommand() *cobra.Command {
 }
 
 // timeChange returns an upper bound, for each server, on the time from the order until it had synced and applied the change.
-func (c *cluster) timeChange(cmd *cobra.Command, servers []admin.Server, routes int) (_ []time.Duration, err error) {
+func (c *cluster) timeChange(cmd *cobra.Command, servers []api.Server, routes int) (_ []time.Duration, err error) {
 	began := time.Now()
 	if routes == 0 {
 		_, err = c.send(cmd, http.MethodPut, fmt.Sprintf("spread-%016x", rand.Uint64()))
 	} else {
-		var moved *admin.Moved
-		if moved, err = c.admin.Move(admin.Move{Routes: routes, In: time.Hour}); err == nil {
+		var moved *api.Moved
+		if moved, err = c.admin.Move(api.Move{Routes: routes, In: time.Hour}); err == nil {
 			defer func() {
 				_, cancelErr := c.admin.Cancel(moved.Plan)
 				err = errors.Join(err, cancelErr)
@@ -76,11 +76,11 @@ func (c *cluster) timeChange(cmd *cobra.Command, servers []admin.Server, routes 
 }
 
 // awaitEverywhere holds a watch open on each server. The watch has no hash, so the answer is only the server's version.
-func (c *cluster) awaitEverywhere(servers []admin.Server, v config.Version, began time.Time) ([]time.Duration, error) {
+func (c *cluster) awaitEverywhere(servers []api.Server, v config.Version, began time.Time) ([]time.Duration, error) {
 	var group errgroup.Group
 	arrived := make(chan time.Duration, len(servers))
 	for _, s := range servers {
-		if s.Health != admin.Up {
+		if s.Health != api.Up {
 			continue
 		}
 		group.Go(func() error {

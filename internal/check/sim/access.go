@@ -7,7 +7,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -33,7 +33,7 @@ type team struct {
 }
 
 func (s *sim) createKey() {
-	order := admin.CreateKey{Name: "team", Write: world.Pick(s.World, s.buckets(), s.buckets()[:1], s.buckets()[len(s.buckets())-1:])}
+	order := api.CreateKey{Name: "team", Write: world.Pick(s.World, s.buckets(), s.buckets()[:1], s.buckets()[len(s.buckets())-1:])}
 	s.command(func() {
 		key, err := s.operator().CreateKey(order)
 		s.Logf("operator: create a key for %v: %+v, error %v", order.Write, key, err)

@@ -6,6 +6,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // Verdict is the check that no file is called lost (rule D6). The faults of a run never lose one.
@@ -20,7 +21,7 @@ const (
 )
 
 // beginAudit runs the operator's command while the world goes on. A storm may make it fail, but not make it wrong.
-func (s *sim) beginAudit(order admin.Audit, ended func(*admin.Audited, error)) {
+func (s *sim) beginAudit(order admin.Audit, ended func(*api.Audited, error)) {
 	s.outside.Go(func() {
 		found, err := s.operator().Audit(order)
 		s.Logf("operator: audit found %+v, error %v", found, err)
@@ -36,7 +37,7 @@ func (s *sim) beginAudit(order admin.Audit, ended func(*admin.Audited, error)) {
 }
 
 func (s *sim) auditInStorm() {
-	s.beginAudit(admin.Audit{Read: s.Chance(0.5), Abandoned: func() bool { return !s.storming }}, func(*admin.Audited, error) {})
+	s.beginAudit(admin.Audit{Read: s.Chance(0.5), Abandoned: func() bool { return !s.storming }}, func(*api.Audited, error) {})
 }
 
 // watchMarks sees every verdict that is written down, whoever gave it.

@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/pieces"
@@ -40,9 +41,9 @@ func (s *script) takeAway(file *record.Record, from ...*node) (taken pieces.Piec
 	return taken
 }
 
-func (s *script) audit() (found *admin.Audited) {
+func (s *script) audit() (found *api.Audited) {
 	s.t.Helper()
-	s.beginAudit(admin.Audit{}, func(a *admin.Audited, err error) {
+	s.beginAudit(admin.Audit{}, func(a *api.Audited, err error) {
 		found = a
 		if err != nil {
 			s.Fail(err)
@@ -96,7 +97,7 @@ func TestALostFileIsRefusedAtOnceAndServedAgainIfItsBytesReturn(t *testing.T) {
 	if err := s.beginWholeRead(func(env.Runtime) {})(); !errors.Is(err, object.ErrLost) || s.Elapsed()-began > time.Second {
 		t.Fatalf("after %v the read gave %v", s.Elapsed()-began, err)
 	}
-	s.plan(admin.Move{Replace: 3})
+	s.plan(api.Move{Replace: 3})
 	s.awaitComplete()
 	if lost := s.lostByStatus(); lost != 1 {
 		t.Fatalf("after a handover, status counts %d lost files", lost)

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
@@ -68,7 +69,7 @@ func TestALoanMadeUnderAWrongClockIsHandedBack(t *testing.T) {
 		f.set(s, f.by)
 		failure := errors.New("no such package")
 		s.asOperator(t, func(operator *admin.Client) error {
-			restart := func(turn admin.Turn) error {
+			restart := func(turn api.Turn) error {
 				if owners.Has(turn.ID) {
 					return failure
 				}
@@ -172,7 +173,7 @@ func TestAControllerWithAWrongClockDatesNothingByIt(t *testing.T) {
 	s.startMember(m)
 	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("new") })
 	s.asOperator(t, func(operator *admin.Client) error {
-		_, err := operator.Move(admin.Move{Bucket: "b", Replace: 1, In: time.Minute})
+		_, err := operator.Move(api.Move{Bucket: "b", Replace: 1, In: time.Minute})
 		return err
 	})
 	dates := map[string]config.Time{

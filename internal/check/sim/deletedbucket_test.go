@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
@@ -44,7 +44,7 @@ func TestAMovingDownloadOutlastsItsBucket(t *testing.T) {
 			s.do(t, s.nodes[1], putOf("b", "k", -1))
 			if test.moved {
 				s.outside.Do(time.Minute, func() {
-					if _, err := s.operator().Move(admin.Move{Bucket: "b", Replace: 3}); err != nil {
+					if _, err := s.operator().Move(api.Move{Bucket: "b", Replace: 3}); err != nil {
 						t.Error(err)
 					}
 				})

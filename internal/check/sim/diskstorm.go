@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 const groupSalvaged Mark = "group salvaged while its disks were late"
@@ -46,7 +46,7 @@ func (s *sim) salvageSometimes() {
 		s.repeat(time.Second, func() {
 			s.salvaging = true
 			s.outside.Go(func() {
-				done, err := s.operator().Salvage(admin.Salvage{Confirm: true})
+				done, err := s.operator().Salvage(api.Salvage{Confirm: true})
 				s.Logf("operator: salvage: %+v, error %v", done, err)
 				s.reachIf(groupSalvaged, err == nil && len(done.Groups) > 0)
 			})

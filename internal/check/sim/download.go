@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
@@ -159,8 +160,8 @@ func (d *downloader) outlastHandover() {
 
 	before := d.route().Last().Owners
 	d.pUndo = 0
-	d.order(func(c *admin.Client) (*admin.Moved, error) {
-		return c.Move(admin.Move{Bucket: filesBucket, Replace: len(before)})
+	d.order(func(c *admin.Client) (*api.Moved, error) {
+		return c.Move(api.Move{Bucket: filesBucket, Replace: len(before)})
 	})
 	d.await("fixing a move", settleLimit, func() bool { return !d.everyRoute(func(r *config.Route) bool { return r.Last().Owners == before }) })
 	d.recover()

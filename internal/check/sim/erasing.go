@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -43,8 +44,8 @@ func RunErasing(seed uint64, trace io.Writer) Result {
 
 // lendForLong orders a loan that outlasts its floor. The storm's own loans seldom do.
 func (s *sim) lendForLong() {
-	m := admin.Move{Routes: 1, Replace: 1 + s.IntN(3), In: s.UpTo(2 * time.Second), For: 5*time.Second + s.UpTo(s.length)}
-	s.order(func(c *admin.Client) (*admin.Moved, error) { return c.Move(m) })
+	m := api.Move{Routes: 1, Replace: 1 + s.IntN(3), In: s.UpTo(2 * time.Second), For: 5*time.Second + s.UpTo(s.length)}
+	s.order(func(c *admin.Client) (*api.Moved, error) { return c.Move(m) })
 }
 
 func (s *sim) countRenewedLoan(r *config.Route, f config.Fix) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -156,7 +156,7 @@ func (s *sim) moveToTwoThatFillUp(t *testing.T) (newcomers []*node, mend func())
 	before := s.config.Route(1).Last().Owners
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Request.Scan != nil && !p.Request.Scan.Pull } // nothing is copied ahead
 	s.outside.Do(time.Minute, func() {
-		if _, err := s.operator().Move(admin.Move{In: 3 * time.Second, Bucket: "b", Replace: 2}); err != nil {
+		if _, err := s.operator().Move(api.Move{In: 3 * time.Second, Bucket: "b", Replace: 2}); err != nil {
 			t.Error(err)
 		}
 	})

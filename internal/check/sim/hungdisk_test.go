@@ -6,7 +6,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -17,7 +17,7 @@ const hung = 50 * time.Second
 func TestAServerWithAHungDiskCoordinatesByTheNewConfig(t *testing.T) {
 	s := newScript(t)
 	s.put()
-	s.plan(admin.Move{Replace: 3})
+	s.plan(api.Move{Replace: 3})
 	n := s.outsider()
 	s.slowDown(n, hung)
 	s.awaitSettled()
@@ -36,7 +36,7 @@ func TestAServerWithAHungDiskCoordinatesByTheNewConfig(t *testing.T) {
 func TestAServerAnswersAndReportsOnlyByAConfigThatItHasSaved(t *testing.T) {
 	s := newScript(t)
 	s.put()
-	n := s.plan(admin.Move{Replace: 3})[0]
+	n := s.plan(api.Move{Replace: 3})[0]
 	s.wait(time.Second)
 	saved := s.config.Version
 	s.slowDown(n, hung)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
@@ -50,7 +50,7 @@ func TestAListingTrustsNoTombstoneThatOneOwnerHides(t *testing.T) {
 func TestAListingTrustsNoFileThatOldOwnersHaveDeleted(t *testing.T) {
 	s := newScript(t)
 	s.keepInline()
-	joining := s.plan(admin.Move{Replace: 3})
+	joining := s.plan(api.Move{Replace: 3})
 	s.put()
 	s.until("the pre-copy", func() bool { return s.shows(joining[0]).Live && s.shows(joining[1]).Live })
 	s.block(scans())
@@ -132,7 +132,7 @@ func TestAPageCostsTheSameHoweverManyRoutesThereAre(t *testing.T) {
 	f := newBigFolder(t, servers)
 	for range 6 {
 		f.outside.Do(time.Minute, func() {
-			if _, err := f.operator().Split(admin.Split{Bucket: "b"}); err != nil {
+			if _, err := f.operator().Split(api.Split{Bucket: "b"}); err != nil {
 				t.Error(err)
 			}
 		})

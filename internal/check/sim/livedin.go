@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
@@ -67,7 +68,7 @@ func (f *fleet) age() {
 		f.addNode()
 	}
 	f.Run(2 * time.Second) // until they have reported their disks
-	f.carryOut("rebalance", func(c *admin.Client) (*admin.Moved, error) { return c.Rebalance(admin.Rebalance{}) })
+	f.carryOut("rebalance", func(c *admin.Client) (*api.Moved, error) { return c.Rebalance(api.Rebalance{}) })
 	f.fillUp()
 	f.reachIf(livedInStorm, f.Err() == nil)
 }
@@ -105,20 +106,20 @@ func (f *fleet) succeed(what string, request func(*object.Service) error) {
 }
 
 func (f *fleet) giveOrders() {
-	f.carryOut("split", func(c *admin.Client) (*admin.Moved, error) { return c.Split(admin.Split{Bucket: oldBucket}) })
-	f.carryOut("loan", func(c *admin.Client) (*admin.Moved, error) {
-		return c.Move(admin.Move{Bucket: oldBucket, For: time.Second})
+	f.carryOut("split", func(c *admin.Client) (*api.Moved, error) { return c.Split(api.Split{Bucket: oldBucket}) })
+	f.carryOut("loan", func(c *admin.Client) (*api.Moved, error) {
+		return c.Move(api.Move{Bucket: oldBucket, For: time.Second})
 	})
-	f.carryOut("move", func(c *admin.Client) (*admin.Moved, error) {
-		return c.Move(admin.Move{Bucket: oldBucket, Replace: 1 + f.IntN(config.Copies)})
+	f.carryOut("move", func(c *admin.Client) (*api.Moved, error) {
+		return c.Move(api.Move{Bucket: oldBucket, Replace: 1 + f.IntN(config.Copies)})
 	})
 }
 
 // carryOut gives an order, and waits until it is complete.
-func (f *fleet) carryOut(what string, order func(*admin.Client) (*admin.Moved, error)) {
+func (f *fleet) carryOut(what string, order func(*admin.Client) (*api.Moved, error)) {
 	err := error(Stuck)
 	f.outside.Do(2*settleLimit, func() {
-		var moved *admin.Moved
+		var moved *api.Moved
 		if moved, err = order(f.operator()); err == nil {
 			_, err = f.operator().Follow(context.Background(), moved.Plan, settleLimit, nil)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -23,13 +24,13 @@ func (s *sim) operate() {
 	switch r := s.route(); {
 	case r == nil:
 	case s.Chance(s.pSplit) && len(slices.Collect(s.config.Routes())) < maxRoutes:
-		split := admin.Split{Order: admin.Order{In: in}, Bucket: world.Pick(s.World, s.buckets()...)}
-		s.order(func(c *admin.Client) (*admin.Moved, error) { return c.Split(split) })
+		split := api.Split{Order: api.Order{In: in}, Bucket: world.Pick(s.World, s.buckets()...)}
+		s.order(func(c *admin.Client) (*api.Moved, error) { return c.Split(split) })
 	case s.Chance(s.pDrain) && s.drained == nil:
 		s.drain(s.victim(), in)
 	case s.Chance(s.pDrain):
-		s.order(func(c *admin.Client) (*admin.Moved, error) {
-			return c.Rebalance(admin.Rebalance{Order: admin.Order{In: in}})
+		s.order(func(c *admin.Client) (*api.Moved, error) {
+			return c.Rebalance(api.Rebalance{Order: api.Order{In: in}})
 		})
 	case len(r.Planned) <= 1 && (r.Floor() == r.Last().Num || r.Last().Periodic || s.Chance(s.pHasty)):
 		s.move(in)
@@ -37,7 +38,7 @@ func (s *sim) operate() {
 }
 
 func (s *sim) move(in time.Duration) {
-	m := admin.Move{Bucket: world.Pick(s.World, s.buckets()...), Replace: 1 + s.IntN(min(3, s.servers-3))}
+	m := api.Move{Bucket: world.Pick(s.World, s.buckets()...), Replace: 1 + s.IntN(min(3, s.servers-3))}
 	m.In = in
 	if s.Chance(0.3) {
 		m.Bucket, m.Routes = "", 1+s.IntN(len(s.buckets()))
@@ -48,7 +49,7 @@ func (s *sim) move(in time.Duration) {
 	if s.Chance(s.pLoan) {
 		m.For = ms + s.UpTo(5*time.Second)
 	}
-	s.order(func(c *admin.Client) (*admin.Moved, error) { return c.Move(m) })
+	s.order(func(c *admin.Client) (*api.Moved, error) { return c.Move(m) })
 }
 
 func (s *sim) operator() *admin.Client {
@@ -60,7 +61,7 @@ func (s *sim) drain(n *node, in time.Duration) {
 	s.drained = n
 	s.outside.Go(func() {
 		client := s.operator()
-		moved, err := client.Drain(admin.Drain{Order: admin.Order{In: in}, Server: n.name})
+		moved, err := client.Drain(api.Drain{Order: api.Order{In: in}, Server: n.name})
 		if err == nil {
 			_, err = client.Follow(context.Background(), moved.Plan, time.Hour, nil)
 		}
@@ -81,7 +82,7 @@ func (s *sim) drain(n *node, in time.Duration) {
 }
 
 // order makes a plan, and sometimes undoes it soon after. The controller may refuse either.
-func (s *sim) order(plan func(*admin.Client) (*admin.Moved, error)) {
+func (s *sim) order(plan func(*admin.Client) (*api.Moved, error)) {
 	client := s.operator()
 	s.outside.Go(func() {
 		moved, err := plan(client)
@@ -95,7 +96,7 @@ func (s *sim) order(plan func(*admin.Client) (*admin.Moved, error)) {
 				s.Logf("operator: cancel %s: %+v, error %v", moved.Plan, cancelled, err)
 				switch {
 				case err != nil:
-				case cancelled.Outcome == admin.HandedBack:
+				case cancelled.Outcome == api.HandedBack:
 					s.reach(handedBack)
 				default:
 					s.reach(cancelledPlan)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // The full owner has the files' records without their bodies. Of the two that have the bodies, one dies and the other
@@ -19,7 +19,7 @@ func TestAPullDoesNotWaitForTheBodyOfAReplacedFile(t *testing.T) {
 	s.Run(5 * time.Second)
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Request.Scan != nil && p.From == heir.name }
 	s.outside.Do(time.Minute, func() {
-		if _, err := s.operator().Move(admin.Move{From: full.name, To: heir.name, In: time.Second}); err != nil {
+		if _, err := s.operator().Move(api.Move{From: full.name, To: heir.name, In: time.Second}); err != nil {
 			t.Error(err)
 		}
 	})

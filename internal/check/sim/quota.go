@@ -6,7 +6,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -42,7 +42,7 @@ func (s *sim) drawQuota() config.Quota {
 
 func (s *sim) setQuota(q config.Quota) {
 	s.command(func() {
-		_, err := s.operator().SetQuota(admin.SetQuota{Bucket: filesBucket, Bytes: &q.Bytes, Files: &q.Files})
+		_, err := s.operator().SetQuota(api.SetQuota{Bucket: filesBucket, Bytes: &q.Bytes, Files: &q.Files})
 		s.Logf("operator: quota %+v: error %v", q, err)
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/env"
 )
@@ -129,9 +130,9 @@ func (r *redeployer) start() {
 		}
 		waiting := ""
 		result, err := client.Redeploy(context.Background(), admin.Redeploy{
-			Restart: func(t admin.Turn) error { return r.restart(p, r.node(t.ID)) },
+			Restart: func(t api.Turn) error { return r.restart(p, r.node(t.ID)) },
 			Orphans: func() bool { return r.running > 0 },
-			Progress: func(state *admin.RedeployState) {
+			Progress: func(state *api.RedeployState) {
 				if state.Waiting != waiting {
 					waiting = state.Waiting
 					r.Logf("operator: the redeploy waits for %s", waiting)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -103,7 +103,7 @@ func TestNotesOutliveAHandoverAndAFloor(t *testing.T) {
 	s, old := newReleaseScript(t, time.Second)
 	release := s.block(inspections())
 	s.put()
-	s.plan(admin.Move{Replace: 3})
+	s.plan(api.Move{Replace: 3})
 	s.awaitComplete()
 	s.wait(aWhile)
 	s.mustKeep(old)
@@ -116,7 +116,7 @@ func TestNotesOutliveAHandoverAndAFloor(t *testing.T) {
 func TestAFileThatIsReplacedDuringAPullIsReleased(t *testing.T) {
 	s, old := newReleaseScript(t, time.Second)
 	copyAhead := s.block(scans())
-	s.plan(admin.Move{Replace: 3})
+	s.plan(api.Move{Replace: 3})
 	settle := s.openUnsettled()
 	s.put()
 	copyAhead()
@@ -133,7 +133,7 @@ func TestNotesOutliveADrainOfEveryOwner(t *testing.T) {
 		// Its routes and slots have left long before anybody takes its notes.
 		s.After(2*releaseTime, s.block(func(p *world.Packet) bool { return p.Request.Notes != nil }))
 		s.outside.Do(time.Hour, func() {
-			moved, err := s.operator().Drain(admin.Drain{Server: n.name})
+			moved, err := s.operator().Drain(api.Drain{Server: n.name})
 			if err == nil {
 				_, err = s.operator().Follow(t.Context(), moved.Plan, time.Minute, nil)
 			}
@@ -253,7 +253,7 @@ func TestAMovingDownloadOutlastsItsFile(t *testing.T) {
 			s.do(t, s.nodes[1], putOf("b", "k", 1))
 			s.Run(2 * aWhile)
 			s.outside.Do(time.Minute, func() {
-				if _, err := s.operator().Move(admin.Move{Bucket: "b", Replace: 3}); err != nil {
+				if _, err := s.operator().Move(api.Move{Bucket: "b", Replace: 3}); err != nil {
 					t.Error(err)
 				}
 			})

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
@@ -63,10 +64,10 @@ func (s restorable) order(give func(*admin.Client) error) {
 	}
 }
 
-func (s restorable) salvage() (done *admin.Salvaged) {
+func (s restorable) salvage() (done *api.Salvaged) {
 	s.t.Helper()
 	s.order(func(c *admin.Client) (err error) {
-		done, err = c.Salvage(admin.Salvage{Confirm: true})
+		done, err = c.Salvage(api.Salvage{Confirm: true})
 		return err
 	})
 	s.Run(time.Minute)
@@ -104,7 +105,7 @@ func movedSinceBackups(t *testing.T) restorable {
 	s.do(t, s.nodes[0], putOf("b", "deleted", -1))
 	for _, id := range slices.Compact(leaving) {
 		s.order(func(c *admin.Client) error {
-			moved, err := c.Drain(admin.Drain{Server: s.node(id).name})
+			moved, err := c.Drain(api.Drain{Server: s.node(id).name})
 			if err == nil {
 				_, err = c.Follow(context.Background(), moved.Plan, time.Hour, nil)
 			}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
@@ -58,7 +58,7 @@ func (s swept) count(n *node) (held int) {
 	return held
 }
 
-func (s swept) erasing() (late admin.Erasing) {
+func (s swept) erasing() (late api.Erasing) {
 	s.outside.Do(time.Minute, func() {
 		status, err := s.operator().Status()
 		if err != nil {

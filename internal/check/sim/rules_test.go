@@ -6,7 +6,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
@@ -19,7 +19,7 @@ func TestOnlyTheRequestsOwnWindowConfirmsARecord(t *testing.T) {
 	s.keepInline()
 	a, b, c := s.owners()
 	s.block(repairs())
-	d := s.plan(admin.Move{From: a.name})[0]
+	d := s.plan(api.Move{From: a.name})[0]
 	s.put()
 	lone := s.putLone(a, false)
 
@@ -42,7 +42,7 @@ func TestAPullBringsPromises(t *testing.T) {
 	s.keepInline()
 	a, b, c := s.owners()
 	s.block(repairs())
-	joining := s.plan(admin.Move{Replace: 3})
+	joining := s.plan(api.Move{Replace: 3})
 	d, e, f := joining[0], joining[1], joining[2]
 	s.put()
 	second := s.putLone(c, false)
@@ -66,7 +66,7 @@ func TestAWriteBackBringsTheBytes(t *testing.T) {
 	s := newScript(t)
 	a, _, c := s.owners()
 	noRepair := s.block(repairs())
-	s.plan(admin.Move{Replace: 3})
+	s.plan(api.Move{Replace: 3})
 	s.put()
 	lone := s.putLone(a, false)
 	s.block(queries().from(a)) // or its own reclaiming would write the record back
@@ -96,7 +96,7 @@ func TestNoOwnerFinishesBeforeAllHavePulled(t *testing.T) {
 	a, b, _ := s.owners()
 	s.block(repairs().to(a))
 	s.block(repairs().from(s.owners()))
-	joining := s.plan(admin.Move{Replace: 3})
+	joining := s.plan(api.Move{Replace: 3})
 	d, e, f := joining[0], joining[1], joining[2]
 	s.put()
 	lone := s.putLone(a, false)
@@ -122,7 +122,7 @@ func TestNoOwnerFinishesBeforeAllHavePulled(t *testing.T) {
 func (s *script) strandLoneRecord(owner *node) {
 	s.t.Helper()
 	s.block(repairs())
-	s.plan(admin.Move{From: owner.name})
+	s.plan(api.Move{From: owner.name})
 	noWriteBack := s.block(queries().from(owner))
 	s.block(scans().to(owner))
 	s.putLone(owner, false)

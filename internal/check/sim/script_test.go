@@ -10,7 +10,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
@@ -160,7 +160,7 @@ func (s *script) outsider() *node {
 }
 
 // plan orders a move that leaves the script time to set the scene. It returns the servers that will join.
-func (s *script) plan(m admin.Move) (joining []*node) {
+func (s *script) plan(m api.Move) (joining []*node) {
 	s.t.Helper()
 	m.Bucket, m.In = filesBucket, 4*aWhile
 	s.outside.Do(time.Minute, func() {

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -67,7 +68,7 @@ func getOf(bucket, name string) func(*object.Service) error {
 // planMove plans to replace one owner of bucket "b" much later. It returns an owner that stays, and the planned one.
 func (s *sim) planMove(t *testing.T) (staying, planned *node) {
 	s.outside.Do(time.Minute, func() {
-		m := admin.Move{Bucket: "b", Replace: 1, In: 10 * time.Minute}
+		m := api.Move{Bucket: "b", Replace: 1, In: 10 * time.Minute}
 		if _, err := admin.NewClient(s.outside, s.net.From(s.outside), s.memberNames()).Move(m); err != nil {
 			t.Error(err)
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
@@ -19,7 +19,7 @@ func (s *script) groupsOf(n *node) []*config.Group {
 // closeGroupsOf orders a drain that is far off.
 func (s *script) closeGroupsOf(n *node) {
 	s.outside.Do(time.Minute, func() {
-		if _, err := s.operator().Drain(admin.Drain{Server: n.name, Order: admin.Order{In: time.Hour}}); err != nil {
+		if _, err := s.operator().Drain(api.Drain{Server: n.name, Order: api.Order{In: time.Hour}}); err != nil {
 			s.Fail(err)
 		}
 	})

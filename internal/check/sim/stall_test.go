@@ -7,7 +7,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/object"
 )
@@ -32,7 +32,7 @@ func TestAWriteOutlastsTheRiseOfTheFloorToItsOwnWindow(t *testing.T) {
 		t.Run(fmt.Sprint("conditional=", conditional), func(t *testing.T) {
 			s := newScriptWithGrace(t, 0)
 			s.put()
-			s.plan(admin.Move{Replace: 3})
+			s.plan(api.Move{Replace: 3})
 			settle := s.openUnsettled()
 			n := s.outsider()
 			send := s.block(commits().from(n))
@@ -54,7 +54,7 @@ func TestAWriteBelowTheMarkSucceedsIfItHasTakenEffect(t *testing.T) {
 		t.Run(fmt.Sprint("conditional=", conditional), func(t *testing.T) {
 			s := newScriptWithGrace(t, 0)
 			s.put()
-			s.plan(admin.Move{Replace: 3})
+			s.plan(api.Move{Replace: 3})
 			s.wait(3 * aWhile)
 			n := s.outsider()
 			s.onAnswer = func(p *world.Packet) { p.Reset = p.Reset || p.Request.Commit != nil }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/object"
@@ -38,7 +38,7 @@ func newSweepScript(t *testing.T) (s *script, sweep func()) {
 func (s *script) closeEra() {
 	s.t.Helper()
 	for era := s.config.Era(); s.chain().Windows[0].OpenEra <= era; {
-		s.plan(admin.Move{})
+		s.plan(api.Move{})
 		s.awaitComplete()
 	}
 	s.wait(100 * ms) // for every server to hear of it
@@ -149,7 +149,7 @@ func TestTheSweepObeysTheFence(t *testing.T) {
 	s.closeEra()
 	a, b, c := s.owners()
 	file := s.shows(a)
-	borrowers := s.plan(admin.Move{Replace: 3, For: time.Hour})
+	borrowers := s.plan(api.Move{Replace: 3, For: time.Hour})
 	d, e, f := borrowers[0], borrowers[1], borrowers[2]
 	s.until("the loan", func() bool { return s.chain().Last().Loan && s.chain().Settled == s.chain().Last().Num })
 	s.wait(aWhile)
@@ -262,7 +262,7 @@ func TestTheSweepGoesByTheErasThatItsFloorKnew(t *testing.T) {
 		s.do(t, n, func(co *object.Service) error { return co.CreateBucket(bucket) })
 	}
 	s.outside.Do(time.Minute, func() {
-		if _, err := s.operator().Move(admin.Move{Bucket: "first"}); err != nil {
+		if _, err := s.operator().Move(api.Move{Bucket: "first"}); err != nil {
 			s.Fail(err)
 		}
 	})

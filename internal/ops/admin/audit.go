@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -32,37 +33,9 @@ type Audit struct {
 	Bucket string // or empty for all
 	Read   bool   // verify the bytes too
 	// Progress, if set, sees the counts after each page, and is told what the audit waits for, if anything. It must not block.
-	Progress func(sofar *Audited, waiting string)
+	Progress func(sofar *api.Audited, waiting string)
 	// Abandoned, if set, reports whether to stop.
 	Abandoned func() bool
-}
-
-// File names a file.
-type File struct {
-	Bucket string `json:"bucket"`
-	Key    string `json:"key"`
-}
-
-// Audited is what an audit has found. The lists are in order.
-type Audited struct {
-	Checked int    `json:"checked"`
-	Short   int    `json:"short"` // had a blob with fewer than three copies, and have been given to repair
-	Lost    []File `json:"lost"`
-	// Unreachable counts the files that could be neither found nor proved lost, since a server is down or a group is incomplete.
-	Unreachable      int    `json:"unreachable"`
-	ShortFiles       []File `json:"short_files"`
-	UnreachableFiles []File `json:"unreachable_files"`
-}
-
-// Err returns nil unless a file is lost, or may be.
-func (a *Audited) Err() error {
-	switch {
-	case len(a.Lost) > 0:
-		return fmt.Errorf("lost files: %d; write each again from another source, or delete it", len(a.Lost))
-	case a.Unreachable > 0:
-		return fmt.Errorf("files with no copy on a server that answers: %d; start the servers that are down, or salvage", a.Unreachable)
-	}
-	return nil
 }
 
 // auditShare is the routes of one bucket that one server checks.
@@ -79,16 +52,16 @@ type auditRun struct {
 	version config.Version // no older than the routes
 
 	mu       sync.Mutex
-	result   Audited
+	result   api.Audited
 	failure  error
-	servers  []Server
+	servers  []api.Server
 	statusAt time.Duration
 	// stalled is set once repair has been waited for in vain.
 	stalled bool
 }
 
 // Audit returns once every file has been checked. Files that are written meanwhile may be left out.
-func (c *Client) Audit(order Audit) (*Audited, error) {
+func (c *Client) Audit(order Audit) (*api.Audited, error) {
 	routes, err := c.Routes(order.Bucket)
 	if err != nil {
 		return nil, err
@@ -101,9 +74,9 @@ func (c *Client) Audit(order Audit) (*Audited, error) {
 		return nil, fmt.Errorf("an audit needs format %d, and the cluster has format %d: upgrade every process first", wire.AuditFormat, status.Format)
 	}
 	r := &auditRun{Client: c, Audit: order, version: status.Version, servers: status.Servers, statusAt: c.rt.Elapsed()}
-	r.result = Audited{Lost: []File{}, ShortFiles: []File{}, UnreachableFiles: []File{}}
+	r.result = api.Audited{Lost: []api.File{}, ShortFiles: []api.File{}, UnreachableFiles: []api.File{}}
 	shares := shareOut(routes, status.Servers)
-	env.Each(c.rt, status.Servers, len(status.Servers), func(s Server) {
+	env.Each(c.rt, status.Servers, len(status.Servers), func(s api.Server) {
 		for _, share := range shares[s.Name] {
 			if err := r.checkShare(s.Name, share); err != nil {
 				r.mu.Lock()
@@ -116,14 +89,14 @@ func (c *Client) Audit(order Audit) (*Audited, error) {
 	if r.failure != nil {
 		return nil, r.failure
 	}
-	for _, files := range [][]File{r.result.Lost, r.result.ShortFiles, r.result.UnreachableFiles} {
-		slices.SortFunc(files, func(a, b File) int { return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key)) })
+	for _, files := range [][]api.File{r.result.Lost, r.result.ShortFiles, r.result.UnreachableFiles} {
+		slices.SortFunc(files, func(a, b api.File) int { return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key)) })
 	}
 	return &r.result, nil
 }
 
 // shareOut gives each route to one of its owners, since a server reads a bucket's records once for all the routes that it is asked for.
-func shareOut(routes []Route, servers []Server) map[string][]auditShare {
+func shareOut(routes []api.Route, servers []api.Server) map[string][]auditShare {
 	shares, load := map[string][]auditShare{}, map[string]int{}
 	for _, s := range servers {
 		load[s.Name] = 0
@@ -177,14 +150,14 @@ func (r *auditRun) decidedPage(server string, q wire.Audit) (*wire.AuditPage, er
 func (r *auditRun) page(preferred string, q wire.Audit) (*wire.AuditPage, error) {
 	servers := r.currentServers()
 	for _, s := range servers {
-		if s.Health == Down {
+		if s.Health == api.Down {
 			q.Down = append(q.Down, s.ID)
 		}
 	}
-	first := max(slices.IndexFunc(servers, func(s Server) bool { return s.Name == preferred }), 0)
+	first := max(slices.IndexFunc(servers, func(s api.Server) bool { return s.Name == preferred }), 0)
 	problem, refused := errors.New("no server is up"), 0
 	for _, s := range slices.Concat(servers[first:], servers[:first]) {
-		if s.Health == Down || refused == pageTries {
+		if s.Health == api.Down || refused == pageTries {
 			continue
 		}
 		q.ID = r.rt.Uint64()
@@ -204,7 +177,7 @@ func (r *auditRun) page(preferred string, q wire.Audit) (*wire.AuditPage, error)
 }
 
 // poll repeats a request for as long as the server says that it is at work. One that is only starting names a problem.
-func (r *auditRun) poll(s Server, q wire.Audit) (*wire.Reply, error) {
+func (r *auditRun) poll(s api.Server, q wire.Audit) (*wire.Reply, error) {
 	for !r.abandoned() {
 		reply, err := wire.Call(r.rt, r.net, s.Address, &wire.Request{To: s.ID, Audit: &q}, attempt)
 		if err != nil || reply.Status != wire.NotReady || reply.Problem != "" {
@@ -221,7 +194,7 @@ func (r *auditRun) abandoned() bool {
 }
 
 // currentServers lets one task at a time fetch a new status. The others go on with the last.
-func (r *auditRun) currentServers() []Server {
+func (r *auditRun) currentServers() []api.Server {
 	r.mu.Lock()
 	servers, due := r.servers, r.rt.Elapsed()-r.statusAt >= statusEvery
 	if due {
@@ -231,7 +204,7 @@ func (r *auditRun) currentServers() []Server {
 	if !due {
 		return servers
 	}
-	status, err := call[Status](r.Client, CommandStatus, struct{}{}, attempt)
+	status, err := call[api.Status](r.Client, api.CommandStatus, struct{}{}, attempt)
 	if err != nil {
 		return servers
 	}
@@ -252,7 +225,7 @@ func (r *auditRun) awaitRepair() bool {
 		if stalled {
 			break
 		}
-		s, err := call[Status](r.Client, CommandStatus, struct{}{}, attempt)
+		s, err := call[api.Status](r.Client, api.CommandStatus, struct{}{}, attempt)
 		if err != nil {
 			continue
 		}
@@ -278,9 +251,9 @@ func (r *auditRun) awaitRepair() bool {
 func (r *auditRun) add(bucket string, page *wire.AuditPage) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	name := func(files []File, keys []string, most int) []File {
+	name := func(files []api.File, keys []string, most int) []api.File {
 		for _, key := range keys[:min(len(keys), most)] {
-			files = append(files, File{bucket, key})
+			files = append(files, api.File{Bucket: bucket, Key: key})
 		}
 		return files
 	}
@@ -297,4 +270,9 @@ func (r *auditRun) show(waiting string) {
 	if r.Progress != nil {
 		r.Progress(&r.result, waiting)
 	}
+}
+
+// AuditAll audits every bucket, unless it is abandoned first.
+func (c *Client) AuditAll(abandoned func() bool) (*api.Audited, error) {
+	return c.Audit(Audit{Abandoned: abandoned})
 }

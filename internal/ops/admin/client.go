@@ -1,3 +1,4 @@
+// Package admin carries out the operator's commands, by calling the controller and the servers.
 package admin
 
 import (
@@ -5,9 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -69,29 +70,29 @@ func refusal(reply *wire.Reply, err error) error {
 }
 
 // Move plans a boundary.
-func (c *Client) Move(m Move) (*Moved, error) {
+func (c *Client) Move(m api.Move) (*api.Moved, error) {
 	if err := m.Check(); err != nil {
 		return nil, err
 	}
 	m.Token = c.token(m.Token)
-	return call[Moved](c, CommandMove, m, patience)
+	return call[api.Moved](c, api.CommandMove, m, patience)
 }
 
 // Cancel removes a plan's windows where they are still planned, and hands the routes back where they are fixed.
-func (c *Client) Cancel(plan string) (*Cancelled, error) {
-	return call[Cancelled](c, CommandCancel, Cancel{Plan: plan}, patience)
+func (c *Client) Cancel(plan string) (*api.Cancelled, error) {
+	return call[api.Cancelled](c, api.CommandCancel, api.Cancel{Plan: plan}, patience)
 }
 
 // Status describes a config that is no older than the call.
-func (c *Client) Status() (*Status, error) {
-	return call[Status](c, CommandStatus, struct{}{}, patience)
+func (c *Client) Status() (*api.Status, error) {
+	return call[api.Status](c, api.CommandStatus, struct{}{}, patience)
 }
 
 // Routes lists the routes of a bucket, or of all buckets if it is empty, in order of bucket name.
-func (c *Client) Routes(bucket string) ([]Route, error) {
-	routes := []Route{}
-	for query := (RoutesQuery{Bucket: bucket}); ; {
-		page, err := call[RoutesPage](c, CommandRoutes, query, patience)
+func (c *Client) Routes(bucket string) ([]api.Route, error) {
+	routes := []api.Route{}
+	for query := (api.RoutesQuery{Bucket: bucket}); ; {
+		page, err := call[api.RoutesPage](c, api.CommandRoutes, query, patience)
 		if err != nil {
 			return nil, err
 		}
@@ -106,17 +107,17 @@ func (c *Client) Routes(bucket string) ([]Route, error) {
 // Wait returns once no plan is pending and every route's last window is Settled or Complete, as asked.
 // Complete also takes every group, and no file that is lost. It outlasts a change of controller.
 // progress, which may be nil, sees every status on the way.
-func (c *Client) Wait(ctx context.Context, until State, timeout time.Duration, progress func(*Status)) (*Status, error) {
-	if until != Settled && until != Complete {
+func (c *Client) Wait(ctx context.Context, until api.State, timeout time.Duration, progress func(*api.Status)) (*api.Status, error) {
+	if until != api.Settled && until != api.Complete {
 		return nil, fmt.Errorf("--until must be settled or complete, not %q", until)
 	}
 	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, waitPoll) {
-		status, err := call[Status](c, CommandStatus, struct{}{}, attempt)
+		status, err := call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
 		if err == nil {
 			if progress != nil {
 				progress(status)
 			}
-			if err = status.holdUp(until); err == nil {
+			if err = status.HoldUp(until); err == nil {
 				return status, nil
 			}
 		}
@@ -132,68 +133,4 @@ func (c *Client) waiting(what string) {
 	if c.Waiting != nil {
 		c.Waiting(what)
 	}
-}
-
-// holdUp returns nil if the cluster has reached a state.
-func (s *Status) holdUp(until State) error {
-	routes, groups := s.Awaited.For(until)
-	switch {
-	case routes+groups > 0:
-		return fmt.Errorf("%d of %d routes and %d of %d groups are not %s (%s)",
-			routes, s.Routes.Total, groups, s.Groups.Total, until, strings.Join(s.causes(), "; "))
-	case until == Complete && s.Auditing:
-		return errors.New("a damaged piece had no other copy, and an audit is looking for files that are lost")
-	case until == Complete && s.Lost > 0:
-		return fmt.Errorf("lost files, which `baton audit` names, have yet to be deleted or written again: %d", s.Lost)
-	}
-	return nil
-}
-
-// causes has a phrase for each thing that keeps routes and groups from being complete.
-func (s *Status) causes() (phrases []string) {
-	const plansNamed = 3
-	for _, p := range s.Plans {
-		switch {
-		case p.Pending == 0 || len(phrases) == plansNamed:
-		case p.Start.After(s.Time):
-			phrases = append(phrases, fmt.Sprintf("plan %s starts at %s", p.Plan, p.Start.UTC().Format(time.RFC3339)))
-		case p.Overdue > 0:
-			phrases = append(phrases, fmt.Sprintf("plan %s is overdue", p.Plan))
-		case p.End.After(s.Time):
-			phrases = append(phrases, fmt.Sprintf("plan %s hands back at %s", p.Plan, p.End.UTC().Format(time.RFC3339)))
-		default:
-			phrases = append(phrases, fmt.Sprintf("plan %s is under way", p.Plan))
-		}
-	}
-	phrases = append(phrases, s.Troubles()...)
-	if s.Routes.Migrating > 0 {
-		phrases = append(phrases, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
-		phrases = append(phrases, s.MigrationTroubles()...)
-	}
-	if len(phrases) == 0 {
-		return []string{"handovers and repair are under way"}
-	}
-	return phrases
-}
-
-// Troubles names the servers that keep routes and groups short of copies, with a phrase for each cause.
-func (s *Status) Troubles() (phrases []string) {
-	add := func(cause string, has func(Server) bool) {
-		var names []string
-		for _, server := range s.Servers {
-			if has(server) {
-				names = append(names, server.Name)
-			}
-		}
-		if len(names) > 0 {
-			phrases = append(phrases, fmt.Sprintf("%s: %v", cause, names))
-		}
-	}
-	add("servers down", func(v Server) bool { return v.Health == Down })
-	add("disks full", func(v Server) bool { return v.MissesFiles() && v.Full })
-	add("catching up after a full disk", func(v Server) bool { return v.MissesFiles() && !v.Full })
-	add("with a failed disk", func(v Server) bool { return v.Health != Down && v.FailedDisks() > 0 })
-	add("missing pieces", func(v Server) bool { return v.Health != Down && v.MissingPieces > 0 })
-	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
-	return append(phrases, s.Groups.Reasons()...)
 }

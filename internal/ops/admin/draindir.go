@@ -8,14 +8,11 @@ import (
 	"strings"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
-
-// CommandDrainDir takes a DrainDir, and answers with a Moved. It is apart from CommandDrain, since a controller that
-// does not know the field Dir would drain the whole server.
-const CommandDrainDir = "drain-dir"
 
 const (
 	dirPoll = 250 * time.Millisecond
@@ -23,24 +20,14 @@ const (
 	lossHeardAfter = 2 * time.Second
 )
 
-// DrainDir retires one of a server's further disks.
-type DrainDir struct {
-	Order
-	Server string `json:"server"`
-	Dir    string `json:"dir"`
-}
-
-// Arguments implements Logged.
-func (d DrainDir) Arguments() (string, bool) { return d.withStart(d.Server + flagText("dir", d.Dir)) }
-
 // DrainDir plans to move as many slots to other servers as it takes for the server's other disks to have room, which may be
 // none. EmptyDir comes once Follow has returned.
-func (c *Client) DrainDir(d DrainDir) (*Moved, error) {
+func (c *Client) DrainDir(d api.DrainDir) (*api.Moved, error) {
 	if err := c.retireNow(d.Server, wire.Retire{Dir: d.Dir}); err != nil {
 		return nil, err
 	}
 	d.Token = c.token(d.Token)
-	return call[Moved](c, CommandDrainDir, d, patience)
+	return call[api.Moved](c, api.CommandDrainDir, d, patience)
 }
 
 // UndrainDir takes a disk that is being emptied into use again.
@@ -56,12 +43,12 @@ func (c *Client) retireNow(server string, r wire.Retire) error {
 	return err
 }
 
-func (c *Client) retire(status *Status, server string, r wire.Retire) (*wire.Reply, error) {
-	i := slices.IndexFunc(status.Servers, func(s Server) bool { return s.Name == server })
+func (c *Client) retire(status *api.Status, server string, r wire.Retire) (*wire.Reply, error) {
+	i := slices.IndexFunc(status.Servers, func(s api.Server) bool { return s.Name == server })
 	switch {
 	case i < 0:
 		return nil, Refusal(fmt.Sprintf("there is no server %q", server))
-	case status.Servers[i].Health == Down:
+	case status.Servers[i].Health == api.Down:
 		return nil, fmt.Errorf("%s is down", server)
 	}
 	return c.askAny(status.Servers[i:i+1], wire.Request{Retire: &r})
@@ -71,10 +58,10 @@ func (c *Client) retire(status *Status, server string, r wire.Retire) (*wire.Rep
 // may be destroyed. The server goes on without the caller, also after a restart. show sees the bytes that are left.
 //
 // A disk that has failed may be destroyed once its groups have all their copies again.
-func (c *Client) EmptyDir(ctx context.Context, d DrainDir, start time.Time, show func(left int64)) error {
+func (c *Client) EmptyDir(ctx context.Context, d api.DrainDir, start time.Time, show func(left int64)) error {
 	holdUp := errors.New("nothing has been moved yet")
 	for worked := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, dirPoll) {
-		status, err := call[Status](c, CommandStatus, struct{}{}, attempt)
+		status, err := call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
 		if err == nil && status.Time.Before(start) {
 			err = fmt.Errorf("the drain starts at %s", start.UTC().Format(time.RFC3339))
 		}
@@ -96,7 +83,7 @@ func (c *Client) EmptyDir(ctx context.Context, d DrainDir, start time.Time, show
 			if g := status.Groups; c.rt.Elapsed()-worked >= lossHeardAfter && g.Incomplete+g.Short == 0 {
 				return nil
 			}
-			holdUp = fmt.Errorf("the disk is out of use, and its groups are being repaired (%s)", strings.Join(status.causes(), "; "))
+			holdUp = fmt.Errorf("the disk is out of use, and its groups are being repaired (%s)", strings.Join(status.Causes(), "; "))
 		case reply.Room < min(reply.Disk.Used, record.MaxBlobSize):
 			holdUp = errors.New("the server's other disks have filled up: run the command again to move slots off it, or with --undo")
 		default:

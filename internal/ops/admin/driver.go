@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/env"
 )
@@ -22,11 +23,11 @@ const (
 type Redeploy struct {
 	// Restart stops a server and starts it again. It need not wait for the boot. It is called for a batch's servers at
 	// once, and may be called for one that is down already.
-	Restart func(Turn) error
+	Restart func(api.Turn) error
 	// Orphans, which may be nil, reports whether restarts that an earlier driver began are still running.
 	Orphans func() bool
 	// Progress, which may be nil, sees every state on the way.
-	Progress func(*RedeployState)
+	Progress func(*api.RedeployState)
 
 	Operator string        // tells a second redeploy where this one runs
 	Batch    int           // the most servers in a batch; 0 for a tenth of them
@@ -81,7 +82,7 @@ func (c *Client) Redeploy(ctx context.Context, r Redeploy) (*Redeployed, error) 
 	}
 	d := c.newDriver(r)
 	began := c.rt.Elapsed()
-	state, err := d.claim(ctx, StepClaim)
+	state, err := d.claim(ctx, api.StepClaim)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func (c *Client) Redeploy(ctx context.Context, r Redeploy) (*Redeployed, error) 
 
 // AbortRedeploy ends an unfinished redeploy that nobody is driving. Its loans are handed back, even to a server that is down.
 func (c *Client) AbortRedeploy(ctx context.Context) (*Redeployed, error) {
-	state, err := c.newDriver(Redeploy{}).claim(ctx, StepAbort)
+	state, err := c.newDriver(Redeploy{}).claim(ctx, api.StepAbort)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +116,7 @@ func (c *Client) newDriver(r Redeploy) *driver {
 	}
 }
 
-func summarize(state *RedeployState) *Redeployed {
+func summarize(state *api.RedeployState) *Redeployed {
 	result := &Redeployed{Restarted: []Restarted{}, Left: []string{}}
 	for _, t := range state.Turns {
 		if t.Stage == config.Restarted {
@@ -127,16 +128,16 @@ func summarize(state *RedeployState) *Redeployed {
 	return result
 }
 
-func (d *driver) step(s RedeployStep) (*RedeployState, error) {
+func (d *driver) step(s api.RedeployStep) (*api.RedeployState, error) {
 	s.Driver, s.Operator, s.Batch = d.token, d.Operator, d.Batch
-	return call[RedeployState](d.Client, CommandRedeploy, s, patience)
+	return call[api.RedeployState](d.Client, api.CommandRedeploy, s, patience)
 }
 
 // claim makes this command the driver. It waits for the controller to time out an earlier driver, and fails as soon as that one
 // turns out to be still running.
-func (d *driver) claim(ctx context.Context, action StepAction) (*RedeployState, error) {
-	for before := (*Rival)(nil); ctx.Err() == nil; env.Sleep(d.rt, stepEvery) {
-		state, err := d.step(RedeployStep{Action: action})
+func (d *driver) claim(ctx context.Context, action api.StepAction) (*api.RedeployState, error) {
+	for before := (*api.Rival)(nil); ctx.Err() == nil; env.Sleep(d.rt, stepEvery) {
+		state, err := d.step(api.RedeployStep{Action: action})
 		if err != nil || state.Rival == nil {
 			return state, err
 		}
@@ -149,7 +150,7 @@ func (d *driver) claim(ctx context.Context, action StepAction) (*RedeployState, 
 	return nil, ctx.Err()
 }
 
-func (d *driver) drive(ctx context.Context, state *RedeployState) (*RedeployState, error) {
+func (d *driver) drive(ctx context.Context, state *api.RedeployState) (*api.RedeployState, error) {
 	for moved := d.rt.Elapsed(); ; {
 		next := d.nextStep(state)
 		if d.Progress != nil {
@@ -177,7 +178,7 @@ func (d *driver) drive(ctx context.Context, state *RedeployState) (*RedeployStat
 		if after.Rival != nil {
 			return nil, fmt.Errorf("another redeploy has taken over (%s)", after.Rival.Operator)
 		}
-		if !slices.EqualFunc(state.Turns, after.Turns, func(a, b Turn) bool { return a.Stage == b.Stage }) {
+		if !slices.EqualFunc(state.Turns, after.Turns, func(a, b api.Turn) bool { return a.Stage == b.Stage }) {
 			d.prover = d.newProver() // a proof holds for the batch that it was asked for
 		}
 		if after.Count(config.Stopping) != state.Count(config.Stopping) {
@@ -196,8 +197,8 @@ func (d *driver) await(timeout time.Duration) {
 }
 
 // nextStep starts the restarts that have been cleared, and returns the step that reports those that are over.
-func (d *driver) nextStep(state *RedeployState) RedeployStep {
-	next := RedeployStep{Action: StepAdvance}
+func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
+	next := api.RedeployStep{Action: api.StepAdvance}
 	for _, t := range state.Turns {
 		r := d.restarts[t.ID]
 		switch {
@@ -216,12 +217,12 @@ func (d *driver) nextStep(state *RedeployState) RedeployStep {
 	}
 	// A step that reports a failure must not also clear that server again, or its second restart would go unnoticed.
 	if d.failure != nil || len(next.Failed) > 0 {
-		next.Action = StepHold
+		next.Action = api.StepHold
 	}
 	return next
 }
 
-func (d *driver) start(t Turn) {
+func (d *driver) start(t api.Turn) {
 	r := &restart{running: true}
 	d.restarts[t.ID] = r
 	d.rt.Go(func() {

@@ -5,131 +5,52 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
-	"unicode"
-	"unicode/utf8"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
-// The commands on access keys.
-const (
-	CommandCreateKey = "key create"
-	CommandRevokeKey = "key revoke"
-	CommandKeys      = "key list"
-)
-
-// CreateKey orders an access key. A bucket in both lists may be written.
-type CreateKey struct {
-	// Token makes a repeated request harmless. The client draws one if it is zero.
-	Token uint64   `json:"token"`
-	Name  string   `json:"name"`
-	Admin bool     `json:"admin,omitempty"`
-	Read  []string `json:"read,omitempty"`
-	Write []string `json:"write,omitempty"`
-}
-
-// Check reports what is wrong with the order, whatever the cluster looks like.
-func (k *CreateKey) Check() error {
-	switch grants := len(k.Read) + len(k.Write); {
-	case k.Name == "" || len(k.Name) > config.MaxKeyName || !utf8.ValidString(k.Name) ||
-		strings.ContainsFunc(k.Name, func(r rune) bool { return !unicode.IsPrint(r) }):
-		return fmt.Errorf("a key's name is 1 to %d bytes of printable text", config.MaxKeyName)
-	case k.Admin && grants > 0:
-		return errors.New("--admin covers every bucket, and cannot be combined with --read or --write")
-	case !k.Admin && grants == 0:
-		return errors.New("say what the key may do, with --read BUCKET, --write BUCKET or --admin")
-	case grants > config.MaxGrants:
-		return fmt.Errorf("a key can name at most %d buckets", config.MaxGrants)
-	}
-	return nil
-}
-
-// Arguments implements Logged.
-func (k *CreateKey) Arguments() (string, bool) {
-	return k.Name + flagText("admin", k.Admin) + flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")), true
-}
-
-// Key describes an access key. It holds no secret. Buckets that have been deleted are left out.
-type Key struct {
-	AccessKey string    `json:"access_key"`
-	Name      string    `json:"name"`
-	Created   time.Time `json:"created"`
-	Admin     bool      `json:"admin"`
-	Read      []string  `json:"read"`
-	Write     []string  `json:"write"`
-}
-
-// KeysQuery picks keys. Its zero value picks all.
-type KeysQuery struct {
-	Name   string `json:"name,omitempty"`
-	Bucket string `json:"bucket,omitempty"` // those that can read it
-	From   uint64 `json:"from,omitempty"`   // the Next of the page before
-	Only   bool   `json:"only,omitempty"`   // no key but the one at From
-}
-
-// KeysPage is the answer to a KeysQuery.
-type KeysPage struct {
-	Keys []Key  `json:"keys"`
-	Next uint64 `json:"next,omitempty"`
-}
-
-// RevokeKey orders that a key no longer exist.
-type RevokeKey struct {
-	Key config.KeyID `json:"key"`
-}
-
-// Arguments implements Logged.
-func (r RevokeKey) Arguments() (string, bool) { return r.Key.String(), true }
-
-// Revoked is the outcome of a revocation.
-type Revoked struct {
-	Key
-	Version config.Version `json:"version"` // a config that lacks the key
-	// Unreachable are the servers that could not be asked whether they know.
-	Unreachable []string `json:"unreachable"`
-}
-
 // CreateKey returns a key that works on every server at once.
-func (c *Client) CreateKey(k CreateKey) (*Key, error) {
+func (c *Client) CreateKey(k api.CreateKey) (*api.Key, error) {
 	if err := k.Check(); err != nil {
 		return nil, err
 	}
 	k.Token = c.token(k.Token)
-	return call[Key](c, CommandCreateKey, k, patience)
+	return call[api.Key](c, api.CommandCreateKey, k, patience)
 }
 
 // Keys lists keys in order of name, and then of age.
-func (c *Client) Keys(query KeysQuery) ([]Key, error) {
-	keys := []Key{}
+func (c *Client) Keys(query api.KeysQuery) ([]api.Key, error) {
+	keys := []api.Key{}
 	for more := true; more; {
-		page, err := call[KeysPage](c, CommandKeys, query, patience)
+		page, err := call[api.KeysPage](c, api.CommandKeys, query, patience)
 		if err != nil {
 			return nil, err
 		}
 		keys, query.From, more = append(keys, page.Keys...), page.Next, page.Next != 0
 	}
-	slices.SortFunc(keys, func(a, b Key) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.AccessKey, b.AccessKey)) })
+	slices.SortFunc(keys, func(a, b api.Key) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.AccessKey, b.AccessKey))
+	})
 	return keys, nil
 }
 
 // RevokeKey returns once every server that can be reached refuses the key.
-func (c *Client) RevokeKey(accessKey string) (*Revoked, error) {
+func (c *Client) RevokeKey(accessKey string) (*api.Revoked, error) {
 	id, ok := config.ParseKeyID(accessKey)
 	if !ok {
 		// The text is not repeated: it may be a secret key, given by mistake.
 		return nil, errors.New("that is not an access key that baton key list shows")
 	}
 	// To the controller, revoking a key twice is harmless. So a mistyped one has to be caught here.
-	found, err := c.Keys(KeysQuery{From: id.Token, Only: true})
+	found, err := c.Keys(api.KeysQuery{From: id.Token, Only: true})
 	if err != nil {
 		return nil, err
 	}
 	if len(found) == 0 || found[0].AccessKey != id.String() {
 		return nil, fmt.Errorf("there is no key %s: it is mistyped, or has been revoked", id)
 	}
-	revoked, err := call[Revoked](c, CommandRevokeKey, RevokeKey{id}, patience)
+	revoked, err := call[api.Revoked](c, api.CommandRevokeKey, api.RevokeKey{Key: id}, patience)
 	if err != nil {
 		return nil, err
 	}

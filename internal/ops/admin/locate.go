@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -64,7 +65,7 @@ type BlobLocation struct {
 type locator struct {
 	*Client
 	*Location
-	servers []Server
+	servers []api.Server
 }
 
 // Locate reads a key's winning version, and then asks every server what it holds of it.
@@ -111,7 +112,7 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 }
 
 // resolve returns the key's winner, whose Record is zero if it has none.
-func (c *Client) resolve(servers []Server, key record.Key) (record.Entry, error) {
+func (c *Client) resolve(servers []api.Server, key record.Key) (record.Entry, error) {
 	reply, err := c.askAny(servers, wire.Request{Locate: &wire.Locate{Key: key, Resolve: true}})
 	switch {
 	case err != nil:
@@ -124,7 +125,7 @@ func (c *Client) resolve(servers []Server, key record.Key) (record.Entry, error)
 
 // ask passes on each answer.
 func (l *locator) ask(req wire.Request, answer func(server string, reply *wire.Reply)) {
-	var answered []Server
+	var answered []api.Server
 	for i, reply := range l.askAll(l.servers, req) {
 		s := l.servers[i]
 		if reply == nil {
@@ -237,7 +238,7 @@ func (l *locator) findCopies(ids []record.BlobID, places map[record.BlobID]int) 
 	}
 }
 
-func (l *locator) sumUp(servers []Server) {
+func (l *locator) sumUp(servers []api.Server) {
 	holds := map[string]bool{}
 	for i, b := range l.Blobs {
 		if i == 0 || len(b.Copies) < l.Copies {

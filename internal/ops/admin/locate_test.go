@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -29,13 +30,13 @@ type disk struct {
 
 func (h holdings) Send(_ string, req *wire.Request, _ time.Duration, done func(*wire.Reply, error)) {
 	switch {
-	case req.Admin != nil && req.Admin.Command == CommandRoutes:
-		payload, err := json.Marshal(RoutesPage{Routes: []Route{{BucketID: 7}}})
+	case req.Admin != nil && req.Admin.Command == api.CommandRoutes:
+		payload, err := json.Marshal(api.RoutesPage{Routes: []api.Route{{BucketID: 7}}})
 		done(&wire.Reply{Payload: payload}, err)
 	case req.Admin != nil:
-		var s Status
+		var s api.Status
 		for i := range h.held {
-			s.Servers = append(s.Servers, Server{ID: config.ServerID(i + 1), Name: fmt.Sprint("s", i+1), Health: Up})
+			s.Servers = append(s.Servers, api.Server{ID: config.ServerID(i + 1), Name: fmt.Sprint("s", i+1), Health: api.Up})
 		}
 		payload, err := json.Marshal(s)
 		done(&wire.Reply{Payload: payload}, err)

@@ -3,6 +3,7 @@ package admin
 import (
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -39,7 +40,7 @@ func (c *Client) Members() []Member {
 }
 
 // Answering counts the servers that answer. It needs no controller either.
-func (c *Client) Answering(servers []Server) (n int) {
+func (c *Client) Answering(servers []api.Server) (n int) {
 	for _, reply := range c.askAll(servers, wire.Request{Ping: &wire.Ping{}}) {
 		if reply != nil {
 			n++

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -33,9 +34,9 @@ func (c *Client) newProver() *prover {
 }
 
 // attempt asks once, and reports whether every claim is now proven.
-func (p *prover) attempt(state *RedeployState) bool {
+func (p *prover) attempt(state *api.RedeployState) bool {
 	claims := state.Unproven
-	unfenced := slices.DeleteFunc(slices.Clone(claims), func(c Claim) bool { return p.fenced[c.Under.Route] == c.Under.Window })
+	unfenced := slices.DeleteFunc(slices.Clone(claims), func(c api.Claim) bool { return p.fenced[c.Under.Route] == c.Under.Window })
 	if len(unfenced) > 0 {
 		fences, ends := p.ask(state.Addresses, unfenced, nil, wire.Fenced)
 		maps.Copy(p.ends, ends)
@@ -45,7 +46,7 @@ func (p *prover) attempt(state *RedeployState) bool {
 			}
 		}
 	}
-	claims = slices.DeleteFunc(slices.Clone(claims), func(c Claim) bool { return p.fenced[c.Under.Route] != c.Under.Window })
+	claims = slices.DeleteFunc(slices.Clone(claims), func(c api.Claim) bool { return p.fenced[c.Under.Route] != c.Under.Window })
 	var logs []wire.Sender
 	for _, id := range slices.Sorted(maps.Keys(p.ends)) {
 		logs = append(logs, p.ends[id])
@@ -70,7 +71,7 @@ func (p *prover) attempt(state *RedeployState) bool {
 // ask counts, for each claim, the servers that have come as far as want. Those that are leaving can only be Fenced:
 // they have not pulled for a window that they do not own. It also returns the Sender of each answer.
 func (p *prover) ask(
-	addresses map[config.ServerID]string, claims []Claim, logs []wire.Sender, want wire.Coverage,
+	addresses map[config.ServerID]string, claims []api.Claim, logs []wire.Sender, want wire.Coverage,
 ) (counts []int, senders map[config.ServerID]wire.Sender) {
 	places := map[config.ServerID][]int{}
 	for i, c := range claims {

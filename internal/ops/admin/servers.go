@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -17,10 +18,10 @@ import (
 const maxRefusals = 3
 
 // askAny returns the first answer of OK to a request that any server can serve.
-func (c *Client) askAny(servers []Server, req wire.Request) (*wire.Reply, error) {
+func (c *Client) askAny(servers []api.Server, req wire.Request) (*wire.Reply, error) {
 	problem, refused := errors.New("no server is up"), 0
 	for _, s := range servers {
-		if s.Health == Down || refused == maxRefusals {
+		if s.Health == api.Down || refused == maxRefusals {
 			continue
 		}
 		req.To = s.ID
@@ -37,7 +38,7 @@ func (c *Client) askAny(servers []Server, req wire.Request) (*wire.Reply, error)
 }
 
 // askAll asks all the servers at once. The answer of one that did not say OK is nil.
-func (c *Client) askAll(servers []Server, req wire.Request) []*wire.Reply {
+func (c *Client) askAll(servers []api.Server, req wire.Request) []*wire.Reply {
 	answers := make([]*wire.Reply, len(servers))
 	done := env.NewMailbox[struct{}](c.rt)
 	for i, s := range servers {
@@ -66,9 +67,9 @@ func (c *Client) awaitEverywhere(v config.Version) (unreachable []string, err er
 		return nil, fmt.Errorf("the servers could not be asked whether they know: %w", err)
 	}
 	unreachable = []string{}
-	servers := slices.DeleteFunc(status.Servers, func(s Server) bool { return s.Drained && s.Health == Down })
+	servers := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Drained && s.Health == api.Down })
 	for began := c.rt.Elapsed(); ; env.Sleep(c.rt, 10*time.Millisecond) {
-		var behind []Server
+		var behind []api.Server
 		var names []string
 		for i, reply := range c.askAll(servers, wire.Request{Ping: &wire.Ping{}}) {
 			s := servers[i]

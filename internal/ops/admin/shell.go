@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+
+	"baton.example/baton/internal/proto/api"
 )
 
 // RestartShell runs the operator's command for one server at a time.
@@ -23,7 +25,7 @@ type RestartShell struct {
 const holdLock = `sh -c "$1" 3<&-; exit $?`
 
 // Restart runs the command for one server, and returns when it has ended.
-func (s RestartShell) Restart(t Turn) error {
+func (s RestartShell) Restart(t api.Turn) error {
 	host, _, err := net.SplitHostPort(t.Address)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 const (
@@ -60,8 +61,8 @@ func getRoutes(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
 	}
 	routes, err := operator.Routes(bucket)
 	relay(w, struct {
-		Total  int           `json:"total"`
-		Routes []admin.Route `json:"routes"`
+		Total  int         `json:"total"`
+		Routes []api.Route `json:"routes"`
 	}{len(routes), routes[:min(len(routes), shownRoutes)]}, err)
 }
 

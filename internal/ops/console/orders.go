@@ -9,17 +9,18 @@ import (
 	"time"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/sys/typed"
 )
 
 // planForm is what the dialog sends for any plan, with its durations as they were typed. A drain's server is From.
 type planForm struct {
-	admin.Move
+	api.Move
 	In  string `json:"in"`
 	For string `json:"for"`
 }
 
-func (f planForm) parse() (m admin.Move, err error) {
+func (f planForm) parse() (m api.Move, err error) {
 	m = f.Move
 	if m.In, err = duration("Starts in", f.In); err != nil {
 		return m, err
@@ -36,7 +37,7 @@ func duration(label, text string) (time.Duration, error) {
 	if err != nil {
 		return 0, fmt.Errorf("“%s”: %w", label, err)
 	}
-	if d < 0 || d > admin.Horizon {
+	if d < 0 || d > api.Horizon {
 		return 0, fmt.Errorf("“%s” must be between 0 s and a year", label)
 	}
 	return d, nil
@@ -52,7 +53,7 @@ func inFormsWords(problem string) string {
 }
 
 // planning serves one kind of plan.
-func planning(place func(*admin.Client, admin.Move) (*admin.Moved, error)) call {
+func planning(place func(*admin.Client, api.Move) (*api.Moved, error)) call {
 	return func(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
 		form, err := decode[planForm](r)
 		if err == nil {
@@ -67,23 +68,23 @@ func planning(place func(*admin.Client, admin.Move) (*admin.Moved, error)) call 
 	}
 }
 
-func move(operator *admin.Client, m admin.Move) (*admin.Moved, error) {
+func move(operator *admin.Client, m api.Move) (*api.Moved, error) {
 	if err := m.Check(); err != nil {
 		return nil, admin.Refusal(err.Error())
 	}
 	return operator.Move(m)
 }
 
-func drain(operator *admin.Client, m admin.Move) (*admin.Moved, error) {
-	return operator.Drain(admin.Drain{Order: m.Order(), Server: m.From})
+func drain(operator *admin.Client, m api.Move) (*api.Moved, error) {
+	return operator.Drain(api.Drain{Order: m.Order(), Server: m.From})
 }
 
-func rebalance(operator *admin.Client, m admin.Move) (*admin.Moved, error) {
-	return operator.Rebalance(admin.Rebalance{Order: m.Order()})
+func rebalance(operator *admin.Client, m api.Move) (*api.Moved, error) {
+	return operator.Rebalance(api.Rebalance{Order: m.Order()})
 }
 
 func cancel(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
-	order, err := decode[admin.Cancel](r)
+	order, err := decode[api.Cancel](r)
 	if err != nil {
 		fail(w, http.StatusBadRequest, err)
 		return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 // sample is a moment of the charts.
 type sample struct {
 	At int64 `json:"at"` // in Unix milliseconds, by the controller's clock
-	admin.Traffic
+	api.Traffic
 	Down int `json:"down"`
 }
 
@@ -32,18 +33,18 @@ type watcher struct {
 	operator *admin.Client
 
 	asking sync.Mutex // held while the controller is asked, and covers the next three
-	value  *admin.Overview
+	value  *api.Overview
 	err    error
 	until  time.Time
 
 	mu        sync.Mutex
 	samples   []sample
-	servers   []admin.Server // of the last overview that came
+	servers   []api.Server // of the last overview that came
 	members   []admin.Member
 	answering string // what is known of the servers while there is no controller
 }
 
-func (w *watcher) overview() (*admin.Overview, error) {
+func (w *watcher) overview() (*api.Overview, error) {
 	w.asking.Lock()
 	defer w.asking.Unlock()
 	if began := time.Now(); began.After(w.until) {
@@ -56,7 +57,7 @@ func (w *watcher) overview() (*admin.Overview, error) {
 	return w.value, w.err
 }
 
-func (w *watcher) remember(o *admin.Overview) {
+func (w *watcher) remember(o *api.Overview) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.servers, w.answering = o.Servers, ""
@@ -65,7 +66,7 @@ func (w *watcher) remember(o *admin.Overview) {
 		return
 	}
 	for _, server := range o.Servers {
-		if server.Health == admin.Down {
+		if server.Health == api.Down {
 			s.Down++
 		}
 	}
@@ -123,7 +124,7 @@ func (c *Console) getOverview(w http.ResponseWriter, _ *http.Request, _ *admin.C
 		return
 	}
 	answer(w, http.StatusOK, struct {
-		*admin.Overview
+		*api.Overview
 		Members []admin.Member `json:"members"`
 	}{overview, members})
 }

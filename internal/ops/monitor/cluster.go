@@ -2,18 +2,19 @@ package monitor
 
 import (
 	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 )
 
 // WatchCluster adds the metrics of the whole cluster. status returns nil unless this process is the controller,
 // so each of them has one source at a time.
-func (m *Monitor) WatchCluster(status func() *admin.Status) {
+func (m *Monitor) WatchCluster(status func() *api.Status) {
 	m.registry.MustRegister(clusterCollector(status))
 }
 
-type clusterCollector func() *admin.Status
+type clusterCollector func() *api.Status
 
 // Describe sends nothing, which tells the registry that the set of metrics varies.
 func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
@@ -36,10 +37,10 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_config_version", "The newest config.")(float64(s.Version))
 	gauge("baton_cluster_buckets", "Buckets.")(float64(s.Buckets))
 	routes := gauge("baton_cluster_routes", "Routes, by the state of their last fixed window.", "state")
-	routes(float64(s.Routes.Fixed), string(admin.Fixed))
-	routes(float64(s.Routes.Open), string(admin.Open))
-	routes(float64(s.Routes.Settled), string(admin.Settled))
-	routes(float64(s.Routes.Complete), string(admin.Complete))
+	routes(float64(s.Routes.Fixed), string(api.Fixed))
+	routes(float64(s.Routes.Open), string(api.Open))
+	routes(float64(s.Routes.Settled), string(api.Settled))
+	routes(float64(s.Routes.Complete), string(api.Complete))
 	gauge("baton_cluster_routes_planned", "Routes with a window that is not yet fixed.")(float64(s.Routes.Planned))
 	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up and have room.")(float64(s.Routes.Short))
 	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
@@ -75,23 +76,23 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	oldBytes := gauge("baton_cluster_server_format1_bytes", "What a server has yet to migrate from format 1.", "server", "zone")
 	oldStuck := gauge("baton_cluster_server_format1_stuck_files", "The files that it has failed to migrate in its last pass.", "server", "zone")
 	for _, v := range s.Servers {
-		old := cmp.Or(v.Old, &admin.OldBytes{})
+		old := cmp.Or(v.Old, &api.OldBytes{})
 		oldBytes(float64(old.Bytes), v.Name, v.Zone)
 		oldStuck(float64(old.Stuck), v.Name, v.Zone)
 		pieceBytes(float64(v.PieceBytes), v.Name, v.Zone)
 		missing(float64(v.MissingPieces), v.Name, v.Zone)
 		failed(float64(v.FailedDisks()), v.Name, v.Zone)
 		room(leastRoom(v.Disks), v.Name, v.Zone)
-		up(oneIf(v.Health != admin.Down), v.Name, v.Zone)
+		up(oneIf(v.Health != api.Down), v.Name, v.Zone)
 		full(oneIf(v.MissesFiles()), v.Name, v.Zone)
 		owned(float64(v.Routes), v.Name, v.Zone)
-		if v.Health == admin.Up {
+		if v.Health == api.Up {
 			offset(v.ClockOffset.Seconds(), v.Name, v.Zone)
 		}
 	}
 }
 
-func leastRoom(disks []admin.Disk) float64 {
+func leastRoom(disks []api.Disk) float64 {
 	least := 1.0
 	for _, d := range disks {
 		if d.Problem == "" && !d.Retiring && d.Capacity > 0 {

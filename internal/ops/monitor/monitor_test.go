@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/s3"
 )
 
@@ -73,10 +73,10 @@ func BenchmarkObserve(b *testing.B) {
 }
 
 func TestAMigrationHasMetrics(t *testing.T) {
-	status := &admin.Status{Servers: []admin.Server{{Name: "s1", Old: &admin.OldBytes{Bytes: 700, Stuck: 2}}}}
+	status := &api.Status{Servers: []api.Server{{Name: "s1", Old: &api.OldBytes{Bytes: 700, Stuck: 2}}}}
 	status.Routes.Migrating = 3
 	m := quiet()
-	m.WatchCluster(func() *admin.Status { return status })
+	m.WatchCluster(func() *api.Status { return status })
 	metrics := m.get("/metrics", "127.0.0.1:5").Body.String()
 	for _, want := range []string{
 		"baton_cluster_routes_migrating 3",

@@ -10,8 +10,8 @@ import (
 	"net"
 	"time"
 
-	"baton.example/baton/internal/check/inject"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/inject"
 )
 
 const (

@@ -22,6 +22,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server"
@@ -270,7 +271,7 @@ func (c *cluster) operator() *admin.Client {
 	return admin.NewClient(c.outside, c.net.From(c.outside), []string{"c1"})
 }
 
-func (c *cluster) status() (status *admin.Status) {
+func (c *cluster) status() (status *api.Status) {
 	c.do(c.outside, func() (err error) {
 		status, err = c.operator().Status()
 		return err

@@ -9,7 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/format1disk"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -134,7 +134,7 @@ func (c *cluster) storm(keys []*key) {
 	repeat(8*time.Second, func() { c.cutPower(world.Pick(c.World, c.nodes...)) })
 	repeat(time.Second, func() { c.boot(world.Pick(c.World, c.nodes...)) })
 	repeat(30*time.Second, func() {
-		c.outside.Go(func() { _, _ = c.operator().Move(admin.Move{Bucket: bucket, Replace: 1 + c.IntN(3)}) }) // it may be refused
+		c.outside.Go(func() { _, _ = c.operator().Move(api.Move{Bucket: bucket, Replace: 1 + c.IntN(3)}) }) // it may be refused
 	})
 	repeat(200*time.Millisecond, func() { c.request(world.Pick(c.World, c.nodes...), world.Pick(c.World, keys...)) })
 	c.Run(stormLength)

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"baton.example/baton/internal/check/inject"
+	"baton.example/baton/internal/sys/inject"
 )
 
 // maxBuffers is the most that one pwritev call takes.

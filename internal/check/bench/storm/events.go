@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/internal/check/bench"
-	"baton.example/baton/internal/check/inject"
-	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/sys/inject"
 )
 
 // runEvents makes the storm's events happen, and returns once the measured span is over and every window is complete.
@@ -45,7 +45,7 @@ func (s *storm) until(ctx context.Context, afterBoundary time.Duration) error {
 // order plans the boundary, and counts from the routes themselves how many it changes as asked.
 func (s *storm) order() error {
 	start := s.figures.Boundary.Add(s.Skew / 2)
-	if _, err := s.operator.Move(admin.Move{Routes: s.Workload.Buckets, Replace: s.Replace, At: start, For: s.Loan}); err != nil {
+	if _, err := s.operator.Move(api.Move{Routes: s.Workload.Buckets, Replace: s.Replace, At: start, For: s.Loan}); err != nil {
 		return err
 	}
 	routes, err := s.operator.Routes("")
@@ -53,7 +53,7 @@ func (s *storm) order() error {
 		return err
 	}
 	for _, r := range routes {
-		i := slices.IndexFunc(r.Windows, func(w admin.Window) bool { return w.Start.Equal(start) })
+		i := slices.IndexFunc(r.Windows, func(w api.Window) bool { return w.Start.Equal(start) })
 		if i < 1 {
 			continue
 		}
@@ -75,7 +75,7 @@ func (s *storm) orderAgain(ctx context.Context) error {
 		return err
 	}
 	s.figures.IncompleteAtSecondMove = before.Routes.Total - before.Routes.Complete
-	moved, err := s.operator.Move(admin.Move{Routes: max(1, s.Workload.Buckets/5), In: secondStarts - secondOrdered + s.Skew/2})
+	moved, err := s.operator.Move(api.Move{Routes: max(1, s.Workload.Buckets/5), In: secondStarts - secondOrdered + s.Skew/2})
 	if err == nil {
 		s.say("Ordered: %d routes move again at %+.1fs. Of the first move, %d are not yet complete.",
 			moved.Routes, (moved.Start.Sub(s.figures.Boundary) - s.Skew/2).Seconds(), s.figures.IncompleteAtSecondMove)

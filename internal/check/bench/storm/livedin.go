@@ -11,8 +11,8 @@ import (
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/history"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -106,7 +106,7 @@ func (f *LivedIn) grow(ctx context.Context, servers int) error {
 		return err
 	}
 	defer hangUp()
-	plan, err := operator.Rebalance(admin.Rebalance{})
+	plan, err := operator.Rebalance(api.Rebalance{})
 	if err != nil {
 		return fmt.Errorf("rebalancing after growth: %w", err)
 	}

@@ -12,9 +12,9 @@ import (
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/history"
-	"baton.example/baton/internal/check/inject"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/inject"
 )
 
 // Fault is what happens to one server at the boundary.

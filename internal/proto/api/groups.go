@@ -1,6 +1,8 @@
-package admin
+package api
 
-import "fmt"
+import (
+	"fmt"
+)
 
 // GroupCounts counts the groups in which the files' bytes live.
 type GroupCounts struct {

@@ -1,6 +1,8 @@
-package admin
+package api
 
-import "fmt"
+import (
+	"fmt"
+)
 
 // OldBytes is what a server has yet to migrate from format 1.
 type OldBytes struct {

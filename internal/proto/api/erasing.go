@@ -1,4 +1,4 @@
-package admin
+package api
 
 // Erasing says where deleted files may outlast erase-within.
 type Erasing struct {

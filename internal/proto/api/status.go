@@ -1,109 +1,15 @@
-// Package admin holds the operator's commands: their arguments, their results, and a client that sends them.
-//
-// Arguments and results travel as JSON in the payloads of wire.Admin, and the results are also what --json prints.
-package admin
+package api
 
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
-
-// The values of wire.Admin.Command.
-const (
-	CommandMove   = "move"
-	CommandCancel = "cancel"
-	CommandStatus = "status"
-	CommandRoutes = "routes"
-)
-
-// Horizon is how far ahead a move may start, and how long a loan may last.
-const Horizon = 366 * 24 * time.Hour
-
-// Move orders one boundary. Routes picks its routes, or else Bucket, From or both do.
-type Move struct {
-	// Token makes a repeated request harmless. The client draws one if it is zero.
-	Token uint64 `json:"token"`
-
-	Routes int    `json:"routes,omitempty"` // any this many routes
-	Bucket string `json:"bucket,omitempty"` // the routes of this bucket
-	From   string `json:"from,omitempty"`   // the routes of this server, which is among the owners replaced
-
-	To      string `json:"to,omitempty"`      // a server that is among the new owners
-	Replace int    `json:"replace,omitempty"` // how many owners of each route change; 0 means 1
-
-	In  time.Duration `json:"in,omitempty"`  // the start, from now by the controller's clock
-	At  time.Time     `json:"at,omitzero"`   // the start, instead of In
-	For time.Duration `json:"for,omitempty"` // makes it a loan, handed back this long after the start
-
-	DryRun bool `json:"dry_run,omitempty"`
-}
-
-// Check reports what is wrong with the order, whatever the cluster looks like.
-func (m *Move) Check() error {
-	switch named := m.Bucket != "" || m.From != ""; {
-	case m.Routes < 0:
-		return fmt.Errorf("--routes must be at least 1, not %d", m.Routes)
-	case m.Routes == 0 && !named:
-		return errors.New("say what to move, with --routes N, --bucket B or --from SERVER")
-	case m.Routes > 0 && named:
-		return errors.New("--routes cannot be combined with --bucket or --from")
-	case m.From != "" && m.From == m.To:
-		return errors.New("--from and --to name the same server")
-	case m.Replace < 0 || m.Replace > len(config.Owners{}):
-		return fmt.Errorf("--replace must be 1, 2 or 3, not %d", m.Replace)
-	case m.For < 0 || m.For > Horizon:
-		return fmt.Errorf("--for must be between 0s and a year, not %v", m.For)
-	}
-	return m.Order().Check()
-}
-
-// Order returns the part that a move shares with other commands.
-func (m *Move) Order() Order { return Order{Token: m.Token, In: m.In, At: m.At, DryRun: m.DryRun} }
-
-// Moved describes a plan.
-type Moved struct {
-	Plan   string      `json:"plan"` // empty after a dry run
-	Kind   config.Kind `json:"kind"`
-	Routes int         `json:"routes"`           // that change hands
-	Slots  int         `json:"slots,omitempty"`  // of groups, that change hands
-	Bytes  int64       `json:"bytes"`            // about how many are copied
-	Splits int         `json:"splits,omitempty"` // routes that are halved
-	Start  time.Time   `json:"start"`
-	End    time.Time   `json:"end,omitzero"` // when a loan is handed back
-	// Skipped counts the routes that were asked for by name and left alone, because To already owns them.
-	Skipped int `json:"skipped,omitempty"`
-}
-
-// Cancel undoes a plan. Cancelling it again changes nothing and gives the same result.
-type Cancel struct {
-	Plan string `json:"plan"`
-}
-
-// Outcome says how a plan was undone.
-type Outcome string
-
-// The outcomes.
-const (
-	Unplanned  Outcome = "cancelled"   // none of its windows had been fixed
-	HandedBack Outcome = "handed-back" // some had, and those routes return to their owners
-)
-
-// Cancelled is the result of a Cancel.
-type Cancelled struct {
-	Plan       string    `json:"plan"`
-	Outcome    Outcome   `json:"outcome"`
-	Unplanned  int       `json:"unplanned"`      // routes whose window was removed before it was fixed
-	HandedBack int       `json:"handed_back"`    // routes that get one more window
-	Start      time.Time `json:"start,omitzero"` // of those windows
-	// The slots of groups that will not move, and those that go back.
-	SlotsUnplanned  int `json:"slots_unplanned,omitempty"`
-	SlotsHandedBack int `json:"slots_handed_back,omitempty"`
-}
 
 // State is how far a window has come.
 type State string
@@ -258,4 +164,68 @@ type Window struct {
 	Renewal bool             `json:"renewal,omitempty"` // a periodic one
 	Loan    bool             `json:"loan,omitempty"`
 	Closed  bool             `json:"closed,omitempty"`
+}
+
+// HoldUp returns nil if the cluster has reached a state.
+func (s *Status) HoldUp(until State) error {
+	routes, groups := s.Awaited.For(until)
+	switch {
+	case routes+groups > 0:
+		return fmt.Errorf("%d of %d routes and %d of %d groups are not %s (%s)",
+			routes, s.Routes.Total, groups, s.Groups.Total, until, strings.Join(s.Causes(), "; "))
+	case until == Complete && s.Auditing:
+		return errors.New("a damaged piece had no other copy, and an audit is looking for files that are lost")
+	case until == Complete && s.Lost > 0:
+		return fmt.Errorf("lost files, which `baton audit` names, have yet to be deleted or written again: %d", s.Lost)
+	}
+	return nil
+}
+
+// Causes has a phrase for each thing that keeps routes and groups from being complete.
+func (s *Status) Causes() (phrases []string) {
+	const plansNamed = 3
+	for _, p := range s.Plans {
+		switch {
+		case p.Pending == 0 || len(phrases) == plansNamed:
+		case p.Start.After(s.Time):
+			phrases = append(phrases, fmt.Sprintf("plan %s starts at %s", p.Plan, p.Start.UTC().Format(time.RFC3339)))
+		case p.Overdue > 0:
+			phrases = append(phrases, fmt.Sprintf("plan %s is overdue", p.Plan))
+		case p.End.After(s.Time):
+			phrases = append(phrases, fmt.Sprintf("plan %s hands back at %s", p.Plan, p.End.UTC().Format(time.RFC3339)))
+		default:
+			phrases = append(phrases, fmt.Sprintf("plan %s is under way", p.Plan))
+		}
+	}
+	phrases = append(phrases, s.Troubles()...)
+	if s.Routes.Migrating > 0 {
+		phrases = append(phrases, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
+		phrases = append(phrases, s.MigrationTroubles()...)
+	}
+	if len(phrases) == 0 {
+		return []string{"handovers and repair are under way"}
+	}
+	return phrases
+}
+
+// Troubles names the servers that keep routes and groups short of copies, with a phrase for each cause.
+func (s *Status) Troubles() (phrases []string) {
+	add := func(cause string, has func(Server) bool) {
+		var names []string
+		for _, server := range s.Servers {
+			if has(server) {
+				names = append(names, server.Name)
+			}
+		}
+		if len(names) > 0 {
+			phrases = append(phrases, fmt.Sprintf("%s: %v", cause, names))
+		}
+	}
+	add("servers down", func(v Server) bool { return v.Health == Down })
+	add("disks full", func(v Server) bool { return v.MissesFiles() && v.Full })
+	add("catching up after a full disk", func(v Server) bool { return v.MissesFiles() && !v.Full })
+	add("with a failed disk", func(v Server) bool { return v.Health != Down && v.FailedDisks() > 0 })
+	add("missing pieces", func(v Server) bool { return v.Health != Down && v.MissingPieces > 0 })
+	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	return append(phrases, s.Groups.Reasons()...)
 }

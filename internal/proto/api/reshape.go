@@ -1,0 +1,90 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// More values of wire.Admin.Command.
+const (
+	CommandSplit     = "split"
+	CommandDrain     = "drain"
+	CommandUndrain   = "undrain"
+	CommandRebalance = "rebalance"
+	CommandProgress  = "progress"
+	CommandSalvage   = "salvage"
+)
+
+// Order is what the commands that make a plan have in common.
+type Order struct {
+	// Token makes a repeated request harmless. The client draws one if it is zero.
+	Token  uint64        `json:"token"`
+	In     time.Duration `json:"in,omitempty"` // the start, from now by the controller's clock
+	At     time.Time     `json:"at,omitzero"`  // the start, instead of In
+	DryRun bool          `json:"dry_run,omitempty"`
+}
+
+// Check reports what is wrong with the order, whatever the cluster looks like.
+func (o Order) Check() error {
+	switch {
+	case o.In != 0 && !o.At.IsZero():
+		return errors.New("--in cannot be combined with --at")
+	case o.In < 0 || o.In > Horizon:
+		return fmt.Errorf("--in must be between 0s and a year, not %v", o.In)
+	}
+	return nil
+}
+
+// Split halves each route of a bucket, and moves the upper halves to servers that have less of the bucket.
+type Split struct {
+	Order
+	Bucket string `json:"bucket"`
+}
+
+// Drain moves everything off a server, which takes no new routes from the moment of the order.
+type Drain struct {
+	Order
+	Server string `json:"server"`
+}
+
+// Undrain lets a drained server take routes again.
+type Undrain struct {
+	Server string `json:"server"`
+}
+
+// Rebalance evens out bytes and requests.
+type Rebalance struct {
+	Order
+}
+
+// ProgressQuery asks for a Progress.
+type ProgressQuery struct {
+	Plan string `json:"plan"`
+}
+
+// Progress is what remains of a plan: the routes and groups whose handover is not complete, and their size.
+type Progress struct {
+	Moved
+	RoutesLeft int      `json:"routes_left"`
+	GroupsLeft int      `json:"groups_left"`
+	NotesLeft  bool     `json:"notes_left,omitempty"` // a drained server has yet to give away its notes on replaced blobs
+	BytesLeft  int64    `json:"bytes_left"`
+	Cancelled  bool     `json:"cancelled"`
+	Down       []string `json:"down,omitempty"` // servers that may be holding it up
+	Full       []string `json:"full,omitempty"` // and so may these, whose disks are full
+	StuckGroups
+	// Causes is added by Follow. It has a phrase for each thing in the cluster that may be holding the plan up.
+	Causes []string `json:"-"`
+}
+
+// OwnCauses are those that a Status does not show.
+func (p *Progress) OwnCauses() (phrases []string) {
+	if len(p.Full) > 0 {
+		phrases = append(phrases, fmt.Sprint("with a disk that is full: ", p.Full))
+	}
+	if p.NotesLeft {
+		phrases = append(phrases, "no other server has taken its notes on replaced files yet")
+	}
+	return phrases
+}
