@@ -29,7 +29,8 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	err := cmp.Or(
 		e.raiseFormat(d.Format), e.identify(d.Cluster), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.Migrated, e.migrated),
-		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.MoveSlots, e.moveSlot),
+		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.WidenGroups, e.widenGroup),
+		each(d.MoveSlots, e.moveSlot),
 		each(d.GiveUpMembers, e.giveUpMember), each(d.LostDisks, e.loseDisk), each(d.HealMembers, e.healMember),
 		each(d.RecallMembers, e.recallMember), each(d.SalvageGroups, e.salvageGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),

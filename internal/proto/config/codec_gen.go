@@ -977,11 +977,145 @@ func (z ClusterID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Code) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "K"
+	o = append(o, 0x83, 0xa1, 0x4b)
+	o = msgp.AppendInt(o, z.K)
+	// string "M"
+	o = append(o, 0xa1, 0x4d)
+	o = msgp.AppendInt(o, z.M)
+	// string "Codec"
+	o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x63)
+	o = msgp.AppendUint8(o, uint8(z.Codec))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Code) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "K":
+			z.K, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "K")
+				return
+			}
+		case "M":
+			z.M, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "M")
+				return
+			}
+		case "Codec":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Codec")
+					return
+				}
+				z.Codec = Codec(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Code) Msgsize() (s int) {
+	s = 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 6 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CodeChoice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendInt64(o, int64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CodeChoice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 int64
+		zb0001, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CodeChoice(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CodeChoice) Msgsize() (s int) {
+	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Codec) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Codec) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Codec(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Codec) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(39)
-	var zb0001Mask uint64 /* 39 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1015,121 +1149,125 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.MoveSlots == nil {
+	if z.WidenGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.GiveUpMembers == nil {
+	if z.MoveSlots == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.LostDisks == nil {
+	if z.GiveUpMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.HealMembers == nil {
+	if z.LostDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.RecallMembers == nil {
+	if z.HealMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.SalvageGroups == nil {
+	if z.RecallMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CloseGroups == nil {
+	if z.SalvageGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.WriteOff == nil {
+	if z.CloseGroups == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x10000
 	}
-	if z.Split == nil {
+	if z.WriteOff == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CreateBuckets == nil {
+	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.CreateKeys == nil {
+	if z.CreateBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.RevokeKeys == nil {
+	if z.CreateKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Quotas == nil {
+	if z.RevokeKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.CORS == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Settle == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.AllPulled == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Complete == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.ForgetPlans == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.PutPlans == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.SealGroups == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.DeleteGroups == nil {
+	if z.SealGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Unplan == nil {
+	if z.DeleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Plan == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Fix == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Open == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Vouch == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Redeploy == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Changes == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
+	}
+	if z.Changes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1227,127 +1365,161 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups)))
 			for za0006 := range z.CreateGroups {
-				// map header, size 1
-				// string "Holders"
-				o = append(o, 0x81, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups[za0006].Holders)))
-				for za0007 := range z.CreateGroups[za0006].Holders {
-					o = msgp.AppendUint32(o, uint32(z.CreateGroups[za0006].Holders[za0007]))
+				// check for omitted fields
+				zb0003Len := uint32(2)
+				var zb0003Mask uint8 /* 2 bits */
+				_ = zb0003Mask
+				if z.CreateGroups[za0006].Code.IsZero() {
+					zb0003Len--
+					zb0003Mask |= 0x2
+				}
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
+
+				// skip if no fields are to be emitted
+				if zb0003Len != 0 {
+					// string "Holders"
+					o = append(o, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+					o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups[za0006].Holders)))
+					for za0007 := range z.CreateGroups[za0006].Holders {
+						o = msgp.AppendUint32(o, uint32(z.CreateGroups[za0006].Holders[za0007]))
+					}
+					if (zb0003Mask & 0x2) == 0 { // if not omitted
+						// string "Code"
+						o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+						o, err = z.CreateGroups[za0006].Code.MarshalMsg(o)
+						if err != nil {
+							err = msgp.WrapError(err, "CreateGroups", za0006, "Code")
+							return
+						}
+					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
-			// string "MoveSlots"
-			o = append(o, 0xa9, 0x4d, 0x6f, 0x76, 0x65, 0x53, 0x6c, 0x6f, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MoveSlots)))
-			for za0008 := range z.MoveSlots {
-				o, err = z.MoveSlots[za0008].MarshalMsg(o)
+			// string "WidenGroups"
+			o = append(o, 0xab, 0x57, 0x69, 0x64, 0x65, 0x6e, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.WidenGroups)))
+			for za0008 := range z.WidenGroups {
+				o, err = z.WidenGroups[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MoveSlots", za0008)
+					err = msgp.WrapError(err, "WidenGroups", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
-			// string "GiveUpMembers"
-			o = append(o, 0xad, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.GiveUpMembers)))
-			for za0009 := range z.GiveUpMembers {
-				// map header, size 2
-				// string "Group"
-				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.GiveUpMembers[za0009].Group.MarshalMsg(o)
+			// string "MoveSlots"
+			o = append(o, 0xa9, 0x4d, 0x6f, 0x76, 0x65, 0x53, 0x6c, 0x6f, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MoveSlots)))
+			for za0009 := range z.MoveSlots {
+				o, err = z.MoveSlots[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "GiveUpMembers", za0009, "Group")
+					err = msgp.WrapError(err, "MoveSlots", za0009)
 					return
 				}
-				// string "Server"
-				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.GiveUpMembers[za0009].Server))
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
-			// string "LostDisks"
-			o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.LostDisks)))
-			for za0010 := range z.LostDisks {
+			// string "GiveUpMembers"
+			o = append(o, 0xad, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.GiveUpMembers)))
+			for za0010 := range z.GiveUpMembers {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.LostDisks[za0010].Group.MarshalMsg(o)
+				o, err = z.GiveUpMembers[za0010].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "LostDisks", za0010, "Group")
+					err = msgp.WrapError(err, "GiveUpMembers", za0010, "Group")
 					return
 				}
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.LostDisks[za0010].Server))
+				o = msgp.AppendUint32(o, uint32(z.GiveUpMembers[za0010].Server))
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
-			// string "HealMembers"
-			o = append(o, 0xab, 0x48, 0x65, 0x61, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.HealMembers)))
-			for za0011 := range z.HealMembers {
+			// string "LostDisks"
+			o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LostDisks)))
+			for za0011 := range z.LostDisks {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.HealMembers[za0011].Group.MarshalMsg(o)
+				o, err = z.LostDisks[za0011].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "HealMembers", za0011, "Group")
+					err = msgp.WrapError(err, "LostDisks", za0011, "Group")
 					return
 				}
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.HealMembers[za0011].Server))
+				o = msgp.AppendUint32(o, uint32(z.LostDisks[za0011].Server))
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "RecallMembers"
-			o = append(o, 0xad, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RecallMembers)))
-			for za0012 := range z.RecallMembers {
+			// string "HealMembers"
+			o = append(o, 0xab, 0x48, 0x65, 0x61, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.HealMembers)))
+			for za0012 := range z.HealMembers {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.RecallMembers[za0012].Group.MarshalMsg(o)
+				o, err = z.HealMembers[za0012].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RecallMembers", za0012, "Group")
+					err = msgp.WrapError(err, "HealMembers", za0012, "Group")
 					return
 				}
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.RecallMembers[za0012].Server))
+				o = msgp.AppendUint32(o, uint32(z.HealMembers[za0012].Server))
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "RecallMembers"
+			o = append(o, 0xad, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecallMembers)))
+			for za0013 := range z.RecallMembers {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.RecallMembers[za0013].Group.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RecallMembers", za0013, "Group")
+					return
+				}
+				// string "Server"
+				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+				o = msgp.AppendUint32(o, uint32(z.RecallMembers[za0013].Server))
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "SalvageGroups"
 			o = append(o, 0xad, 0x53, 0x61, 0x6c, 0x76, 0x61, 0x67, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SalvageGroups)))
-			for za0013 := range z.SalvageGroups {
-				o, err = z.SalvageGroups[za0013].MarshalMsg(o)
+			for za0014 := range z.SalvageGroups {
+				o, err = z.SalvageGroups[za0014].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SalvageGroups", za0013)
+					err = msgp.WrapError(err, "SalvageGroups", za0014)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "CloseGroups"
 			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
-			for za0014 := range z.CloseGroups {
+			for za0015 := range z.CloseGroups {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.CloseGroups[za0014].Group.MarshalMsg(o)
+				o, err = z.CloseGroups[za0015].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0014, "Group")
+					err = msgp.WrapError(err, "CloseGroups", za0015, "Group")
 					return
 				}
 				// string "Closed"
 				o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
-				o = msgp.AppendBool(o, z.CloseGroups[za0014].Closed)
+				o = msgp.AppendBool(o, z.CloseGroups[za0015].Closed)
 			}
 		}
 		// string "OpenEra"
@@ -1357,269 +1529,269 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OpenEra")
 			return
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "WriteOff"
 			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
-			for za0015 := range z.WriteOff {
+			for za0016 := range z.WriteOff {
 				// map header, size 2
 				// string "Route"
 				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0015].Route))
+				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0016].Route))
 				// string "Window"
 				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
-				o, err = z.WriteOff[za0015].Window.MarshalMsg(o)
+				o, err = z.WriteOff[za0016].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0015, "Window")
+					err = msgp.WrapError(err, "WriteOff", za0016, "Window")
 					return
 				}
-			}
-		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
-			// string "Split"
-			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
-			for za0016 := range z.Split {
-				o = msgp.AppendUint64(o, uint64(z.Split[za0016]))
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
-			// string "CreateBuckets"
-			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
-			for za0017 := range z.CreateBuckets {
-				o, err = z.CreateBuckets[za0017].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0017)
-					return
-				}
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
+			for za0017 := range z.Split {
+				o = msgp.AppendUint64(o, uint64(z.Split[za0017]))
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "CreateKeys"
-			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
-			for za0018 := range z.CreateKeys {
-				o, err = z.CreateKeys[za0018].MarshalMsg(o)
+			// string "CreateBuckets"
+			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
+			for za0018 := range z.CreateBuckets {
+				o, err = z.CreateBuckets[za0018].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0018)
+					err = msgp.WrapError(err, "CreateBuckets", za0018)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "RevokeKeys"
-			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
-			for za0019 := range z.RevokeKeys {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0019].Born))
-				o = msgp.AppendUint64(o, z.RevokeKeys[za0019].Token)
+			// string "CreateKeys"
+			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
+			for za0019 := range z.CreateKeys {
+				o, err = z.CreateKeys[za0019].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateKeys", za0019)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "RevokeKeys"
+			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
+			for za0020 := range z.RevokeKeys {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0020].Born))
+				o = msgp.AppendUint64(o, z.RevokeKeys[za0020].Token)
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Quotas"
 			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0020 := range z.Quotas {
-				o, err = z.Quotas[za0020].MarshalMsg(o)
+			for za0021 := range z.Quotas {
+				o, err = z.Quotas[za0021].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0020)
+					err = msgp.WrapError(err, "Quotas", za0021)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0021 := range z.CORS {
+			for za0022 := range z.CORS {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.CORS[za0021].Bucket.MarshalMsg(o)
+				o, err = z.CORS[za0022].Bucket.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0021, "Bucket")
+					err = msgp.WrapError(err, "CORS", za0022, "Bucket")
 					return
 				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0021].Rules)))
-				for za0022 := range z.CORS[za0021].Rules {
-					o, err = z.CORS[za0021].Rules[za0022].MarshalMsg(o)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0022].Rules)))
+				for za0023 := range z.CORS[za0022].Rules {
+					o, err = z.CORS[za0022].Rules[za0023].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
+						err = msgp.WrapError(err, "CORS", za0022, "Rules", za0023)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Settle"
 			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0023 := range z.Settle {
+			for za0024 := range z.Settle {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0023].Route))
-				o, err = z.Settle[za0023].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0024].Route))
+				o, err = z.Settle[za0024].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0023, "Window")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0024 := range z.AllPulled {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0024].Route))
-				o, err = z.AllPulled[za0024].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0024, "Window")
+					err = msgp.WrapError(err, "Settle", za0024, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0025 := range z.Complete {
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0025 := range z.AllPulled {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0025].Route))
-				o, err = z.Complete[za0025].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0025].Route))
+				o, err = z.AllPulled[za0025].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0025, "Window")
+					err = msgp.WrapError(err, "AllPulled", za0025, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0026 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0026]))
-			}
-		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0027 := range z.PutPlans {
-				o, err = z.PutPlans[za0027].MarshalMsg(o)
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0026 := range z.Complete {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0026].Route))
+				o, err = z.Complete[za0026].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0027)
+					err = msgp.WrapError(err, "Complete", za0026, "Window")
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0027 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0027]))
+			}
+		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "SealGroups"
-			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
-			for za0028 := range z.SealGroups {
-				o, err = z.SealGroups[za0028].MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0028 := range z.PutPlans {
+				o, err = z.PutPlans[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0028)
+					err = msgp.WrapError(err, "PutPlans", za0028)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "DeleteGroups"
-			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
-			for za0029 := range z.DeleteGroups {
-				o, err = z.DeleteGroups[za0029].MarshalMsg(o)
+			// string "SealGroups"
+			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
+			for za0029 := range z.SealGroups {
+				o, err = z.SealGroups[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0029)
+					err = msgp.WrapError(err, "SealGroups", za0029)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0030 := range z.Unplan {
-				o, err = z.Unplan[za0030].MarshalMsg(o)
+			// string "DeleteGroups"
+			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
+			for za0030 := range z.DeleteGroups {
+				o, err = z.DeleteGroups[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0030)
+					err = msgp.WrapError(err, "DeleteGroups", za0030)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0031 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0031].Route))
-				o, err = z.Plan[za0031].Planned.MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0031 := range z.Unplan {
+				o, err = z.Unplan[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0031, "Planned")
+					err = msgp.WrapError(err, "Unplan", za0031)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0032 := range z.Fix {
-				o, err = z.Fix[za0032].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0032 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0032].Route))
+				o, err = z.Plan[za0032].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0032)
+					err = msgp.WrapError(err, "Plan", za0032, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0033 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0033].Route))
-				o, err = z.Open[za0033].Window.MarshalMsg(o)
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0033 := range z.Fix {
+				o, err = z.Fix[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0033, "Window")
+					err = msgp.WrapError(err, "Fix", za0033)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0034 := range z.Vouch {
-				o, err = z.Vouch[za0034].MarshalMsg(o)
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0034 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0034].Route))
+				o, err = z.Open[za0034].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0034)
+					err = msgp.WrapError(err, "Open", za0034, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0035 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0035].MarshalMsg(o)
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0035 := range z.Vouch {
+				o, err = z.Vouch[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0035)
+					err = msgp.WrapError(err, "Vouch", za0035)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0036 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0036].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0036)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1632,14 +1804,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-			for za0036 := range z.Changes {
-				o, err = z.Changes[za0036].MarshalMsg(o)
+			for za0037 := range z.Changes {
+				o, err = z.Changes[za0037].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0036)
+					err = msgp.WrapError(err, "Changes", za0037)
 					return
 				}
 			}
@@ -1947,6 +2119,12 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 								z.CreateGroups[za0006].Holders[za0007] = ServerID(zb0015)
 							}
 						}
+					case "Code":
+						bts, err = z.CreateGroups[za0006].Code.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CreateGroups", za0006, "Code")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -1956,343 +2134,366 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "MoveSlots":
+		case "WidenGroups":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "MoveSlots")
+				err = msgp.WrapError(err, "WidenGroups")
 				return
 			}
 			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.MoveSlots) >= int(zb0016) {
-				z.MoveSlots = (z.MoveSlots)[:zb0016]
+			if cap(z.WidenGroups) >= int(zb0016) {
+				z.WidenGroups = (z.WidenGroups)[:zb0016]
 			} else {
-				z.MoveSlots = make([]SlotMove, zb0016)
+				z.WidenGroups = make([]Widening, zb0016)
 			}
-			for za0008 := range z.MoveSlots {
-				bts, err = z.MoveSlots[za0008].UnmarshalMsg(bts)
+			for za0008 := range z.WidenGroups {
+				bts, err = z.WidenGroups[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MoveSlots", za0008)
+					err = msgp.WrapError(err, "WidenGroups", za0008)
 					return
 				}
 			}
-		case "GiveUpMembers":
+		case "MoveSlots":
 			var zb0017 uint32
 			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "GiveUpMembers")
+				err = msgp.WrapError(err, "MoveSlots")
 				return
 			}
 			if zb0017 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.GiveUpMembers) >= int(zb0017) {
-				z.GiveUpMembers = (z.GiveUpMembers)[:zb0017]
+			if cap(z.MoveSlots) >= int(zb0017) {
+				z.MoveSlots = (z.MoveSlots)[:zb0017]
 			} else {
-				z.GiveUpMembers = make([]GroupMember, zb0017)
+				z.MoveSlots = make([]SlotMove, zb0017)
 			}
-			for za0009 := range z.GiveUpMembers {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0009 := range z.MoveSlots {
+				bts, err = z.MoveSlots[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "GiveUpMembers", za0009)
+					err = msgp.WrapError(err, "MoveSlots", za0009)
 					return
 				}
-				if zb0018 > zf88ce922limitMaps {
+			}
+		case "GiveUpMembers":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GiveUpMembers")
+				return
+			}
+			if zb0018 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.GiveUpMembers) >= int(zb0018) {
+				z.GiveUpMembers = (z.GiveUpMembers)[:zb0018]
+			} else {
+				z.GiveUpMembers = make([]GroupMember, zb0018)
+			}
+			for za0010 := range z.GiveUpMembers {
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GiveUpMembers", za0010)
+					return
+				}
+				if zb0019 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "GiveUpMembers", za0009)
+						err = msgp.WrapError(err, "GiveUpMembers", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.GiveUpMembers[za0009].Group.UnmarshalMsg(bts)
+						bts, err = z.GiveUpMembers[za0010].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "GiveUpMembers", za0009, "Group")
+							err = msgp.WrapError(err, "GiveUpMembers", za0010, "Group")
 							return
 						}
 					case "Server":
 						{
-							var zb0019 uint32
-							zb0019, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0020 uint32
+							zb0020, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "GiveUpMembers", za0009, "Server")
+								err = msgp.WrapError(err, "GiveUpMembers", za0010, "Server")
 								return
 							}
-							z.GiveUpMembers[za0009].Server = ServerID(zb0019)
+							z.GiveUpMembers[za0010].Server = ServerID(zb0020)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "GiveUpMembers", za0009)
+							err = msgp.WrapError(err, "GiveUpMembers", za0010)
 							return
 						}
 					}
 				}
 			}
 		case "LostDisks":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LostDisks")
 				return
 			}
-			if zb0020 > zf88ce922limitArrays {
+			if zb0021 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LostDisks) >= int(zb0020) {
-				z.LostDisks = (z.LostDisks)[:zb0020]
+			if cap(z.LostDisks) >= int(zb0021) {
+				z.LostDisks = (z.LostDisks)[:zb0021]
 			} else {
-				z.LostDisks = make([]GroupMember, zb0020)
+				z.LostDisks = make([]GroupMember, zb0021)
 			}
-			for za0010 := range z.LostDisks {
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0011 := range z.LostDisks {
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LostDisks", za0010)
+					err = msgp.WrapError(err, "LostDisks", za0011)
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0022 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "LostDisks", za0010)
+						err = msgp.WrapError(err, "LostDisks", za0011)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.LostDisks[za0010].Group.UnmarshalMsg(bts)
+						bts, err = z.LostDisks[za0011].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "LostDisks", za0010, "Group")
+							err = msgp.WrapError(err, "LostDisks", za0011, "Group")
 							return
 						}
 					case "Server":
 						{
-							var zb0022 uint32
-							zb0022, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0023 uint32
+							zb0023, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "LostDisks", za0010, "Server")
+								err = msgp.WrapError(err, "LostDisks", za0011, "Server")
 								return
 							}
-							z.LostDisks[za0010].Server = ServerID(zb0022)
+							z.LostDisks[za0011].Server = ServerID(zb0023)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "LostDisks", za0010)
+							err = msgp.WrapError(err, "LostDisks", za0011)
 							return
 						}
 					}
 				}
 			}
 		case "HealMembers":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HealMembers")
 				return
 			}
-			if zb0023 > zf88ce922limitArrays {
+			if zb0024 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.HealMembers) >= int(zb0023) {
-				z.HealMembers = (z.HealMembers)[:zb0023]
+			if cap(z.HealMembers) >= int(zb0024) {
+				z.HealMembers = (z.HealMembers)[:zb0024]
 			} else {
-				z.HealMembers = make([]GroupMember, zb0023)
+				z.HealMembers = make([]GroupMember, zb0024)
 			}
-			for za0011 := range z.HealMembers {
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0012 := range z.HealMembers {
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HealMembers", za0011)
+					err = msgp.WrapError(err, "HealMembers", za0012)
 					return
 				}
-				if zb0024 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "HealMembers", za0011)
+						err = msgp.WrapError(err, "HealMembers", za0012)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.HealMembers[za0011].Group.UnmarshalMsg(bts)
+						bts, err = z.HealMembers[za0012].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "HealMembers", za0011, "Group")
+							err = msgp.WrapError(err, "HealMembers", za0012, "Group")
 							return
 						}
 					case "Server":
 						{
-							var zb0025 uint32
-							zb0025, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0026 uint32
+							zb0026, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HealMembers", za0011, "Server")
+								err = msgp.WrapError(err, "HealMembers", za0012, "Server")
 								return
 							}
-							z.HealMembers[za0011].Server = ServerID(zb0025)
+							z.HealMembers[za0012].Server = ServerID(zb0026)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "HealMembers", za0011)
+							err = msgp.WrapError(err, "HealMembers", za0012)
 							return
 						}
 					}
 				}
 			}
 		case "RecallMembers":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecallMembers")
 				return
 			}
-			if zb0026 > zf88ce922limitArrays {
+			if zb0027 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RecallMembers) >= int(zb0026) {
-				z.RecallMembers = (z.RecallMembers)[:zb0026]
+			if cap(z.RecallMembers) >= int(zb0027) {
+				z.RecallMembers = (z.RecallMembers)[:zb0027]
 			} else {
-				z.RecallMembers = make([]GroupMember, zb0026)
+				z.RecallMembers = make([]GroupMember, zb0027)
 			}
-			for za0012 := range z.RecallMembers {
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0013 := range z.RecallMembers {
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RecallMembers", za0012)
+					err = msgp.WrapError(err, "RecallMembers", za0013)
 					return
 				}
-				if zb0027 > zf88ce922limitMaps {
+				if zb0028 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RecallMembers", za0012)
+						err = msgp.WrapError(err, "RecallMembers", za0013)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.RecallMembers[za0012].Group.UnmarshalMsg(bts)
+						bts, err = z.RecallMembers[za0013].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RecallMembers", za0012, "Group")
+							err = msgp.WrapError(err, "RecallMembers", za0013, "Group")
 							return
 						}
 					case "Server":
 						{
-							var zb0028 uint32
-							zb0028, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0029 uint32
+							zb0029, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "RecallMembers", za0012, "Server")
+								err = msgp.WrapError(err, "RecallMembers", za0013, "Server")
 								return
 							}
-							z.RecallMembers[za0012].Server = ServerID(zb0028)
+							z.RecallMembers[za0013].Server = ServerID(zb0029)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RecallMembers", za0012)
+							err = msgp.WrapError(err, "RecallMembers", za0013)
 							return
 						}
 					}
 				}
 			}
 		case "SalvageGroups":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SalvageGroups")
-				return
-			}
-			if zb0029 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.SalvageGroups) >= int(zb0029) {
-				z.SalvageGroups = (z.SalvageGroups)[:zb0029]
-			} else {
-				z.SalvageGroups = make([]record.GroupID, zb0029)
-			}
-			for za0013 := range z.SalvageGroups {
-				bts, err = z.SalvageGroups[za0013].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SalvageGroups", za0013)
-					return
-				}
-			}
-		case "CloseGroups":
 			var zb0030 uint32
 			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CloseGroups")
+				err = msgp.WrapError(err, "SalvageGroups")
 				return
 			}
 			if zb0030 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CloseGroups) >= int(zb0030) {
-				z.CloseGroups = (z.CloseGroups)[:zb0030]
+			if cap(z.SalvageGroups) >= int(zb0030) {
+				z.SalvageGroups = (z.SalvageGroups)[:zb0030]
 			} else {
-				z.CloseGroups = make([]GroupClosing, zb0030)
+				z.SalvageGroups = make([]record.GroupID, zb0030)
 			}
-			for za0014 := range z.CloseGroups {
-				var zb0031 uint32
-				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0014 := range z.SalvageGroups {
+				bts, err = z.SalvageGroups[za0014].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0014)
+					err = msgp.WrapError(err, "SalvageGroups", za0014)
 					return
 				}
-				if zb0031 > zf88ce922limitMaps {
+			}
+		case "CloseGroups":
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CloseGroups")
+				return
+			}
+			if zb0031 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CloseGroups) >= int(zb0031) {
+				z.CloseGroups = (z.CloseGroups)[:zb0031]
+			} else {
+				z.CloseGroups = make([]GroupClosing, zb0031)
+			}
+			for za0015 := range z.CloseGroups {
+				var zb0032 uint32
+				zb0032, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CloseGroups", za0015)
+					return
+				}
+				if zb0032 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0031 > 0 {
-					zb0031--
+				for zb0032 > 0 {
+					zb0032--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CloseGroups", za0014)
+						err = msgp.WrapError(err, "CloseGroups", za0015)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.CloseGroups[za0014].Group.UnmarshalMsg(bts)
+						bts, err = z.CloseGroups[za0015].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0014, "Group")
+							err = msgp.WrapError(err, "CloseGroups", za0015, "Group")
 							return
 						}
 					case "Closed":
-						z.CloseGroups[za0014].Closed, bts, err = msgp.ReadBoolBytes(bts)
+						z.CloseGroups[za0015].Closed, bts, err = msgp.ReadBoolBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0014, "Closed")
+							err = msgp.WrapError(err, "CloseGroups", za0015, "Closed")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0014)
+							err = msgp.WrapError(err, "CloseGroups", za0015)
 							return
 						}
 					}
@@ -2305,183 +2506,183 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WriteOff":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
-			if zb0032 > zf88ce922limitArrays {
+			if zb0033 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteOff) >= int(zb0032) {
-				z.WriteOff = (z.WriteOff)[:zb0032]
+			if cap(z.WriteOff) >= int(zb0033) {
+				z.WriteOff = (z.WriteOff)[:zb0033]
 			} else {
-				z.WriteOff = make([]WriteOff, zb0032)
+				z.WriteOff = make([]WriteOff, zb0033)
 			}
-			for za0015 := range z.WriteOff {
-				var zb0033 uint32
-				zb0033, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0016 := range z.WriteOff {
+				var zb0034 uint32
+				zb0034, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0015)
+					err = msgp.WrapError(err, "WriteOff", za0016)
 					return
 				}
-				if zb0033 > zf88ce922limitMaps {
+				if zb0034 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0033 > 0 {
-					zb0033--
+				for zb0034 > 0 {
+					zb0034--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "WriteOff", za0015)
+						err = msgp.WrapError(err, "WriteOff", za0016)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Route":
 						{
-							var zb0034 uint64
-							zb0034, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0035 uint64
+							zb0035, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "WriteOff", za0015, "Route")
+								err = msgp.WrapError(err, "WriteOff", za0016, "Route")
 								return
 							}
-							z.WriteOff[za0015].Route = RouteID(zb0034)
+							z.WriteOff[za0016].Route = RouteID(zb0035)
 						}
 					case "Window":
-						bts, err = z.WriteOff[za0015].Window.UnmarshalMsg(bts)
+						bts, err = z.WriteOff[za0016].Window.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0015, "Window")
+							err = msgp.WrapError(err, "WriteOff", za0016, "Window")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0015)
+							err = msgp.WrapError(err, "WriteOff", za0016)
 							return
 						}
 					}
 				}
 			}
 		case "Split":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Split")
 				return
 			}
-			if zb0035 > zf88ce922limitArrays {
+			if zb0036 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Split) >= int(zb0035) {
-				z.Split = (z.Split)[:zb0035]
+			if cap(z.Split) >= int(zb0036) {
+				z.Split = (z.Split)[:zb0036]
 			} else {
-				z.Split = make([]RouteID, zb0035)
+				z.Split = make([]RouteID, zb0036)
 			}
-			for za0016 := range z.Split {
+			for za0017 := range z.Split {
 				{
-					var zb0036 uint64
-					zb0036, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0037 uint64
+					zb0037, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Split", za0016)
+						err = msgp.WrapError(err, "Split", za0017)
 						return
 					}
-					z.Split[za0016] = RouteID(zb0036)
+					z.Split[za0017] = RouteID(zb0037)
 				}
 			}
 		case "CreateBuckets":
-			var zb0037 uint32
-			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
-				return
-			}
-			if zb0037 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateBuckets) >= int(zb0037) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0037]
-			} else {
-				z.CreateBuckets = make([]NewBucket, zb0037)
-			}
-			for za0017 := range z.CreateBuckets {
-				bts, err = z.CreateBuckets[za0017].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0017)
-					return
-				}
-			}
-		case "CreateKeys":
 			var zb0038 uint32
 			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CreateKeys")
+				err = msgp.WrapError(err, "CreateBuckets")
 				return
 			}
 			if zb0038 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CreateKeys) >= int(zb0038) {
-				z.CreateKeys = (z.CreateKeys)[:zb0038]
+			if cap(z.CreateBuckets) >= int(zb0038) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0038]
 			} else {
-				z.CreateKeys = make([]Key, zb0038)
+				z.CreateBuckets = make([]NewBucket, zb0038)
 			}
-			for za0018 := range z.CreateKeys {
-				bts, err = z.CreateKeys[za0018].UnmarshalMsg(bts)
+			for za0018 := range z.CreateBuckets {
+				bts, err = z.CreateBuckets[za0018].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0018)
+					err = msgp.WrapError(err, "CreateBuckets", za0018)
 					return
 				}
 			}
-		case "RevokeKeys":
+		case "CreateKeys":
 			var zb0039 uint32
 			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RevokeKeys")
+				err = msgp.WrapError(err, "CreateKeys")
 				return
 			}
 			if zb0039 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0039) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0039]
+			if cap(z.CreateKeys) >= int(zb0039) {
+				z.CreateKeys = (z.CreateKeys)[:zb0039]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0039)
+				z.CreateKeys = make([]Key, zb0039)
 			}
-			for za0019 := range z.RevokeKeys {
-				var zb0040 uint32
-				zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0019 := range z.CreateKeys {
+				bts, err = z.CreateKeys[za0019].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokeKeys", za0019)
+					err = msgp.WrapError(err, "CreateKeys", za0019)
 					return
 				}
-				for zb0040 > 0 {
+			}
+		case "RevokeKeys":
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokeKeys")
+				return
+			}
+			if zb0040 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RevokeKeys) >= int(zb0040) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0040]
+			} else {
+				z.RevokeKeys = make([]KeyID, zb0040)
+			}
+			for za0020 := range z.RevokeKeys {
+				var zb0041 uint32
+				zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokeKeys", za0020)
+					return
+				}
+				for zb0041 > 0 {
 					{
-						var zb0041 uint64
-						zb0041, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0042 uint64
+						zb0042, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RevokeKeys", za0019, "Born")
+							err = msgp.WrapError(err, "RevokeKeys", za0020, "Born")
 							return
 						}
-						z.RevokeKeys[za0019].Born = Version(zb0041)
+						z.RevokeKeys[za0020].Born = Version(zb0042)
 					}
-					if zb0040--; zb0040 == 0 {
+					if zb0041--; zb0041 == 0 {
 						break
 					}
-					z.RevokeKeys[za0019].Token, bts, err = msgp.ReadUint64Bytes(bts)
+					z.RevokeKeys[za0020].Token, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RevokeKeys", za0019, "Token")
+						err = msgp.WrapError(err, "RevokeKeys", za0020, "Token")
 						return
 					}
-					if zb0040--; zb0040 == 0 {
+					if zb0041--; zb0041 == 0 {
 						break
 					}
-					for ; zb0040 > 0; zb0040-- {
+					for ; zb0041 > 0; zb0041-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2491,86 +2692,86 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0042 uint32
-			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Quotas")
-				return
-			}
-			if zb0042 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Quotas) >= int(zb0042) {
-				z.Quotas = (z.Quotas)[:zb0042]
-			} else {
-				z.Quotas = make([]QuotaChange, zb0042)
-			}
-			for za0020 := range z.Quotas {
-				bts, err = z.Quotas[za0020].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0020)
-					return
-				}
-			}
-		case "CORS":
 			var zb0043 uint32
 			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CORS")
+				err = msgp.WrapError(err, "Quotas")
 				return
 			}
 			if zb0043 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0043) {
-				z.CORS = (z.CORS)[:zb0043]
+			if cap(z.Quotas) >= int(zb0043) {
+				z.Quotas = (z.Quotas)[:zb0043]
 			} else {
-				z.CORS = make([]CORSChange, zb0043)
+				z.Quotas = make([]QuotaChange, zb0043)
 			}
-			for za0021 := range z.CORS {
-				var zb0044 uint32
-				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0021 := range z.Quotas {
+				bts, err = z.Quotas[za0021].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0021)
+					err = msgp.WrapError(err, "Quotas", za0021)
 					return
 				}
-				for zb0044 > 0 {
-					bts, err = z.CORS[za0021].Bucket.UnmarshalMsg(bts)
+			}
+		case "CORS":
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0044 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0044) {
+				z.CORS = (z.CORS)[:zb0044]
+			} else {
+				z.CORS = make([]CORSChange, zb0044)
+			}
+			for za0022 := range z.CORS {
+				var zb0045 uint32
+				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0022)
+					return
+				}
+				for zb0045 > 0 {
+					bts, err = z.CORS[za0022].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0021, "Bucket")
+						err = msgp.WrapError(err, "CORS", za0022, "Bucket")
 						return
 					}
-					if zb0044--; zb0044 == 0 {
+					if zb0045--; zb0045 == 0 {
 						break
 					}
-					var zb0045 uint32
-					zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0046 uint32
+					zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0021, "Rules")
+						err = msgp.WrapError(err, "CORS", za0022, "Rules")
 						return
 					}
-					if zb0045 > zf88ce922limitArrays {
+					if zb0046 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0021].Rules) >= int(zb0045) {
-						z.CORS[za0021].Rules = (z.CORS[za0021].Rules)[:zb0045]
+					if cap(z.CORS[za0022].Rules) >= int(zb0046) {
+						z.CORS[za0022].Rules = (z.CORS[za0022].Rules)[:zb0046]
 					} else {
-						z.CORS[za0021].Rules = make([]CORSRule, zb0045)
+						z.CORS[za0022].Rules = make([]CORSRule, zb0046)
 					}
-					for za0022 := range z.CORS[za0021].Rules {
-						bts, err = z.CORS[za0021].Rules[za0022].UnmarshalMsg(bts)
+					for za0023 := range z.CORS[za0022].Rules {
+						bts, err = z.CORS[za0022].Rules[za0023].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
+							err = msgp.WrapError(err, "CORS", za0022, "Rules", za0023)
 							return
 						}
 					}
-					if zb0044--; zb0044 == 0 {
+					if zb0045--; zb0045 == 0 {
 						break
 					}
-					for ; zb0044 > 0; zb0044-- {
+					for ; zb0045 > 0; zb0045-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2580,50 +2781,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Settle":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settle")
 				return
 			}
-			if zb0046 > zf88ce922limitArrays {
+			if zb0047 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0046) {
-				z.Settle = (z.Settle)[:zb0046]
+			if cap(z.Settle) >= int(zb0047) {
+				z.Settle = (z.Settle)[:zb0047]
 			} else {
-				z.Settle = make([]Progress, zb0046)
+				z.Settle = make([]Progress, zb0047)
 			}
-			for za0023 := range z.Settle {
-				var zb0047 uint32
-				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0024 := range z.Settle {
+				var zb0048 uint32
+				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0023)
+					err = msgp.WrapError(err, "Settle", za0024)
 					return
 				}
-				for zb0047 > 0 {
+				for zb0048 > 0 {
 					{
-						var zb0048 uint64
-						zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0049 uint64
+						zb0049, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0023, "Route")
+							err = msgp.WrapError(err, "Settle", za0024, "Route")
 							return
 						}
-						z.Settle[za0023].Route = RouteID(zb0048)
+						z.Settle[za0024].Route = RouteID(zb0049)
 					}
-					if zb0047--; zb0047 == 0 {
+					if zb0048--; zb0048 == 0 {
 						break
 					}
-					bts, err = z.Settle[za0023].Window.UnmarshalMsg(bts)
+					bts, err = z.Settle[za0024].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0023, "Window")
+						err = msgp.WrapError(err, "Settle", za0024, "Window")
 						return
 					}
-					if zb0047--; zb0047 == 0 {
+					if zb0048--; zb0048 == 0 {
 						break
 					}
-					for ; zb0047 > 0; zb0047-- {
+					for ; zb0048 > 0; zb0048-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2633,50 +2834,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "AllPulled":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0049 > zf88ce922limitArrays {
+			if zb0050 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0049) {
-				z.AllPulled = (z.AllPulled)[:zb0049]
+			if cap(z.AllPulled) >= int(zb0050) {
+				z.AllPulled = (z.AllPulled)[:zb0050]
 			} else {
-				z.AllPulled = make([]Progress, zb0049)
+				z.AllPulled = make([]Progress, zb0050)
 			}
-			for za0024 := range z.AllPulled {
-				var zb0050 uint32
-				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0025 := range z.AllPulled {
+				var zb0051 uint32
+				zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0024)
+					err = msgp.WrapError(err, "AllPulled", za0025)
 					return
 				}
-				for zb0050 > 0 {
+				for zb0051 > 0 {
 					{
-						var zb0051 uint64
-						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0052 uint64
+						zb0052, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0024, "Route")
+							err = msgp.WrapError(err, "AllPulled", za0025, "Route")
 							return
 						}
-						z.AllPulled[za0024].Route = RouteID(zb0051)
+						z.AllPulled[za0025].Route = RouteID(zb0052)
 					}
-					if zb0050--; zb0050 == 0 {
+					if zb0051--; zb0051 == 0 {
 						break
 					}
-					bts, err = z.AllPulled[za0024].Window.UnmarshalMsg(bts)
+					bts, err = z.AllPulled[za0025].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0024, "Window")
+						err = msgp.WrapError(err, "AllPulled", za0025, "Window")
 						return
 					}
-					if zb0050--; zb0050 == 0 {
+					if zb0051--; zb0051 == 0 {
 						break
 					}
-					for ; zb0050 > 0; zb0050-- {
+					for ; zb0051 > 0; zb0051-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2686,50 +2887,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0052 > zf88ce922limitArrays {
+			if zb0053 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0052) {
-				z.Complete = (z.Complete)[:zb0052]
+			if cap(z.Complete) >= int(zb0053) {
+				z.Complete = (z.Complete)[:zb0053]
 			} else {
-				z.Complete = make([]Progress, zb0052)
+				z.Complete = make([]Progress, zb0053)
 			}
-			for za0025 := range z.Complete {
-				var zb0053 uint32
-				zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0026 := range z.Complete {
+				var zb0054 uint32
+				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0025)
+					err = msgp.WrapError(err, "Complete", za0026)
 					return
 				}
-				for zb0053 > 0 {
+				for zb0054 > 0 {
 					{
-						var zb0054 uint64
-						zb0054, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0055 uint64
+						zb0055, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0025, "Route")
+							err = msgp.WrapError(err, "Complete", za0026, "Route")
 							return
 						}
-						z.Complete[za0025].Route = RouteID(zb0054)
+						z.Complete[za0026].Route = RouteID(zb0055)
 					}
-					if zb0053--; zb0053 == 0 {
+					if zb0054--; zb0054 == 0 {
 						break
 					}
-					bts, err = z.Complete[za0025].Window.UnmarshalMsg(bts)
+					bts, err = z.Complete[za0026].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0025, "Window")
+						err = msgp.WrapError(err, "Complete", za0026, "Window")
 						return
 					}
-					if zb0053--; zb0053 == 0 {
+					if zb0054--; zb0054 == 0 {
 						break
 					}
-					for ; zb0053 > 0; zb0053-- {
+					for ; zb0054 > 0; zb0054-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2739,169 +2940,169 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetPlans":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
-			if zb0055 > zf88ce922limitArrays {
+			if zb0056 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0055) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0055]
+			if cap(z.ForgetPlans) >= int(zb0056) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0056]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0055)
+				z.ForgetPlans = make([]PlanID, zb0056)
 			}
-			for za0026 := range z.ForgetPlans {
+			for za0027 := range z.ForgetPlans {
 				{
-					var zb0056 uint64
-					zb0056, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0057 uint64
+					zb0057, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0026)
+						err = msgp.WrapError(err, "ForgetPlans", za0027)
 						return
 					}
-					z.ForgetPlans[za0026] = PlanID(zb0056)
+					z.ForgetPlans[za0027] = PlanID(zb0057)
 				}
 			}
 		case "PutPlans":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
-				return
-			}
-			if zb0057 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.PutPlans) >= int(zb0057) {
-				z.PutPlans = (z.PutPlans)[:zb0057]
-			} else {
-				z.PutPlans = make([]Plan, zb0057)
-			}
-			for za0027 := range z.PutPlans {
-				bts, err = z.PutPlans[za0027].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0027)
-					return
-				}
-			}
-		case "SealGroups":
 			var zb0058 uint32
 			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "SealGroups")
+				err = msgp.WrapError(err, "PutPlans")
 				return
 			}
 			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealGroups) >= int(zb0058) {
-				z.SealGroups = (z.SealGroups)[:zb0058]
+			if cap(z.PutPlans) >= int(zb0058) {
+				z.PutPlans = (z.PutPlans)[:zb0058]
 			} else {
-				z.SealGroups = make([]record.GroupID, zb0058)
+				z.PutPlans = make([]Plan, zb0058)
 			}
-			for za0028 := range z.SealGroups {
-				bts, err = z.SealGroups[za0028].UnmarshalMsg(bts)
+			for za0028 := range z.PutPlans {
+				bts, err = z.PutPlans[za0028].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0028)
+					err = msgp.WrapError(err, "PutPlans", za0028)
 					return
 				}
 			}
-		case "DeleteGroups":
+		case "SealGroups":
 			var zb0059 uint32
 			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DeleteGroups")
+				err = msgp.WrapError(err, "SealGroups")
 				return
 			}
 			if zb0059 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteGroups) >= int(zb0059) {
-				z.DeleteGroups = (z.DeleteGroups)[:zb0059]
+			if cap(z.SealGroups) >= int(zb0059) {
+				z.SealGroups = (z.SealGroups)[:zb0059]
 			} else {
-				z.DeleteGroups = make([]record.GroupID, zb0059)
+				z.SealGroups = make([]record.GroupID, zb0059)
 			}
-			for za0029 := range z.DeleteGroups {
-				bts, err = z.DeleteGroups[za0029].UnmarshalMsg(bts)
+			for za0029 := range z.SealGroups {
+				bts, err = z.SealGroups[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0029)
+					err = msgp.WrapError(err, "SealGroups", za0029)
 					return
 				}
 			}
-		case "Unplan":
+		case "DeleteGroups":
 			var zb0060 uint32
 			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
+				err = msgp.WrapError(err, "DeleteGroups")
 				return
 			}
 			if zb0060 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0060) {
-				z.Unplan = (z.Unplan)[:zb0060]
+			if cap(z.DeleteGroups) >= int(zb0060) {
+				z.DeleteGroups = (z.DeleteGroups)[:zb0060]
 			} else {
-				z.Unplan = make([]Unplanning, zb0060)
+				z.DeleteGroups = make([]record.GroupID, zb0060)
 			}
-			for za0030 := range z.Unplan {
-				bts, err = z.Unplan[za0030].UnmarshalMsg(bts)
+			for za0030 := range z.DeleteGroups {
+				bts, err = z.DeleteGroups[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0030)
+					err = msgp.WrapError(err, "DeleteGroups", za0030)
 					return
 				}
 			}
-		case "Plan":
+		case "Unplan":
 			var zb0061 uint32
 			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Plan")
+				err = msgp.WrapError(err, "Unplan")
 				return
 			}
 			if zb0061 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0061) {
-				z.Plan = (z.Plan)[:zb0061]
+			if cap(z.Unplan) >= int(zb0061) {
+				z.Unplan = (z.Unplan)[:zb0061]
 			} else {
-				z.Plan = make([]Planning, zb0061)
+				z.Unplan = make([]Unplanning, zb0061)
 			}
-			for za0031 := range z.Plan {
-				var zb0062 uint32
-				zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0031 := range z.Unplan {
+				bts, err = z.Unplan[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0031)
+					err = msgp.WrapError(err, "Unplan", za0031)
 					return
 				}
-				for zb0062 > 0 {
+			}
+		case "Plan":
+			var zb0062 uint32
+			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			if zb0062 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Plan) >= int(zb0062) {
+				z.Plan = (z.Plan)[:zb0062]
+			} else {
+				z.Plan = make([]Planning, zb0062)
+			}
+			for za0032 := range z.Plan {
+				var zb0063 uint32
+				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0032)
+					return
+				}
+				for zb0063 > 0 {
 					{
-						var zb0063 uint64
-						zb0063, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0064 uint64
+						zb0064, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0031, "Route")
+							err = msgp.WrapError(err, "Plan", za0032, "Route")
 							return
 						}
-						z.Plan[za0031].Route = RouteID(zb0063)
+						z.Plan[za0032].Route = RouteID(zb0064)
 					}
-					if zb0062--; zb0062 == 0 {
+					if zb0063--; zb0063 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0031].Planned.UnmarshalMsg(bts)
+					bts, err = z.Plan[za0032].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0031, "Planned")
+						err = msgp.WrapError(err, "Plan", za0032, "Planned")
 						return
 					}
-					if zb0062--; zb0062 == 0 {
+					if zb0063--; zb0063 == 0 {
 						break
 					}
-					for ; zb0062 > 0; zb0062-- {
+					for ; zb0063 > 0; zb0063-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2911,73 +3112,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0064 uint32
-			zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fix")
-				return
-			}
-			if zb0064 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Fix) >= int(zb0064) {
-				z.Fix = (z.Fix)[:zb0064]
-			} else {
-				z.Fix = make([]Fix, zb0064)
-			}
-			for za0032 := range z.Fix {
-				bts, err = z.Fix[za0032].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0032)
-					return
-				}
-			}
-		case "Open":
 			var zb0065 uint32
 			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Open")
+				err = msgp.WrapError(err, "Fix")
 				return
 			}
 			if zb0065 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0065) {
-				z.Open = (z.Open)[:zb0065]
+			if cap(z.Fix) >= int(zb0065) {
+				z.Fix = (z.Fix)[:zb0065]
 			} else {
-				z.Open = make([]Progress, zb0065)
+				z.Fix = make([]Fix, zb0065)
 			}
-			for za0033 := range z.Open {
-				var zb0066 uint32
-				zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0033 := range z.Fix {
+				bts, err = z.Fix[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0033)
+					err = msgp.WrapError(err, "Fix", za0033)
 					return
 				}
-				for zb0066 > 0 {
+			}
+		case "Open":
+			var zb0066 uint32
+			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Open")
+				return
+			}
+			if zb0066 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Open) >= int(zb0066) {
+				z.Open = (z.Open)[:zb0066]
+			} else {
+				z.Open = make([]Progress, zb0066)
+			}
+			for za0034 := range z.Open {
+				var zb0067 uint32
+				zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0034)
+					return
+				}
+				for zb0067 > 0 {
 					{
-						var zb0067 uint64
-						zb0067, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0068 uint64
+						zb0068, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0033, "Route")
+							err = msgp.WrapError(err, "Open", za0034, "Route")
 							return
 						}
-						z.Open[za0033].Route = RouteID(zb0067)
+						z.Open[za0034].Route = RouteID(zb0068)
 					}
-					if zb0066--; zb0066 == 0 {
+					if zb0067--; zb0067 == 0 {
 						break
 					}
-					bts, err = z.Open[za0033].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0034].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0033, "Window")
+						err = msgp.WrapError(err, "Open", za0034, "Window")
 						return
 					}
-					if zb0066--; zb0066 == 0 {
+					if zb0067--; zb0067 == 0 {
 						break
 					}
-					for ; zb0066 > 0; zb0066-- {
+					for ; zb0067 > 0; zb0067-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2987,48 +3188,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0068 uint32
-			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Vouch")
-				return
-			}
-			if zb0068 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Vouch) >= int(zb0068) {
-				z.Vouch = (z.Vouch)[:zb0068]
-			} else {
-				z.Vouch = make([]Vouching, zb0068)
-			}
-			for za0034 := range z.Vouch {
-				bts, err = z.Vouch[za0034].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0034)
-					return
-				}
-			}
-		case "DeleteBuckets":
 			var zb0069 uint32
 			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DeleteBuckets")
+				err = msgp.WrapError(err, "Vouch")
 				return
 			}
 			if zb0069 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0069) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0069]
+			if cap(z.Vouch) >= int(zb0069) {
+				z.Vouch = (z.Vouch)[:zb0069]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0069)
+				z.Vouch = make([]Vouching, zb0069)
 			}
-			for za0035 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0035].UnmarshalMsg(bts)
+			for za0035 := range z.Vouch {
+				bts, err = z.Vouch[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0035)
+					err = msgp.WrapError(err, "Vouch", za0035)
+					return
+				}
+			}
+		case "DeleteBuckets":
+			var zb0070 uint32
+			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteBuckets")
+				return
+			}
+			if zb0070 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DeleteBuckets) >= int(zb0070) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0070]
+			} else {
+				z.DeleteBuckets = make([]record.BucketID, zb0070)
+			}
+			for za0036 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0036].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0036)
 					return
 				}
 			}
@@ -3050,25 +3251,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0070 uint32
-			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0071 uint32
+			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0070 > zf88ce922limitArrays {
+			if zb0071 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0070) {
-				z.Changes = (z.Changes)[:zb0070]
+			if cap(z.Changes) >= int(zb0071) {
+				z.Changes = (z.Changes)[:zb0071]
 			} else {
-				z.Changes = make([]Change, zb0070)
+				z.Changes = make([]Change, zb0071)
 			}
-			for za0036 := range z.Changes {
-				bts, err = z.Changes[za0036].UnmarshalMsg(bts)
+			for za0037 := range z.Changes {
+				bts, err = z.Changes[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0036)
+					err = msgp.WrapError(err, "Changes", za0037)
 					return
 				}
 			}
@@ -3106,106 +3307,110 @@ func (z *Delta) Msgsize() (s int) {
 	}
 	s += 13 + msgp.ArrayHeaderSize
 	for za0006 := range z.CreateGroups {
-		s += 1 + 8 + msgp.ArrayHeaderSize + (len(z.CreateGroups[za0006].Holders) * (msgp.Uint32Size))
-	}
-	s += 10 + msgp.ArrayHeaderSize
-	for za0008 := range z.MoveSlots {
-		s += z.MoveSlots[za0008].Msgsize()
-	}
-	s += 14 + msgp.ArrayHeaderSize
-	for za0009 := range z.GiveUpMembers {
-		s += 1 + 6 + z.GiveUpMembers[za0009].Group.Msgsize() + 7 + msgp.Uint32Size
-	}
-	s += 10 + msgp.ArrayHeaderSize
-	for za0010 := range z.LostDisks {
-		s += 1 + 6 + z.LostDisks[za0010].Group.Msgsize() + 7 + msgp.Uint32Size
+		s += 1 + 8 + msgp.ArrayHeaderSize + (len(z.CreateGroups[za0006].Holders) * (msgp.Uint32Size)) + 5 + z.CreateGroups[za0006].Code.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0011 := range z.HealMembers {
-		s += 1 + 6 + z.HealMembers[za0011].Group.Msgsize() + 7 + msgp.Uint32Size
+	for za0008 := range z.WidenGroups {
+		s += z.WidenGroups[za0008].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0009 := range z.MoveSlots {
+		s += z.MoveSlots[za0009].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0012 := range z.RecallMembers {
-		s += 1 + 6 + z.RecallMembers[za0012].Group.Msgsize() + 7 + msgp.Uint32Size
+	for za0010 := range z.GiveUpMembers {
+		s += 1 + 6 + z.GiveUpMembers[za0010].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
-	s += 14 + msgp.ArrayHeaderSize
-	for za0013 := range z.SalvageGroups {
-		s += z.SalvageGroups[za0013].Msgsize()
+	s += 10 + msgp.ArrayHeaderSize
+	for za0011 := range z.LostDisks {
+		s += 1 + 6 + z.LostDisks[za0011].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0014 := range z.CloseGroups {
-		s += 1 + 6 + z.CloseGroups[za0014].Group.Msgsize() + 7 + msgp.BoolSize
+	for za0012 := range z.HealMembers {
+		s += 1 + 6 + z.HealMembers[za0012].Group.Msgsize() + 7 + msgp.Uint32Size
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0013 := range z.RecallMembers {
+		s += 1 + 6 + z.RecallMembers[za0013].Group.Msgsize() + 7 + msgp.Uint32Size
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0014 := range z.SalvageGroups {
+		s += z.SalvageGroups[za0014].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0015 := range z.CloseGroups {
+		s += 1 + 6 + z.CloseGroups[za0015].Group.Msgsize() + 7 + msgp.BoolSize
 	}
 	s += 8 + z.OpenEra.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0015 := range z.WriteOff {
-		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0015].Window.Msgsize()
+	for za0016 := range z.WriteOff {
+		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0016].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Split) * (msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
-	for za0017 := range z.CreateBuckets {
-		s += z.CreateBuckets[za0017].Msgsize()
+	for za0018 := range z.CreateBuckets {
+		s += z.CreateBuckets[za0018].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0018 := range z.CreateKeys {
-		s += z.CreateKeys[za0018].Msgsize()
+	for za0019 := range z.CreateKeys {
+		s += z.CreateKeys[za0019].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0020 := range z.Quotas {
-		s += z.Quotas[za0020].Msgsize()
+	for za0021 := range z.Quotas {
+		s += z.Quotas[za0021].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0021 := range z.CORS {
-		s += 1 + z.CORS[za0021].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0022 := range z.CORS[za0021].Rules {
-			s += z.CORS[za0021].Rules[za0022].Msgsize()
+	for za0022 := range z.CORS {
+		s += 1 + z.CORS[za0022].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0023 := range z.CORS[za0022].Rules {
+			s += z.CORS[za0022].Rules[za0023].Msgsize()
 		}
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0023 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0023].Window.Msgsize()
+	for za0024 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0024].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0024 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0024].Window.Msgsize()
+	for za0025 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0025].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0025 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0025].Window.Msgsize()
+	for za0026 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0026].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0027 := range z.PutPlans {
-		s += z.PutPlans[za0027].Msgsize()
+	for za0028 := range z.PutPlans {
+		s += z.PutPlans[za0028].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0028 := range z.SealGroups {
-		s += z.SealGroups[za0028].Msgsize()
+	for za0029 := range z.SealGroups {
+		s += z.SealGroups[za0029].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0029 := range z.DeleteGroups {
-		s += z.DeleteGroups[za0029].Msgsize()
+	for za0030 := range z.DeleteGroups {
+		s += z.DeleteGroups[za0030].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0030 := range z.Unplan {
-		s += z.Unplan[za0030].Msgsize()
+	for za0031 := range z.Unplan {
+		s += z.Unplan[za0031].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0031 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0031].Planned.Msgsize()
+	for za0032 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0032].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0032 := range z.Fix {
-		s += z.Fix[za0032].Msgsize()
+	for za0033 := range z.Fix {
+		s += z.Fix[za0033].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0033 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0033].Window.Msgsize()
+	for za0034 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0034].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0034 := range z.Vouch {
-		s += z.Vouch[za0034].Msgsize()
+	for za0035 := range z.Vouch {
+		s += z.Vouch[za0035].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0035 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0035].Msgsize()
+	for za0036 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0036].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -3214,8 +3419,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0036 := range z.Changes {
-		s += z.Changes[za0036].Msgsize()
+	for za0037 := range z.Changes {
+		s += z.Changes[za0037].Msgsize()
 	}
 	return
 }
@@ -3451,8 +3656,8 @@ func (z *Grant) Msgsize() (s int) {
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Former == nil {
 		zb0001Len--
@@ -3481,6 +3686,14 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Sealed == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Code.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Past == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3549,6 +3762,29 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Sealed"
 			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Sealed)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Code"
+			o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+			o, err = z.Code.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Past"
+			o = append(o, 0xa4, 0x50, 0x61, 0x73, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Past)))
+			for za0005 := range z.Past {
+				// map header, size 2
+				// string "Slot"
+				o = append(o, 0x82, 0xa4, 0x53, 0x6c, 0x6f, 0x74)
+				o = msgp.AppendInt(o, z.Past[za0005].Slot)
+				// string "Server"
+				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+				o = msgp.AppendUint32(o, uint32(z.Past[za0005].Server))
+			}
 		}
 	}
 	return
@@ -3734,6 +3970,72 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Sealed")
 				return
 			}
+		case "Code":
+			bts, err = z.Code.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+		case "Past":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Past")
+				return
+			}
+			if zb0012 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Past) >= int(zb0012) {
+				z.Past = (z.Past)[:zb0012]
+			} else {
+				z.Past = make([]SlotHolder, zb0012)
+			}
+			for za0005 := range z.Past {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Past", za0005)
+					return
+				}
+				if zb0013 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0013 > 0 {
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Past", za0005)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Slot":
+						z.Past[za0005].Slot, bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Past", za0005, "Slot")
+							return
+						}
+					case "Server":
+						{
+							var zb0014 uint32
+							zb0014, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Past", za0005, "Server")
+								return
+							}
+							z.Past[za0005].Server = ServerID(zb0014)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Past", za0005)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3748,7 +4050,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + z.Code.Msgsize() + 5 + msgp.ArrayHeaderSize + (len(z.Past) * (13 + msgp.IntSize + msgp.Uint32Size))
 	return
 }
 
@@ -4634,12 +4936,34 @@ func (z *NewBucket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NewGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Holders"
-	o = append(o, 0x81, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
-	for za0001 := range z.Holders {
-		o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Code.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Holders"
+		o = append(o, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+		for za0001 := range z.Holders {
+			o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Code"
+			o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+			o, err = z.Code.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+		}
 	}
 	return
 }
@@ -4693,6 +5017,12 @@ func (z *NewGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Holders[za0001] = ServerID(zb0003)
 				}
 			}
+		case "Code":
+			bts, err = z.Code.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4707,7 +5037,7 @@ func (z *NewGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewGroup) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size))
+	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 5 + z.Code.Msgsize()
 	return
 }
 
@@ -6291,34 +6621,61 @@ func (z ServerID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "LookBack"
-	o = append(o, 0x89, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
-	o = msgp.AppendDuration(o, z.LookBack)
-	// string "RenewEvery"
-	o = append(o, 0xaa, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x45, 0x76, 0x65, 0x72, 0x79)
-	o = msgp.AppendDuration(o, z.RenewEvery)
-	// string "Grace"
-	o = append(o, 0xa5, 0x47, 0x72, 0x61, 0x63, 0x65)
-	o = msgp.AppendDuration(o, z.Grace)
-	// string "ReplaceAfter"
-	o = append(o, 0xac, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o = msgp.AppendDuration(o, z.ReplaceAfter)
-	// string "ReplaceRoutes"
-	o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.ReplaceRoutes)
-	// string "SplitBytes"
-	o = append(o, 0xaa, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.SplitBytes)
-	// string "SplitOps"
-	o = append(o, 0xa8, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x4f, 0x70, 0x73)
-	o = msgp.AppendInt64(o, z.SplitOps)
-	// string "UploadExpiry"
-	o = append(o, 0xac, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79)
-	o = msgp.AppendDuration(o, z.UploadExpiry)
-	// string "EraseWithin"
-	o = append(o, 0xab, 0x45, 0x72, 0x61, 0x73, 0x65, 0x57, 0x69, 0x74, 0x68, 0x69, 0x6e)
-	o = msgp.AppendDuration(o, z.EraseWithin)
+	// check for omitted fields
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
+	_ = zb0001Mask
+	if z.Code == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.CodeAfter == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "LookBack"
+		o = append(o, 0xa8, 0x4c, 0x6f, 0x6f, 0x6b, 0x42, 0x61, 0x63, 0x6b)
+		o = msgp.AppendDuration(o, z.LookBack)
+		// string "RenewEvery"
+		o = append(o, 0xaa, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x45, 0x76, 0x65, 0x72, 0x79)
+		o = msgp.AppendDuration(o, z.RenewEvery)
+		// string "Grace"
+		o = append(o, 0xa5, 0x47, 0x72, 0x61, 0x63, 0x65)
+		o = msgp.AppendDuration(o, z.Grace)
+		// string "ReplaceAfter"
+		o = append(o, 0xac, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+		o = msgp.AppendDuration(o, z.ReplaceAfter)
+		// string "ReplaceRoutes"
+		o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.ReplaceRoutes)
+		// string "SplitBytes"
+		o = append(o, 0xaa, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.SplitBytes)
+		// string "SplitOps"
+		o = append(o, 0xa8, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x4f, 0x70, 0x73)
+		o = msgp.AppendInt64(o, z.SplitOps)
+		// string "UploadExpiry"
+		o = append(o, 0xac, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79)
+		o = msgp.AppendDuration(o, z.UploadExpiry)
+		// string "EraseWithin"
+		o = append(o, 0xab, 0x45, 0x72, 0x61, 0x73, 0x65, 0x57, 0x69, 0x74, 0x68, 0x69, 0x6e)
+		o = msgp.AppendDuration(o, z.EraseWithin)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Code"
+			o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+			o = msgp.AppendInt64(o, int64(z.Code))
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "CodeAfter"
+			o = append(o, 0xa9, 0x43, 0x6f, 0x64, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+			o = msgp.AppendDuration(o, z.CodeAfter)
+		}
+	}
 	return
 }
 
@@ -6398,6 +6755,22 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "EraseWithin")
 				return
 			}
+		case "Code":
+			{
+				var zb0002 int64
+				zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Code")
+					return
+				}
+				z.Code = CodeChoice(zb0002)
+			}
+		case "CodeAfter":
+			z.CodeAfter, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CodeAfter")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6412,7 +6785,76 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SlotHolder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Slot"
+	o = append(o, 0x82, 0xa4, 0x53, 0x6c, 0x6f, 0x74)
+	o = msgp.AppendInt(o, z.Slot)
+	// string "Server"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SlotHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Slot":
+			z.Slot, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slot")
+				return
+			}
+		case "Server":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Server")
+					return
+				}
+				z.Server = ServerID(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SlotHolder) Msgsize() (s int) {
+	s = 1 + 5 + msgp.IntSize + 7 + msgp.Uint32Size
 	return
 }
 
@@ -6495,6 +6937,34 @@ func (z *SlotMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SlotMove) Msgsize() (s int) {
 	s = 1 + 6 + z.Group.Msgsize() + 5 + msgp.IntSize + 3 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Slots) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Slots) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Slots(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Slots) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 
@@ -7713,6 +8183,112 @@ func (z *Vouching) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Vouching) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Widening) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Group"
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Code"
+	o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+	o, err = z.Code.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Code")
+		return
+	}
+	// string "Holders"
+	o = append(o, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0001 := range z.Holders {
+		o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Widening) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Code":
+			bts, err = z.Code.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+		case "Holders":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Holders) >= int(zb0002) {
+				z.Holders = (z.Holders)[:zb0002]
+			} else {
+				z.Holders = make([]ServerID, zb0002)
+			}
+			for za0001 := range z.Holders {
+				{
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Holders", za0001)
+						return
+					}
+					z.Holders[za0001] = ServerID(zb0003)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Widening) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 5 + z.Code.Msgsize() + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size))
 	return
 }
 

@@ -18,6 +18,7 @@ type Delta struct {
 	Migrated       []ServerID        `msg:",omitempty"` // they hold nothing in format 1 that a file needs
 	CompleteGroups []GroupEpoch      `msg:",omitempty"`
 	CreateGroups   []NewGroup        `msg:",omitempty"`
+	WidenGroups    []Widening        `msg:",omitempty"`
 	MoveSlots      []SlotMove        `msg:",omitempty"`
 	GiveUpMembers  []GroupMember     `msg:",omitempty"`
 	LostDisks      []GroupMember     `msg:",omitempty"`

@@ -15,13 +15,13 @@ const Copies = 3
 // Epoch names a period in which no slot of a group changed hands and no holder booted. It is the version that began the period.
 type Epoch Version
 
-// Group is a list of slots, each given to a different server, in which blobs live. It has nothing to do with routes.
+// Group is a list of slots, each given to a server, in which blobs live. It has nothing to do with routes.
 //
 //	Complete <= Epoch
-//	GivenUp is part of Former, and they, Wiped and Waived are zero if Complete == Epoch
+//	GivenUp is part of Former, and they, Past, Wiped and Waived are zero if Complete == Epoch
 type Group struct {
 	ID record.GroupID
-	// Epoch is the latest, and Holders has the server of each slot in it.
+	// Epoch is the latest, and Holders has the server of each slot in it. In a wide group a server may have several.
 	Epoch   Epoch
 	Holders []ServerID
 	// Complete is the last epoch in which every holder had compared with every member, and had all its pieces.
@@ -41,10 +41,14 @@ type Group struct {
 	Closed bool `msg:",omitempty"`
 	// Sealed says that the holders refuse new copies, so that a closed group can be deleted. It changes only with the epoch.
 	Sealed bool `msg:",omitempty"`
+	// Code is zero until the group widens, and never changes after that.
+	Code Code `msg:",omitzero"`
+	// Past has the slots of a wide group that members have held since the start of the Complete epoch, and hold no more.
+	Past []SlotHolder `msg:",omitempty"`
 }
 
-// Members returns the holders, and then the former holders.
-func (g *Group) Members() []ServerID { return slices.Concat(g.Holders, g.Former) }
+// Members returns the holders, and then the former holders, each of them once.
+func (g *Group) Members() []ServerID { return append(g.Servers(), g.Former...) }
 
 // HasHolder reports whether a server has a slot in the latest epoch.
 func (g *Group) HasHolder(id ServerID) bool { return slices.Contains(g.Holders, id) }
@@ -55,8 +59,7 @@ func (g *Group) HasMember(id ServerID) bool { return g.HasHolder(id) || slices.C
 // IsComplete reports whether the latest epoch is.
 func (g *Group) IsComplete() bool { return g.Complete == g.Epoch }
 
-// Faults returns the members that are given up or wiped (rule D3). Each blob was acknowledged by two holders,
-// so with two faults no other member need have it.
+// Faults returns the members that are given up or wiped (rule D3). Survives says whether they are too many.
 func (g *Group) Faults() []ServerID {
 	return slices.DeleteFunc(g.Members(), func(id ServerID) bool {
 		return !slices.Contains(g.GivenUp, id) && !slices.Contains(g.Wiped, id)
@@ -87,7 +90,10 @@ func (c *Config) IsMember(id ServerID) bool {
 func (c *Config) Era() record.Era { return record.Era(c.Version) }
 
 // NewGroup creates an empty group, whose first epoch is complete from the start.
-type NewGroup struct{ Holders []ServerID }
+type NewGroup struct {
+	Holders []ServerID
+	Code    Code `msg:",omitzero"`
+}
 
 // SlotMove gives a slot to another server, which begins an epoch.
 type SlotMove struct {
@@ -116,7 +122,7 @@ type GroupClosing struct {
 
 func (e *editor) createGroup(n NewGroup) error {
 	e.LastGroup++
-	g := &Group{ID: e.LastGroup, Epoch: Epoch(e.Version), Complete: Epoch(e.Version), Holders: n.Holders}
+	g := &Group{ID: e.LastGroup, Epoch: Epoch(e.Version), Complete: Epoch(e.Version), Holders: n.Holders, Code: n.Code}
 	e.groups.Set(g.ID, g)
 	return e.checkGroup(g)
 }
@@ -140,13 +146,17 @@ func without(ids []ServerID, id ServerID) []ServerID {
 
 func (e *editor) moveSlot(m SlotMove) error {
 	return e.editGroup(m.Group, func(g *Group) error {
-		if m.Slot < 0 || m.Slot >= len(g.Holders) || g.HasHolder(m.To) {
-			return errors.New("no such slot, or the server has one already")
+		if m.Slot < 0 || m.Slot >= len(g.Holders) || g.Holders[m.Slot] == m.To {
+			return errors.New("no such slot, or the server has it already")
 		}
 		from := g.Holders[m.Slot]
 		g.Epoch, g.Holders = Epoch(e.Version), slices.Clone(g.Holders)
 		g.Holders[m.Slot] = m.To
-		g.Former, g.GivenUp = append(without(g.Former, m.To), from), without(g.GivenUp, m.To)
+		g.Former, g.GivenUp = without(g.Former, m.To), without(g.GivenUp, m.To)
+		g.Past = g.notePast(m.Slot, from, m.To)
+		if !g.HasHolder(from) {
+			g.Former = append(g.Former, from)
+		}
 		return nil
 	})
 }
@@ -223,6 +233,7 @@ func (e *editor) renewGroupsOf(server ServerID, intact bool) error {
 func (e *editor) completeGroup(c GroupEpoch) error {
 	return e.editGroup(c.Group, func(g *Group) error {
 		g.Complete, g.Former, g.GivenUp, g.Wiped, g.Waived = c.Epoch, nil, nil, nil, false
+		g.Past = nil
 		return require(c.Epoch == g.Epoch, "only the latest epoch can complete")
 	})
 }
@@ -258,7 +269,7 @@ func (c *Config) checkGroup(g *Group) error {
 	}
 	return cmp.Or(
 		require(g.ID != 0 && g.ID <= min(c.LastGroup, record.MaxGroupID), "its id was not given out"),
-		require(len(g.Holders) == Copies, "it needs a slot for each copy"),
+		c.checkSlots(g),
 		require(g.Complete <= g.Epoch && Version(g.Epoch) <= c.Version, "its epochs are out of order"),
 		require(!g.IsComplete() || len(g.Former) == 0, "a complete group has no former holders"),
 		each(g.GivenUp, func(id ServerID) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -31,6 +32,11 @@ type Settings struct {
 	// EraseWithin is how soon what was deleted or replaced is in no file. Zero, as format 1 left it, means the default.
 	// It caps RenewEvery and Grace, so read those through RenewalPeriod and GracePeriod.
 	EraseWithin time.Duration
+
+	// Code is for groups that are new, or still have only copies. A wide group keeps its own.
+	Code CodeChoice `msg:",omitempty"`
+	// CodeAfter is zero for the default, so read it through CodingAge.
+	CodeAfter time.Duration `msg:",omitempty"`
 }
 
 // DefaultSettings returns the settings of a new cluster.
@@ -93,13 +99,26 @@ func (s *Settings) fields() []setting {
 		{"split-ops", &s.SplitOps, 0, counts()},
 		{"upload-expiry", (*int64)(&s.UploadExpiry), 0, durations()},
 		{"erase-within", (*int64)(&s.EraseWithin), int64(time.Second), durations()},
+		{"code", (*int64)(&s.Code), 0, codes()},
+		{"code-after", (*int64)(&s.CodeAfter), int64(100 * time.Millisecond), durations()},
 	}
 }
 
 // check accepts the settings that a config may hold.
-func (s Settings) check() error {
-	s.EraseWithin = s.EraseDeadline()
-	return s.checkRanges()
+func (s Settings) check() error { return s.spelledOut().checkRanges() }
+
+// spelledOut puts the defaults where zero stands for them.
+func (s Settings) spelledOut() Settings {
+	s.EraseWithin, s.CodeAfter = s.EraseDeadline(), s.CodingAge()
+	return s
+}
+
+// At returns the settings that a config of that format can hold.
+func (s Settings) At(level format.Level) Settings {
+	if level < CodingFormat {
+		s.Code, s.CodeAfter = NoCode, 0
+	}
+	return s
 }
 
 func (s Settings) checkRanges() error {
@@ -108,12 +127,12 @@ func (s Settings) checkRanges() error {
 			return fmt.Errorf("%s must be between %s and %s, not %s", f.name, f.format(f.least), f.format(f.most), f.format(*f.value))
 		}
 	}
-	return nil
+	return s.Code.check()
 }
 
 // Named returns the settings as an operator would write them.
 func (s Settings) Named() map[string]string {
-	s.EraseWithin = s.EraseDeadline()
+	s = s.spelledOut()
 	named := map[string]string{}
 	for _, f := range s.fields() {
 		named[f.name] = f.format(*f.value)
@@ -148,7 +167,7 @@ func ParseOverrides(assignments []string) (Overrides, error) {
 		}
 		o[name] = value
 	}
-	if err := o.On(DefaultSettings()).checkRanges(); err != nil {
+	if err := o.On(DefaultSettings().spelledOut()).checkRanges(); err != nil {
 		return nil, fmt.Errorf("--set: %w", err)
 	}
 	return o, nil
