@@ -54,12 +54,12 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy
 			s.askTime(r.peers.Self, unanswered, func() {})
 			unanswered++
-			r.blobs.HearUnfit(nil)
+			r.peers.HearUnfit(nil)
 			progressed.Wait(reportEvery - reportGap)
 			continue
 		}
 		s.clock.Hear(reply.Time, asked)
-		r.blobs.HearUnfit(reply.Report.Unfit)
+		r.peers.HearUnfit(reply.Report.Unfit)
 		r.blobs.HearReleasing(reply.Report.Releasing)
 		r.audit.HearAudited(reply.Report.Audited)
 		r.reclaim.HearRoomy(reply.Report.Roomy)

@@ -8,7 +8,7 @@ func redeployMutants() []mutant {
 		{"redeploy-excuse-begins-no-epoch", safety, 3000, one("proto/config/redeploy.go", "each(groups, e.renewGroup)", "each(groups[:0], e.renewGroup)")},
 		{"redeploy-excused-server-acknowledges", safety, 3000, []edit{
 			{"server/blob/holder/answer.go", "return errExcused", "_ = errExcused"},
-			{"server/blob/holders.go", "slices.Contains(excused, id)", "slices.Contains(excused[:0], id)"},
+			{"server/blob/choose.go", "slices.Contains(excused, id)", "slices.Contains(excused[:0], id)"},
 		}},
 		{"redeploy-hands-back-too-soon", safety + ",stopped", 3000, one("proto/config/redeploy.go", " || t.Stage == Stopping", "")},
 	}

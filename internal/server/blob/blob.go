@@ -36,7 +36,6 @@ type Options struct {
 type Client struct {
 	Options
 	cache   *cache
-	holders holders
 	room    roomWatch
 	choices atomic.Pointer[choices]
 	// usualWait is a moving average of the nanoseconds until a blob is durable. One slow holder does not move it.

@@ -1,10 +1,11 @@
 package blob
 
 import (
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
 )
 
 const (
@@ -12,8 +13,7 @@ const (
 	mostConsidered  = 256
 	quickConsidered = 8
 	// waitSlack is the difference between two groups' waits that is only noise.
-	waitSlack    = 5 * time.Millisecond
-	probeTimeout = time.Second
+	waitSlack = 5 * time.Millisecond
 )
 
 // choices are the groups that take new blobs under one config.
@@ -48,6 +48,15 @@ func (c *Client) currentChoices(cfg *config.Config) *choices {
 	}
 	c.choices.Store(fresh)
 	return fresh
+}
+
+// fitness is how good a group is for a new blob. Its worst holder decides.
+type fitness struct {
+	unfit int // holders
+	// absent are the unfit holders that a redeploy is about to stop, or that the controller has named. The others may merely be busy.
+	absent int
+	wait   time.Duration
+	room   int64 // zero if no holder has said
 }
 
 func slower(wait, than time.Duration) bool { return wait > 2*than+waitSlack }
@@ -93,20 +102,22 @@ func (c *Client) choose(cfg *config.Config, preferOwn bool) (best *config.Group,
 	return best, fit
 }
 
-func (c *Client) judge(g *config.Group) fitness {
-	f, due := c.holders.judge(g, c.currentChoices(c.Feed.Current()).excused, c.Runtime.Elapsed())
-	for _, id := range due {
-		c.call(id, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
+func (c *Client) judge(g *config.Group) (f fitness) {
+	excused := c.currentChoices(c.Feed.Current()).excused
+	for _, id := range g.Holders[:config.Copies] {
+		h := c.Peers.Health(id, peers.WritingBytes)
+		if slices.Contains(excused, id) || h.Named {
+			f.unfit++
+			f.absent++
+			continue
+		}
+		f.wait = max(f.wait, h.Wait)
+		if h.Room > 0 && (f.room == 0 || h.Room < f.room) {
+			f.room = h.Room
+		}
+		if h.Failing {
+			f.unfit++
+		}
 	}
 	return f
-}
-
-// call sends a request to a holder, and learns from its answer.
-func (c *Client) call(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
-	began := c.Runtime.Elapsed()
-	c.holders.asked(to, began)
-	c.Peers.Send(to, req, timeout, func(reply *wire.Reply, err error) {
-		c.holders.answered(to, began, c.Runtime.Elapsed(), reply)
-		done(reply, err)
-	})
 }

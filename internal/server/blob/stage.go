@@ -111,7 +111,7 @@ func (s *staging) sendMissing() {
 	for slot, id := range s.group.Holders[:config.Copies] {
 		if s.copies[slot] == unsent || s.copies[slot] == refusedAsFull {
 			s.copies[slot] = underWay
-			s.call(id, put, timeout, func(reply *wire.Reply, err error) {
+			s.Peers.Send(id, put, timeout, func(reply *wire.Reply, err error) {
 				if err == nil && reply.Status == wire.OK && acks.Add(1) == config.Quorum {
 					client.usualWait.Add((int64(client.Runtime.Elapsed()-began) - client.usualWait.Load()) / 16)
 				}

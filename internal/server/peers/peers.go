@@ -1,4 +1,4 @@
-// Package peers is how one server calls the others, itself included. It learns from every answer who is quick,
+// Package peers is how one server calls the others, itself included. It learns from every answer who is healthy,
 // how far each server's log has come, and whether a newer config exists.
 package peers
 
@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +19,6 @@ import (
 )
 
 const (
-	// demoteFor is how long a failed call puts a server last, unless it answers another.
-	demoteFor     = time.Second
 	maxLocalCalls = 8192
 
 	leastQueryHedge = 5 * time.Millisecond
@@ -53,17 +50,17 @@ type Peers struct {
 
 	mu      sync.Mutex
 	known   map[config.ServerID]*peer
+	named   []config.ServerID // by the controller, as unfit
 	silence silence
 }
 
 type peer struct {
 	furthest wire.Sender
-	latency  time.Duration // a moving average over queries
-	waiting  int
-	askedIn  uint64        // the last silence in which it was asked, plus one
-	heard    time.Duration // when it last answered, or was first asked since
-	demoted  time.Duration // until when
-	delays   [errands]delay
+	askedIn  uint64 // the last silence in which it was asked, plus one
+	calls    [errands]calls
+	// room and full are what it last said to a copy.
+	room int64
+	full bool
 }
 
 // New returns Peers that know nobody yet.
@@ -116,16 +113,19 @@ func (p *Peers) Furthest(id config.ServerID) wire.Sender {
 
 // Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
 func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	p.send(to, errandOf(&req), req, timeout, done)
+}
+
+func (p *Peers) send(to config.ServerID, errand Errand, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	req.To = to
 	server := p.Newest.Current().Server(to)
 	if server == nil {
 		done(nil, fmt.Errorf("server %d is unknown", to))
 		return
 	}
-	errand := errandOf(&req)
 	began, waiting := p.asked(to, errand)
 	answered := func(reply *wire.Reply, err error) {
-		p.answered(to, errand, began, req.Query != nil, err)
+		p.answered(to, errand, began, reply)
 		if err == nil {
 			p.Observe(reply.From)
 			if req.Bulk() {
@@ -177,72 +177,4 @@ func (a Answer) Problem() error {
 // Post sends a request whose answer goes to a mailbox.
 func (p *Peers) Post(box *env.Mailbox[Answer], to config.ServerID, req wire.Request, timeout time.Duration) {
 	p.Send(to, req, timeout, func(reply *wire.Reply, err error) { box.Put(Answer{to, reply, err}) })
-}
-
-func (p *Peers) asked(id config.ServerID, e errand) (began time.Duration, waiting int) {
-	now := p.Runtime.Elapsed()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	k := p.peer(id)
-	if id != p.Self {
-		p.silence.asked(k, now, len(p.known))
-	}
-	k.delays[e].begin(now)
-	k.waiting++
-	if k.waiting == 1 {
-		k.heard = now
-	}
-	return now, k.waiting
-}
-
-func (p *Peers) answered(id config.ServerID, e errand, began time.Duration, timed bool, err error) {
-	now := p.Runtime.Elapsed()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	k := p.peer(id)
-	k.delays[e].end(began, now)
-	k.waiting--
-	if err != nil {
-		k.demoted = now + demoteFor
-		return
-	}
-	k.heard, k.demoted = now, 0
-	if id != p.Self {
-		p.silence.end()
-	}
-	if timed {
-		k.latency += (now - began - k.latency) / 8
-		if id != p.Self {
-			p.queries.observe(now - began)
-		}
-	} else {
-		k.latency -= k.latency / 16 // so that a server that was slow once is tried again
-	}
-}
-
-// Rank sorts servers by how soon they are likely to answer. This server is first unless it is clearly slower.
-func (p *Peers) Rank(ids []config.ServerID) { p.rank(ids, config.Owners{}) }
-
-func (p *Peers) rank(ids []config.ServerID, preferred config.Owners) {
-	const lead = 2 * time.Millisecond
-	now := p.Runtime.Elapsed()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	cost := func(id config.ServerID) time.Duration {
-		k := p.peer(id)
-		c := k.latency
-		if k.waiting > 0 {
-			c = max(c, now-k.heard)
-		}
-		if now < k.demoted {
-			c += time.Minute
-		}
-		if id == p.Self {
-			c -= 2 * lead
-		} else if preferred.Has(id) {
-			c -= lead
-		}
-		return c
-	}
-	slices.SortStableFunc(ids, func(a, b config.ServerID) int { return cmp.Compare(cost(a), cost(b)) })
 }

@@ -31,7 +31,7 @@ type Race struct {
 // Race asks the quickest of the servers. Those in likely are asked before others that are about as quick.
 func (p *Peers) Race(request wire.Request, servers []config.ServerID, likely config.Owners) *Race {
 	r := &Race{peers: p, request: request, box: env.NewMailbox[Answer](p.Runtime), unasked: slices.Clone(servers)}
-	p.rank(r.unasked, likely)
+	p.RankFor(ReadingBytes, r.unasked, likely[:])
 	r.askNext()
 	return r
 }

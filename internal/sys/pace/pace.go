@@ -5,7 +5,6 @@
 package pace
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -19,10 +18,6 @@ const (
 	// busyThrottle is what a server of format 2 takes for a moderate load.
 	busyThrottle Throttle = 13
 
-	// copyingBytes is how much a busy server may be copying at a time.
-	copyingBytes = 2 << 20
-	// copyOverhead stands for the costs of a copy that do not depend on its size.
-	copyOverhead = 64 << 10
 	// On a busy server, all the tasks that Rest together work for one part in restShare of the time.
 	restShare = 2
 
@@ -43,10 +38,13 @@ type Pacer struct {
 	busyUntil, heardUntil time.Duration
 	// The allowances, of Rest and of Pause, are spent until these times.
 	restUntil, choresUntil, pullsUntil time.Duration
+	turns                              turns
 }
 
 // New returns a pacer that holds nothing back.
-func New(rt env.Runtime) *Pacer { return &Pacer{rt: rt} }
+func New(rt env.Runtime) *Pacer {
+	return &Pacer{rt: rt, turns: turns{most: defaultTurns, ofPeer: map[uint64]load{}}}
+}
 
 // CountRequest is told of each step of a request.
 func (p *Pacer) CountRequest() {
@@ -87,16 +85,6 @@ func (p *Pacer) Hear(t Throttle) {
 
 // holdsBack reports whether background work may be in some request's way. The caller holds the lock.
 func (p *Pacer) holdsBack(now time.Duration) bool { return p.busy(now) || now < p.heardUntil }
-
-// CopiesAtOnce returns how many copies of about this size may be under way. It is at least 1.
-func (p *Pacer) CopiesAtOnce(size int64) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.holdsBack(p.rt.Elapsed()) {
-		return math.MaxInt
-	}
-	return max(int(copyingBytes/(size+copyOverhead)), 1)
-}
 
 // Rest returns how long a background task should pause after working for a time. All tasks draw on one allowance,
 // so their number does not matter.

@@ -24,6 +24,37 @@ func keepBusy(c *clock, p *Pacer) {
 	}
 }
 
+// startAll asks for n turns, and returns those that start at once.
+func startAll(p *Pacer, n int, w Work) (started []Work) {
+	for range n {
+		p.changeTurns(func(t *turns) { t.waiting[w.Class] = append(t.waiting[w.Class], waiter{w, sleeper{}}) })
+	}
+	return slices.Repeat([]Work{w}, n-len(p.turns.waiting[w.Class]))
+}
+
+func TestALowerClassGoesFirstAndNoneStarves(t *testing.T) {
+	c := &clock{}
+	p := New(c)
+	keepBusy(c, p)
+	moves := startAll(p, 100, Work{Class: Move, Bytes: pieceSize})
+	startAll(p, 100, Work{Class: Repair, Bytes: pieceSize})
+	startAll(p, 100, Work{Class: Upkeep, Bytes: pieceSize})
+	for _, w := range moves {
+		p.changeTurns(func(t *turns) { t.count(-1, w) })
+	}
+	if got := p.turns.ofClass; got[Repair] != len(moves)-1 || got[Move] != 0 {
+		t.Errorf("the turns under way by class are %v", got)
+	}
+	c.now += starving
+	p.changeTurns(func(*turns) {})
+	if got := p.turns.ofClass; got[Move] != 1 || got[Upkeep] != 1 {
+		t.Errorf("later they are %v", got)
+	}
+	if last := startAll(p, 50, Work{Class: LastCopy, Bytes: pieceSize}); len(last) != 50 {
+		t.Errorf("%d of 50 last copies are being saved", len(last))
+	}
+}
+
 // diskRun is a minute of one disk that serves in order of arrival, with random requests and as many copies as the pacer allows.
 type diskRun struct {
 	load    float64 // the requests' share of the disk
@@ -42,6 +73,7 @@ func (r diskRun) run() (tail time.Duration, share float64) {
 	c, rng := &clock{}, rand.New(rand.NewPCG(1, 0))
 	p := New(c)
 	keepBusy(c, p)
+	atOnce := len(startAll(p, 100, Work{Class: Repair, Bytes: pieceSize}))
 	var idleAt, copied time.Duration
 	var waits, copyEnds []time.Duration
 	serve := func() time.Duration {
@@ -49,7 +81,7 @@ func (r diskRun) run() (tail time.Duration, share float64) {
 		return idleAt
 	}
 	for request := c.now; c.now < span; {
-		for r.copying && len(copyEnds) < min(p.CopiesAtOnce(pieceSize), 64) {
+		for r.copying && len(copyEnds) < atOnce {
 			copyEnds, copied = append(copyEnds, serve()), copied+pieceTime
 		}
 		if len(copyEnds) > 0 && copyEnds[0] < request {
@@ -86,7 +118,7 @@ func TestOnlyABusyClusterIsPaced(t *testing.T) {
 		}
 	}
 	c.now += 2 * memory
-	if p.CopiesAtOnce(pieceSize) < 1000 || p.Rest(time.Second) != 0 || newcomer.Rest(time.Second) != 0 {
+	if len(startAll(p, 100, Work{Class: Repair, Bytes: pieceSize})) != defaultTurns || p.Rest(time.Second) != 0 || newcomer.Rest(time.Second) != 0 {
 		t.Fatal("a quiet cluster is still paced")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
 )
 
 const (
@@ -81,11 +82,7 @@ func (h *Holder) fetchShown(c comparison, id record.BlobID) (rival *env.Latch, _
 // fetch takes its turn, and returns once the piece is synced here or is dead.
 // If the piece is on its way already, it returns the latch of that attempt instead.
 func (h *Holder) fetch(s *source, epoch config.Epoch, id record.BlobID) (rival *env.Latch, _ error) {
-	h.mu.Lock()
-	copies := s.group.copiesElsewhere()
-	h.mu.Unlock()
-	h.fetches.enter(copies, s.member)
-	defer h.fetches.leave(s.member)
+	defer h.Peers.Pacer.Turn(h.workOf(s))()
 
 	end, rival, err := h.claimFetch(s, id)
 	if end == nil {
@@ -98,14 +95,18 @@ func (h *Holder) fetch(s *source, epoch config.Epoch, id record.BlobID) (rival *
 	return nil, h.copyPiece(s, epoch, id)
 }
 
-// fetchesAtOnce bounds the fetches of pieces that have so many copies elsewhere. A blob's last copy comes before requests.
-func (h *Holder) fetchesAtOnce(copies int) int {
-	most := max(int(h.Memory/record.MaxBlobSize), 1)
-	if copies <= 1 {
-		return most
+// workOf describes a fetch to the pacer. A piece's size is known only once it has come.
+func (h *Holder) workOf(s *source) pace.Work {
+	w := pace.Work{Class: pace.Move, Peer: uint64(s.member), Bytes: (h.fetchedBytes.Load() + record.MaxBlobSize) / (h.fetchedPieces.Load() + 1)}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch copies := s.group.copiesElsewhere(); {
+	case copies <= 1:
+		w.Class = pace.LastCopy
+	case copies < config.Copies:
+		w.Class = pace.Repair
 	}
-	usualSize := (h.fetchedBytes.Load() + record.MaxBlobSize) / (h.fetchedPieces.Load() + 1)
-	return min(most, h.Peers.Pacer.CopiesAtOnce(usualSize))
+	return w
 }
 
 // claimFetch returns one of its three results.

@@ -56,8 +56,7 @@ type Options struct {
 // Holder is safe for concurrent use.
 type Holder struct {
 	Options
-	wake    env.Signal
-	fetches *gate
+	wake env.Signal
 
 	fetchedPieces, fetchedBytes atomic.Int64
 
@@ -84,7 +83,7 @@ func Open(o Options) (*Holder, error) {
 		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
 		dropped: recentDrops{limit: int(o.Memory / memoryPerDrop)},
 	}
-	h.fetches = newGate(o.Runtime, h.fetchesAtOnce)
+	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
 	return h, h.loadInventory()
 }
 

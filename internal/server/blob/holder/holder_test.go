@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/pace"
 )
 
 var seeds = flag.Int("seeds", 100, "how many seeds of random faults to run")
@@ -268,14 +269,15 @@ func TestAMemberThatHangsDoesNotHoldUpRepairFromOthers(t *testing.T) {
 	w := world.New(1)
 	defer w.Close()
 	p := w.NewProcess("s1")
-	g, entered := newGate(p, func(int) int { return 4 }), map[config.ServerID]int{}
+	pacer, entered := pace.New(p), map[config.ServerID]int{}
+	pacer.LimitTurns(4)
 	for _, member := range []config.ServerID{1, 2} {
 		for range 10 {
 			p.Go(func() {
-				g.enter(2, member)
+				done := pacer.Turn(pace.Work{Class: pace.Repair, Peer: uint64(member)})
 				entered[member]++
 				if member == 2 {
-					g.leave(member)
+					done()
 				}
 			})
 		}

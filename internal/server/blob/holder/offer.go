@@ -7,6 +7,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/pace"
 )
 
 // offerSalvaged gives the holders of salvaged groups the pieces that this server has, though it is no member (rule D4).
@@ -75,7 +76,7 @@ func (h *Holder) offerTo(holder config.ServerID, epoch config.Epoch, ids []recor
 }
 
 func (h *Holder) offerPiece(holder config.ServerID, epoch config.Epoch, id record.BlobID) error {
-	began := h.Runtime.Elapsed()
+	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Repair, Bytes: record.MaxBlobSize, Peer: uint64(holder)})()
 	p, err := h.Pieces.Get(id)
 	if errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt) {
 		return nil // there is nothing left to keep
@@ -87,7 +88,6 @@ func (h *Holder) offerPiece(holder config.ServerID, epoch config.Epoch, id recor
 	if reply != nil && reply.Status == wire.Absent {
 		return nil // the holder has been told that it is dead
 	}
-	h.Tasks.Sleep(h.Peers.Pacer.Rest(h.Runtime.Elapsed() - began))
 	return err
 }
 

@@ -1,0 +1,216 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+const (
+	// hungAfter is how long a server may leave all the calls of an errand unanswered before it is taken to have failed.
+	hungAfter = time.Second
+	// forgetAfter is the half-life of a measured wait while no call is sent, so that a server that was slow once is tried again.
+	forgetAfter = time.Second
+	// probeEvery is how often a server that has failed or is full is asked whether it has recovered.
+	probeEvery   = 500 * time.Millisecond
+	probeTimeout = time.Second
+)
+
+// Errand is a kind of call. Health is kept for each, because a server whose disk hangs still answers some.
+type Errand int
+
+// The errands. Every call also counts for anything.
+const (
+	anything Errand = iota
+	ReadingRecords
+	WritingRecords
+	ReadingBytes
+	WritingBytes
+	Reclaiming
+	errands
+)
+
+func (e Errand) String() string {
+	return [...]string{"anything", "reading records", "writing records", "reading bytes", "writing bytes", "reclaiming"}[e]
+}
+
+func errandOf(req *wire.Request) Errand {
+	switch {
+	case req.Query != nil:
+		return ReadingRecords
+	case req.Commit != nil:
+		return WritingRecords
+	case req.GetCopy != nil:
+		return ReadingBytes
+	case req.PutCopy != nil:
+		return WritingBytes
+	case req.Drop != nil, req.Inspect != nil:
+		return Reclaiming
+	}
+	return anything
+}
+
+// calls is how one server has lately answered the calls of one errand.
+type calls struct {
+	waiting int
+	heard   time.Duration // when one last ended, or was first sent since
+	usual   time.Duration // a moving average of how long they took
+	failed  bool          // the last one did
+	probed  time.Duration // when the last one failed, or a probe was sent
+	// took and ended describe the last long call.
+	took, ended time.Duration
+}
+
+// silentFor is how long the calls that are under way have gone without any answer.
+func (c *calls) silentFor(now time.Duration) time.Duration {
+	if c.waiting == 0 {
+		return 0
+	}
+	return now - c.heard
+}
+
+// wait is how long the next call is likely to take.
+func (c *calls) wait(now time.Duration) time.Duration {
+	if c.waiting > 0 {
+		return max(c.usual, now-c.heard)
+	}
+	return c.usual >> min((now-c.heard)/forgetAfter, 32)
+}
+
+func (c *calls) begin(now time.Duration) {
+	if c.waiting == 0 {
+		c.usual, c.heard = c.wait(now), now
+	}
+	c.waiting++
+}
+
+func (c *calls) end(began, now time.Duration, failed bool) {
+	c.waiting--
+	c.heard, c.failed = now, failed
+	if failed {
+		c.probed = now
+	} else {
+		c.usual += (now - began - c.usual) / 4
+	}
+	if now-began >= longCall {
+		c.took, c.ended = now-began, now
+	}
+}
+
+func (p *Peers) asked(id config.ServerID, e Errand) (began time.Duration, waiting int) {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.peer(id)
+	if id != p.Self {
+		p.silence.asked(k, now, len(p.known))
+	}
+	if e != anything {
+		k.calls[e].begin(now)
+	}
+	k.calls[anything].begin(now)
+	return now, k.calls[anything].waiting
+}
+
+// answered takes the outcome of a call. reply is nil if there was no answer.
+func (p *Peers) answered(id config.ServerID, e Errand, began time.Duration, reply *wire.Reply) {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.peer(id)
+	k.calls[anything].end(began, now, reply == nil)
+	switch {
+	case e == anything:
+	case reply == nil || e != WritingBytes:
+		k.calls[e].end(began, now, reply == nil)
+	default:
+		k.calls[e].end(began, now, reply.Status == wire.Failed || reply.Status == wire.NotReady)
+		if reply.Status == wire.OK || reply.Status == wire.Full {
+			k.room, k.full = reply.Room, reply.Status == wire.Full || reply.Room <= 0
+		}
+	}
+	if reply != nil && id != p.Self {
+		p.silence.end()
+		if e == ReadingRecords {
+			p.queries.observe(now - began)
+		}
+	}
+}
+
+// Health is what this server's own calls, and the controller, have shown of a server.
+type Health struct {
+	// Wait is how long the next call is likely to take.
+	Wait time.Duration
+	// Failing says that the last call failed, or that none has been answered for a second. For WritingBytes a full server fails too.
+	Failing bool
+	// Named says that the controller takes it to be down or full.
+	Named bool
+	// Room is how many more bytes of pieces it last said that it takes, or zero.
+	Room int64
+}
+
+// Health returns a server's health for one errand. It probes a failing server now and then, so a caller may simply avoid it.
+// It does not block.
+func (p *Peers) Health(id config.ServerID, e Errand) Health {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	k := p.peer(id)
+	c := &k.calls[e]
+	h := Health{
+		Wait: c.wait(now), Failing: c.failed || c.silentFor(now) > hungAfter || e == WritingBytes && k.full,
+		Named: slices.Contains(p.named, id), Room: k.room,
+	}
+	probe := h.Failing && c.waiting == 0 && now-c.probed >= probeEvery
+	if probe {
+		c.probed = now
+	}
+	p.mu.Unlock()
+	if probe {
+		p.send(id, e, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
+	}
+	return h
+}
+
+// Silent reports whether reclaiming should go on without waiting for a server.
+func (p *Peers) Silent(id config.ServerID) bool { return p.Health(id, Reclaiming).Failing }
+
+// HearUnfit replaces the servers that the controller takes to be down or full. Finding that out by sending them copies would cost
+// each writer's first blobs their third.
+func (p *Peers) HearUnfit(servers []config.ServerID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.named = servers
+}
+
+// Rank sorts servers by how soon they are likely to answer a query. This server is first unless it is clearly slower.
+func (p *Peers) Rank(ids []config.ServerID) { p.RankFor(ReadingRecords, ids, nil) }
+
+// RankFor is Rank for any errand. The preferred servers come before others that are about as quick.
+func (p *Peers) RankFor(e Errand, ids, preferred []config.ServerID) {
+	const lead = 2 * time.Millisecond
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	cost := func(id config.ServerID) time.Duration {
+		k := p.peer(id)
+		c := max(k.calls[e].wait(now), k.calls[anything].silentFor(now))
+		if k.justFailed(now) {
+			c += time.Minute
+		}
+		if id == p.Self {
+			c -= 2 * lead
+		} else if slices.Contains(preferred, id) {
+			c -= lead
+		}
+		return c
+	}
+	slices.SortStableFunc(ids, func(a, b config.ServerID) int { return cmp.Compare(cost(a), cost(b)) })
+}
+
+// justFailed reports whether the last call of any kind went unanswered, within the last second.
+func (k *peer) justFailed(now time.Duration) bool {
+	return k.calls[anything].failed && now-k.calls[anything].heard < forgetAfter
+}

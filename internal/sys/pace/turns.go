@@ -1,0 +1,136 @@
+package pace
+
+import (
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// busyBytes is how much background work a busy server may have under way.
+	busyBytes = 2 << 20
+	// turnOverhead stands for the costs of a turn that do not depend on its size.
+	turnOverhead = 64 << 10
+	// defaultTurns bounds the turns of a quiet server, and so their memory.
+	defaultTurns = 64
+	// starving is how long a class may go without a turn.
+	starving = 100 * time.Millisecond
+)
+
+// Class orders background work. A lower one goes first, but one that has had no turn for a while gets one.
+type Class int
+
+const (
+	// LastCopy saves a blob that one more failure would lose. It comes before requests, and runs as on a quiet server.
+	LastCopy Class = iota
+	// Repair restores a copy or a shard that is missing.
+	Repair
+	// Move copies what is already safe where it is.
+	Move
+	// Upkeep can wait: coding, auditing, migrating.
+	Upkeep
+	classes
+)
+
+// Work describes one turn.
+type Work struct {
+	Class Class
+	// Bytes is about how much it reads or writes.
+	Bytes int64
+	// Peer, if not zero, is the server that it waits for. One peer gets half the allowance at most, so one that hangs does not
+	// hold up the others.
+	Peer uint64
+}
+
+func (w Work) cost() int64 { return w.Bytes + turnOverhead }
+
+// load is some of the work that is under way.
+type load struct {
+	turns int
+	bytes int64
+}
+
+func (l load) plus(turns int, w Work) load {
+	return load{l.turns + turns, l.bytes + int64(turns)*w.cost()}
+}
+
+type waiter struct {
+	Work
+	admitted env.Signal
+}
+
+// turns is guarded by the pacer's lock.
+type turns struct {
+	most    int
+	all     load
+	ofClass [classes]int
+	served  [classes]time.Duration // when each last had a turn under way
+	ofPeer  map[uint64]load
+	// waiting has at most one entry for each task.
+	waiting [classes][]waiter
+}
+
+// LimitTurns sets how many turns may be under way, however small they are and however quiet the server is.
+func (p *Pacer) LimitTurns(most int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.turns.most = max(most, 1)
+}
+
+// Turn waits until the work fits the server's one allowance. The caller does the work, and then calls done.
+// It must not ask for another turn in between.
+func (p *Pacer) Turn(w Work) (done func()) {
+	admitted := p.rt.NewSignal()
+	p.changeTurns(func(t *turns) { t.waiting[w.Class] = append(t.waiting[w.Class], waiter{w, admitted}) })
+	admitted.Wait(env.Forever)
+	return func() { p.changeTurns(func(t *turns) { t.count(-1, w) }) }
+}
+
+func (p *Pacer) changeTurns(change func(*turns)) {
+	now := p.rt.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(&p.turns)
+	p.admit(now)
+}
+
+func (t *turns) count(turns int, w Work) {
+	t.all = t.all.plus(turns, w)
+	t.ofClass[w.Class] += turns
+	if w.Peer != 0 {
+		t.ofPeer[w.Peer] = t.ofPeer[w.Peer].plus(turns, w)
+	}
+}
+
+// admit starts what fits: the lowest class first, and within a class in the order of arrival.
+func (p *Pacer) admit(now time.Duration) {
+	t, full := &p.turns, false
+	for class := range classes {
+		allowed := load{t.most, busyBytes}
+		if class == LastCopy || !p.holdsBack(now) {
+			allowed.bytes = 1 << 60
+		}
+		if t.ofClass[class] > 0 {
+			t.served[class] = now
+		}
+		for i := 0; i < len(t.waiting[class]); {
+			w := t.waiting[class][i]
+			after, peer := t.all.plus(1, w.Work), t.ofPeer[w.Peer]
+			if t.all.turns > 0 && now-t.served[class] < starving {
+				full = full || after.turns > allowed.turns || after.bytes > allowed.bytes
+				if full {
+					break
+				}
+				if 2*peer.turns >= allowed.turns || 2*peer.bytes >= allowed.bytes {
+					i++
+					continue
+				}
+			}
+			t.waiting[class] = slices.Delete(t.waiting[class], i, i+1)
+			t.count(1, w.Work)
+			t.served[class] = now
+			w.admitted.Notify()
+		}
+	}
+}
