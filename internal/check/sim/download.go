@@ -164,7 +164,9 @@ func (d *downloader) outlastHandover() {
 		return c.Move(api.Move{Bucket: filesBucket, Replace: len(before)})
 	})
 	d.await("fixing a move", settleLimit, func() bool { return !d.everyRoute(func(r *config.Route) bool { return r.Last().Owners == before }) })
+	d.stillRead = download.file
 	d.recover()
+	d.stillRead = record.Record{}
 	if blobs := download.file.Blobs; len(blobs) > 0 { // or a write that the storm held up has replaced the long file
 		d.drainHolders(blobs[len(blobs)-1].ID)
 	}

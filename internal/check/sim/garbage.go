@@ -56,6 +56,9 @@ func (s *sim) noGarbage() error {
 			}
 		}
 	}
+	for _, b := range s.stillRead.Blobs {
+		named[b.ID] = true
+	}
 	for _, n := range s.nodes {
 		st, garbage := n.pieces, errors.New("its pieces cannot be listed")
 		if st == nil {

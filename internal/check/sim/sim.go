@@ -28,6 +28,8 @@ type Result struct {
 type sim struct {
 	*world.World
 	profile
+	// stillRead is a file whose download a script is holding up. Its blobs must stay, even if it has been replaced.
+	stillRead record.Record
 
 	// The product.
 	net     *world.Network
