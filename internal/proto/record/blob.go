@@ -13,7 +13,7 @@ import (
 // GroupID names a group of servers that hold blobs. It has 24 bits.
 type GroupID uint32
 
-// Era is a cluster-wide counter that dates blobs. It has 40 bits.
+// Era is a cluster-wide counter that dates blobs. It has 35 bits.
 type Era uint64
 
 // The largest numbers that fit in a BlobID.
@@ -21,10 +21,11 @@ const (
 	MaxGroupID GroupID = 1<<24 - 1
 	MaxEra     Era     = 1<<eraBits - 1
 
-	eraBits = 40
+	eraBits = 35
 )
 
-// BlobID is group (3 bytes), era (5) and a random part (8), big-endian. So ids sort by group, and then by era.
+// BlobID is group (24 bits), PieceKind (5), era (35) and a random number (64), big-endian. A blob's PieceKind is zero.
+// So ids sort by group, with the copies before the shards, and then by era.
 type BlobID [16]byte
 
 // NewBlobID panics if the group or the era does not fit.
@@ -32,13 +33,15 @@ func NewBlobID(group GroupID, era Era, random uint64) (id BlobID) {
 	if group > MaxGroupID || era > MaxEra {
 		panic(fmt.Sprintf("group %d or era %d does not fit in a blob's id", group, era))
 	}
-	binary.BigEndian.PutUint64(id[:], uint64(group)<<eraBits|uint64(era))
+	binary.BigEndian.PutUint64(id[:], uint64(group)<<(kindBits+eraBits)|uint64(era))
 	binary.BigEndian.PutUint64(id[8:], random)
 	return id
 }
 
 // Group returns the group that holds the blob.
-func (id BlobID) Group() GroupID { return GroupID(binary.BigEndian.Uint64(id[:]) >> eraBits) }
+func (id BlobID) Group() GroupID {
+	return GroupID(binary.BigEndian.Uint64(id[:]) >> (kindBits + eraBits))
+}
 
 // Era returns the era in which the blob was made.
 func (id BlobID) Era() Era { return Era(binary.BigEndian.Uint64(id[:])) & MaxEra }

@@ -1,0 +1,198 @@
+// Package stripe cuts a blob into the shards of a Reed-Solomon code, and puts it together again.
+//
+// With k data shards, each shard of a blob has ceil(size / k) bytes. Data shard i is the blob's bytes from i times that
+// length on, with zeros after the blob's end. So a small range is read from one shard, with no decoding.
+// A shard is stored as a piece under BlobID.Shard, with block checksums like any other, and ends in a trailer:
+//
+//	shard | codec u8 | k u8 | m u8 | 0 u8 | the blob's size u32 | digest u64
+//
+// Numbers are big-endian. The digest is the XXH64 of the checksums that the blob's writer made, each as a u32.
+// So whoever decodes a blob can tell that it has the very bytes that were uploaded. All of this is the stored format.
+package stripe
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/reedsolomon"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+const (
+	trailerSize = 16
+	// A disk stores a piece in whole pages, after a header of about pieceHeader bytes.
+	pageSize    = 4 << 10
+	pieceHeader = 512
+)
+
+// ErrTooFew means that fewer than k shards were given.
+var ErrTooFew = errors.New("too few shards")
+
+// Codecs keeps a Codec for each code, since one takes time to make. The zero value is ready, and is safe for concurrent use.
+type Codecs struct {
+	mu   sync.Mutex
+	made map[config.Code]*Codec
+}
+
+// For returns the codec of a wide group. It panics on a code that no config can have.
+func (cs *Codecs) For(code config.Code) *Codec {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.made == nil {
+		cs.made = map[config.Code]*Codec{}
+	}
+	if cs.made[code] == nil {
+		// A blob is too small to share among threads, and the simulator must start every task itself.
+		rs, err := reedsolomon.New(code.K, code.M, reedsolomon.WithMaxGoroutines(1))
+		if err != nil || code.Codec != config.ReedSolomon {
+			panic(fmt.Sprintf("code %s of codec %d cannot be used: %v", code, code.Codec, err))
+		}
+		cs.made[code] = &Codec{code, rs}
+	}
+	return cs.made[code]
+}
+
+// Codec is safe for concurrent use. Its methods do not block.
+type Codec struct {
+	config.Code
+	rs reedsolomon.Encoder
+}
+
+// Shard is a shard as it is stored, trailer included.
+type Shard struct {
+	Sums record.Sums
+	Data []byte
+}
+
+// ShardLen returns how many bytes of code each shard of a blob has.
+func (c *Codec) ShardLen(size int) int { return (size + c.K - 1) / c.K }
+
+// PieceSize returns the size that a shard is stored with, which its checksums are bound to.
+func (c *Codec) PieceSize(size int) int { return c.ShardLen(size) + trailerSize }
+
+// Gains reports whether a blob's shards would take at most nine tenths of the pages that its copies do. If not, it keeps those.
+func (c *Codec) Gains(size int) bool {
+	pages := func(piece int) int { return (pieceHeader + piece + pageSize - 1) / pageSize }
+	return 10*c.Width()*pages(c.PieceSize(size)) <= 9*config.Copies*pages(size)
+}
+
+// Encode returns all the shards of a blob, once it has decoded them back to the blob's sums through every parity shard.
+func (c *Codec) Encode(id record.BlobID, sums record.Sums, blob []byte) ([]Shard, error) {
+	trailer := binary.BigEndian.AppendUint32([]byte{byte(c.Codec), byte(c.K), byte(c.M), 0}, uint32(len(blob)))
+	trailer = binary.BigEndian.AppendUint64(trailer, digest(sums))
+	length, size := c.ShardLen(len(blob)), c.PieceSize(len(blob))
+	all := make([]byte, c.Width()*size)
+	pieces, bare := make([][]byte, c.Width()), make([][]byte, c.Width())
+	for i := range pieces {
+		pieces[i] = all[i*size:][:size:size]
+		bare[i] = pieces[i][:length]
+		copy(bare[i], blob[min(i*length, len(blob)):])
+		copy(pieces[i][length:], trailer)
+	}
+	if err := c.rs.Encode(bare); err != nil {
+		return nil, err
+	}
+	// The sums come before the proof, so that no byte can change unnoticed between the two.
+	shards := make([]Shard, len(pieces))
+	for i, piece := range pieces {
+		shards[i] = Shard{record.SumBlob(id.Shard(i), piece), piece}
+	}
+	if err := c.prove(id, pieces); err != nil {
+		return nil, fmt.Errorf("new shards do not decode to their blob: %w", err)
+	}
+	return shards, nil
+}
+
+// prove decodes runs of k shards, from the last parity shard backwards, until every parity shard has been used.
+// The data shards that the first run leaves out must be the bytes that it gives, padding included.
+func (c *Codec) prove(id record.BlobID, pieces [][]byte) error {
+	for end := len(pieces); end > c.K; end -= c.K {
+		run := make([][]byte, len(pieces))
+		copy(run[end-c.K:], pieces[end-c.K:end])
+		blob, _, err := c.decode(id, run)
+		if err != nil {
+			return err
+		}
+		length := c.ShardLen(len(blob))
+		for i, piece := range pieces[:min(end-c.K, c.K)] {
+			if !bytes.HasPrefix(piece, blob[:c.K*length][i*length:][:length]) {
+				return fmt.Errorf("%w: data shard %d of %x", record.ErrChecksum, i, id[:])
+			}
+		}
+	}
+	return nil
+}
+
+// Decode returns a blob, and the sums that its writer made. pieces has the Data of shard i at index i, or nil.
+// It fails with record.ErrChecksum rather than return other bytes. Given more than k shards, it gets past one that is wrong.
+func (c *Codec) Decode(id record.BlobID, pieces [][]byte) ([]byte, record.Sums, error) {
+	blob, sums, err := c.decode(id, pieces)
+	for i := 0; i < len(pieces) && errors.Is(err, record.ErrChecksum); i++ {
+		others := slices.Clone(pieces)
+		others[i] = nil
+		if blob, sums, without := c.decode(id, others); without == nil {
+			return blob, sums, nil
+		}
+	}
+	return blob, sums, err
+}
+
+// decode uses the first k pieces.
+func (c *Codec) decode(id record.BlobID, pieces [][]byte) ([]byte, record.Sums, error) {
+	first := slices.IndexFunc(pieces, func(p []byte) bool { return p != nil })
+	if first < 0 || len(pieces) != c.Width() {
+		return nil, nil, ErrTooFew
+	}
+	trailer := pieces[first][max(len(pieces[first])-trailerSize, 0):]
+	if len(trailer) < trailerSize || !bytes.HasPrefix(trailer, []byte{byte(c.Codec), byte(c.K), byte(c.M)}) {
+		return nil, nil, fmt.Errorf("%w: shard %d of %x is not of code %s", record.ErrChecksum, first, id[:], c.Code)
+	}
+	size := int(binary.BigEndian.Uint32(trailer[4:]))
+	misfit := func(p []byte) bool { return p != nil && len(p) != c.PieceSize(size) }
+	if size == 0 || size > record.MaxBlobSize || slices.ContainsFunc(pieces, misfit) {
+		return nil, nil, fmt.Errorf("%w: the shards of %x do not fit a blob of %d bytes", record.ErrChecksum, id[:], size)
+	}
+	length := c.ShardLen(size)
+	blob, bare := make([]byte, c.K*length), make([][]byte, len(pieces))
+	for i, piece := range pieces {
+		switch {
+		case piece != nil:
+			bare[i] = piece[:length]
+		case i < c.K:
+			bare[i] = blob[i*length:][:0:length] // the library decodes into the room of an empty shard
+		}
+	}
+	if err := c.Reconstruct(bare); err != nil {
+		return nil, nil, err
+	}
+	for i, piece := range pieces[:c.K] {
+		copy(blob[i*length:][:length], piece)
+	}
+	sums := record.SumBlob(id, blob[:size])
+	if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {
+		return nil, nil, fmt.Errorf("%w: %x, decoded from its shards", record.ErrChecksum, id[:])
+	}
+	return blob[:size], sums, nil
+}
+
+// Reconstruct fills in the data shards that are empty. ranges has the same range of at least k shards, by number, within ShardLen.
+// It checks nothing: only a whole blob can be held against its writer's sums.
+func (c *Codec) Reconstruct(ranges [][]byte) error {
+	err := c.rs.ReconstructData(ranges)
+	if errors.Is(err, reedsolomon.ErrTooFewShards) {
+		return ErrTooFew
+	}
+	return err
+}
+
+func digest(sums record.Sums) uint64 {
+	b, _ := binary.Append(nil, binary.BigEndian, []uint32(sums)) // its type has a fixed size
+	return xxhash.Sum64(b)
+}

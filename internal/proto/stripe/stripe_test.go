@@ -1,0 +1,164 @@
+package stripe
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"testing"
+
+	"github.com/klauspost/reedsolomon"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+func codec(k, m int) *Codec { return new(Codecs).For(config.NewCode(k, m)) }
+
+func encode(t testing.TB, c *Codec, size int) (id record.BlobID, blob []byte, pieces [][]byte) {
+	id, blob = record.NewBlobID(4, 5, 6), sample(size)
+	shards, err := c.Encode(id, record.SumBlob(id, blob), blob)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, s := range shards {
+		if s.Sums.Check(id.Shard(i), s.Data) != nil || s.Sums.Check(id.Shard(i+1), s.Data) == nil || len(s.Data) != c.PieceSize(size) {
+			t.Fatalf("shard %d has the wrong size, or sums that are not bound to its number", i)
+		}
+		pieces = append(pieces, s.Data)
+	}
+	return id, blob, pieces
+}
+
+func TestKnownAnswers(t *testing.T) {
+	if err := SelfTest(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnyKShardsGiveTheBlobAndItsSums(t *testing.T) {
+	for _, c := range []*Codec{codec(3, 3), codec(5, 4), codec(6, 3), codec(2, 5)} {
+		for _, size := range []int{1, 4, 17_000, 100_001} {
+			id, blob, pieces := encode(t, c, size)
+			for set := range uint(1) << c.Width() {
+				some := make([][]byte, len(pieces))
+				for i := range some {
+					if set>>i&1 == 1 {
+						some[i] = pieces[i]
+					}
+				}
+				got, sums, err := c.Decode(id, some)
+				if bits.OnesCount(set) < c.K {
+					if !errors.Is(err, ErrTooFew) {
+						t.Fatalf("%s, shards %b: %v", c.Code, set, err)
+					}
+				} else if err != nil || !bytes.Equal(got, blob) || !slices.Equal(sums, record.SumBlob(id, blob)) {
+					t.Fatalf("%s, %d bytes, shards %b: %v", c.Code, size, set, err)
+				}
+			}
+		}
+	}
+}
+
+func TestTheLargestShardIsAPiece(t *testing.T) {
+	if _, _, pieces := encode(t, codec(2, 2), record.MaxBlobSize); len(pieces[0]) > record.MaxBlobSize {
+		t.Fatal(len(pieces[0]))
+	}
+}
+
+func TestAWrongShardNeverGivesWrongBytes(t *testing.T) {
+	c := codec(5, 4)
+	id, blob, pieces := encode(t, c, 50_000)
+	for name, spoil := range map[string]func([]byte) []byte{
+		"a bit":      func(p []byte) []byte { p[9] ^= 1; return p },
+		"its digest": func(p []byte) []byte { p[len(p)-1] ^= 1; return p },
+		"its size":   func(p []byte) []byte { p[len(p)-12] = 0xff; return p },
+		"cut short":  func(p []byte) []byte { return p[:3] },
+	} {
+		some := append([][]byte{nil, nil, nil}, pieces[3:]...)
+		some[3] = spoil(slices.Clone(some[3]))
+		if got, _, err := c.Decode(id, some); err != nil || !bytes.Equal(got, blob) {
+			t.Errorf("%s, with a shard to spare: %v", name, err)
+		}
+		some[8] = nil
+		if _, _, err := c.Decode(id, some); !errors.Is(err, record.ErrChecksum) {
+			t.Errorf("%s, with none to spare: %v", name, err)
+		}
+	}
+	if _, _, err := c.Decode(record.NewBlobID(4, 5, 7), pieces); !errors.Is(err, record.ErrChecksum) {
+		t.Errorf("as another blob: %v", err)
+	}
+}
+
+// faulty spoils one shard once it has made the parity.
+type faulty struct {
+	reedsolomon.Encoder
+	shard int
+}
+
+func (f faulty) Encode(shards [][]byte) error {
+	defer func() { shards[f.shard][0] ^= 1 }()
+	return f.Encoder.Encode(shards)
+}
+
+func TestEncodeReturnsNoStripeWithAWrongShard(t *testing.T) {
+	id, blob := record.NewBlobID(4, 5, 6), sample(20_000)
+	for _, c := range []*Codec{codec(3, 3), codec(5, 4), codec(6, 3), codec(2, 5)} {
+		for shard := range c.Width() {
+			broken := &Codec{c.Code, faulty{c.rs, shard}}
+			if _, err := broken.Encode(id, record.SumBlob(id, blob), blob); !errors.Is(err, record.ErrChecksum) {
+				t.Errorf("%s, shard %d: %v", c.Code, shard, err)
+			}
+		}
+	}
+}
+
+func TestARangeComesFromTheSameRangeOfOtherShards(t *testing.T) {
+	c := codec(5, 4)
+	_, blob, pieces := encode(t, c, 300_000)
+	ranges := make([][]byte, c.Width())
+	for i := 3; i < 8; i++ {
+		ranges[i] = pieces[i][100:200]
+	}
+	if err := c.Reconstruct(ranges); err != nil || !bytes.Equal(ranges[1], blob[c.ShardLen(len(blob))+100:][:100]) {
+		t.Fatal(err)
+	}
+}
+
+func TestSmallBlobsDoNotGain(t *testing.T) {
+	for _, c := range []*Codec{codec(3, 3), codec(5, 4), codec(6, 3)} {
+		if c.Gains(1) || c.Gains(3000) || !c.Gains(40_000) || !c.Gains(record.MaxBlobSize) {
+			t.Error(c.Code)
+		}
+	}
+}
+
+func TestAShardHasAnIDOfItsOwn(t *testing.T) {
+	id := record.NewBlobID(record.MaxGroupID, record.MaxEra, 1<<64-1)
+	for number := range config.MaxSlots {
+		shard := id.Shard(number)
+		if shard.Blob() != id || shard.Kind().Number() != number || shard.Era() != id.Era() || shard.Group() != id.Group() ||
+			id.IsShard() || !shard.IsShard() || shard.Compare(id) <= 0 {
+			t.Errorf("shard %d: %x", number, shard)
+		}
+	}
+}
+
+func BenchmarkCodec(b *testing.B) {
+	for _, c := range []*Codec{codec(3, 3), codec(5, 4)} {
+		id, blob, pieces := encode(b, c, 300_000)
+		sums := record.SumBlob(id, blob)
+		clear(pieces[:c.M])
+		b.Run(fmt.Sprint("encode and prove ", c.Code), func(b *testing.B) {
+			for b.Loop() {
+				_, _ = c.Encode(id, sums, blob)
+			}
+		})
+		b.Run(fmt.Sprint("decode ", c.Code), func(b *testing.B) {
+			for b.Loop() {
+				_, _, _ = c.Decode(id, pieces)
+			}
+		})
+	}
+}
