@@ -14,6 +14,7 @@ import (
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
@@ -41,7 +42,13 @@ func fillCommand() *cobra.Command {
 	buckets := cmd.Flags().Int("buckets", 2000, "how many buckets, in the order in which the cluster created them")
 	have := cmd.Flags().Int("have", 0, "how many records each has from earlier fills")
 	keys := cmd.Flags().Int("keys", 500, "how many each is to have")
+	withPieces := cmd.Flags().Bool("pieces", false, "add a piece's rows for each record, and a free extent for every four")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		var beside errgroup.Group
+		defer func() { err = errors.Join(err, beside.Wait()) }()
+		if *withPieces {
+			beside.Go(func() error { return pieces.Preload(args[0], *buckets*(*keys-*have), slog.Default()) })
+		}
 		st, err := records.OpenDir(env.Real(0), args[0], slog.Default(), records.Tuning{})
 		if err != nil {
 			return err

@@ -2,7 +2,6 @@ package pieces
 
 import (
 	"errors"
-	"fmt"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
@@ -17,13 +16,13 @@ const (
 
 // txn is one transaction of the index, with the changes to what the volume keeps of it in memory.
 type txn struct {
-	v      *volume
-	rows   disk.Txn
-	state  stateRow
-	epochs record.Epochs
-	groups map[record.GroupID]*groupRow // those that it has touched; nil if dropped
-	freed  []extent
-	err    error
+	v            *volume
+	rows         disk.Txn
+	state        stateRow
+	epochs       record.Epochs
+	groups       map[record.GroupID]*groupRow // those that it has touched; nil if dropped
+	taken, freed []extent
+	err          error
 }
 
 // apply serves both commits and replays.
@@ -36,6 +35,11 @@ func (v *volume) apply(f frame) error {
 	})
 }
 
+// change is a watched transaction of recovery's own.
+func (v *volume) change(f func(*txn)) error {
+	return v.watched(func() error { return v.transact(f) })
+}
+
 // transact has one caller at a time. Nobody else changes state, epochs or groups, so it reads them without mu.
 func (v *volume) transact(change func(*txn)) error {
 	rows, err := v.index.Begin()
@@ -43,7 +47,6 @@ func (v *volume) transact(change func(*txn)) error {
 		return err
 	}
 	t := &txn{v: v, rows: rows, state: v.state, epochs: v.epochs, groups: map[record.GroupID]*groupRow{}}
-	v.free.onChange = t.storeFree
 	change(t)
 	if t.err != nil {
 		rows.Abort()
@@ -55,6 +58,8 @@ func (v *volume) transact(change func(*txn)) error {
 		}
 	}
 	rows.Set(stateTable.start(), encode(&t.state))
+	v.mapping.Lock()
+	defer v.mapping.Unlock()
 	if err := rows.Commit(); err != nil {
 		return err
 	}
@@ -77,7 +82,12 @@ func (t *txn) publish() {
 			v.space.stored += row.Bytes
 		}
 	}
-	if v.space.started && len(t.freed) > 0 {
+	if !v.space.started {
+		return
+	}
+	v.space.letGo(t.taken...)
+	v.space.hold(t.freed...)
+	if len(t.freed) > 0 {
 		v.space.pinned = append(v.space.pinned, pinnedExtents{t.freed, v.rt.Elapsed(), v.calls.last})
 	}
 }
@@ -115,7 +125,7 @@ func (t *txn) apply(o op) {
 	case opScrubbed:
 		t.state.Scrubbed = o.Value
 	case opStart:
-		t.addFiles(o.Files)
+		t.state.Files = max(t.state.Files, o.Files)
 		t.epochs = t.epochs.Begin(o.Epoch, t.state.Head, keptEpochs)
 		t.rows.Set(epochTable.start(), encode(t.epochs))
 	}
@@ -257,36 +267,18 @@ func (t *txn) reap() {
 	t.state.Dropped--
 }
 
-func (t *txn) addFiles(count int) {
-	for ; t.state.Files < count; t.state.Files++ {
-		t.v.free.add(t.v.data.usable(t.state.Files))
-	}
-}
-
 func (t *txn) take(extents []extent) {
 	for _, e := range extents {
-		if !t.v.free.remove(e) {
-			t.check(fmt.Errorf("%w: a new piece is in %+v, which is not free", ErrCorrupt, e))
-		}
+		t.mark(e, true)
 	}
 	t.state.Used += totalPages(extents)
+	t.taken = append(t.taken, extents...)
 }
 
 func (t *txn) release(extents []extent) {
 	for _, e := range extents {
-		if !t.v.free.add(e) {
-			t.check(fmt.Errorf("%w: a piece was in %+v, which is free", ErrCorrupt, e))
-		}
+		t.mark(e, false)
 	}
 	t.state.Used -= totalPages(extents)
 	t.freed = append(t.freed, extents...)
-}
-
-func (t *txn) storeFree(e extent, present bool) {
-	key := freeTable.number(uint64(e.Start))
-	if present {
-		t.rows.Set(key, encode(&e))
-	} else {
-		t.rows.Delete(key)
-	}
 }

@@ -184,7 +184,12 @@ func (v *volume) audit() error {
 			faults = errors.Join(faults, fmt.Errorf("%+v has two uses", e))
 		}
 	}
-	for _, e := range v.free.byStart.Items() {
+	var free []extent
+	for n := range v.data.files {
+		more, err := freeExtents(v.index, v.data.usable(n))
+		free, faults = append(free, more...), errors.Join(faults, err)
+	}
+	for _, e := range free {
 		add(e)
 		file, sizeErr := v.data.written(int(e.Start / v.data.FilePages))
 		b, err := v.data.read([]extent{e}, 0, min(e.Pages, max(file.end(), e.Start)-e.Start))
@@ -199,7 +204,12 @@ func (v *volume) audit() error {
 		used += totalPages(row.Extents)
 		return true
 	})
-	if all.byStart.Len() != len(v.data.files) || used != v.state.Used || v.space.cold.pages != v.free.pages || v.state.Dropped != 0 {
+	for _, e := range v.space.cold.byStart.Items() {
+		if isFree, err := allFree(v.index, e); !isFree {
+			faults = errors.Join(faults, err, fmt.Errorf("%+v is cold and used", e))
+		}
+	}
+	if all.count() != len(v.data.files) || all.pages != v.data.usablePages() || used != v.state.Used || v.space.known() != v.space.cold.pages || v.state.Dropped != 0 {
 		faults = errors.Join(faults, fmt.Errorf("pages have leaked: %v, %+v", all.byStart.Items(), v.state))
 	}
 	return errors.Join(faults, err)

@@ -11,26 +11,33 @@ import (
 //
 // It needs no frame. No file grows before the checkpoint that follows, so after a crash the next start does the same.
 func (v *volume) forgetCut(torn []op) error {
-	if !v.usesPagesBeyondTheEnd() {
-		return nil
+	var beyond []extent
+	for n := range v.state.Files {
+		beyond = append(beyond, v.data.unwritten(n))
+	}
+	var whole bool
+	err := v.watched(func() (err error) {
+		whole, err = allFree(v.index, beyond...)
+		return err
+	})
+	if whole || err != nil {
+		return err
 	}
 	var count int64
 	for from := pieceTable.start(); from != nil; {
-		err := v.watched(func() error {
-			return v.transact(func(t *txn) {
-				var cut []record.BlobID
-				cut, from = t.cutPieces(from)
-				for _, id := range cut {
-					if slices.ContainsFunc(torn, func(o op) bool { return o.ID == id }) {
-						continue
-					}
-					if count == 0 {
-						t.endHistory()
-					}
-					t.drop(id)
-					count++
+		err := v.change(func(t *txn) {
+			var cut []record.BlobID
+			cut, from = t.cutPieces(from)
+			for _, id := range cut {
+				if slices.ContainsFunc(torn, func(o op) bool { return o.ID == id }) {
+					continue
 				}
-			})
+				if count == 0 {
+					t.endHistory()
+				}
+				t.drop(id)
+				count++
+			}
 		})
 		if err != nil {
 			return err
@@ -41,20 +48,6 @@ func (v *volume) forgetCut(torn []op) error {
 		v.log.Error("a data file has been cut short: the pieces beyond its end must be fetched again", "pieces", count)
 	}
 	return nil
-}
-
-func (v *volume) usesPagesBeyondTheEnd() bool {
-	for n := range v.state.Files {
-		all := v.data.usable(n)
-		last := extent{all.end() - 1, 1}
-		if free, ok := v.free.around(last); ok {
-			last.Start = free.Start - 1
-		}
-		if last.Start >= all.Start && v.data.lacks(last) {
-			return true
-		}
-	}
-	return false
 }
 
 // cutPieces reads some rows, and returns the key to go on from, or nil.

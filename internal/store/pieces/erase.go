@@ -12,12 +12,12 @@ const punchPages = 16 << 10
 
 // runEraser punches free pages: all of them before any is half as old as the deadline, and sooner if there are too many.
 func (v *volume) runEraser() error {
-	// What the last run had freed, or had written and not logged, could be in any free page.
-	if err := v.erase(v.space.cold); err != nil {
-		return err
-	}
 	for !v.tasks.Stopped() {
-		if err := errors.Join(v.measure(), v.punchWhile(func() bool { return v.space.hasExcess(v.state.Used) })); err != nil {
+		within := v.eraseWithin()
+		if err := errors.Join(v.measure(), v.punchExcess()); err != nil {
+			return err
+		}
+		if err := v.eraseDue(within / 2); err != nil {
 			return err
 		}
 		if err := v.keepBallast(); err != nil {
@@ -26,32 +26,41 @@ func (v *volume) runEraser() error {
 		if v.isVacant() {
 			return v.leave()
 		}
-		within := v.eraseWithin()
-		if v.beginPass(within / 2) {
-			if err := v.erase(v.space.warm); err != nil {
-				return err
-			}
-		}
 		v.wakeEraser.Wait(min(max(within/8, 10*time.Millisecond), tick))
 	}
 	return nil
 }
 
-func (v *volume) beginPass(age time.Duration) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	due := v.space.unerased && v.rt.Elapsed()-v.space.warmSince >= age
-	if due {
-		v.space.unerased, v.space.erasing, v.space.passSince = false, true, v.space.warmSince
+// eraseDue erases any strays, and the warm pages if some have been free for so long.
+func (v *volume) eraseDue(age time.Duration) error {
+	if err := v.pass(&v.space.strays, 0, v.eraseStrays); err != nil {
+		return err
 	}
-	return due
+	return v.pass(&v.space.unerased, age, v.eraseWarm)
 }
 
-// erase punches every page that stays in a set throughout the pass, and syncs. The others have been overwritten.
-func (v *volume) erase(set *extentSet) error {
-	defer v.locked(func() { v.space.erasing = false })
+// pass pays a debt that is old enough, and syncs. A page that it misses has been overwritten, or is in a newer debt.
+func (v *volume) pass(d *debt, age time.Duration, erase func(within extent) error) error {
+	v.mu.Lock()
+	due := d.owed && v.rt.Elapsed()-d.since >= age
+	if due {
+		v.space.erasing, *d = *d, debt{}
+	}
+	v.mu.Unlock()
+	if !due {
+		return nil
+	}
+	defer v.locked(func() { v.space.erasing = debt{} })
 	for n := range v.data.files {
-		if err := v.eraseFile(set, n); err != nil {
+		var all extent
+		err := v.watched(func() (err error) {
+			all, err = v.data.written(n)
+			return err
+		})
+		if err == nil {
+			err = erase(all)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -61,27 +70,58 @@ func (v *volume) erase(set *extentSet) error {
 	return v.submit(&change{op: op{Kind: opSync}}).Wait()
 }
 
-func (v *volume) eraseFile(set *extentSet, n int) error {
-	var all extent
-	err := v.watched(func() (err error) {
-		all, err = v.data.written(n)
-		return err
-	})
-	for from := all.Start; err == nil || errors.Is(err, disk.ErrNoSpace); {
+func (v *volume) eraseWarm(within extent) (err error) {
+	for from := within.Start; err == nil || errors.Is(err, disk.ErrNoSpace); {
 		v.mu.Lock()
-		e, found := set.next(from)
-		if !found || e.Start >= all.end() {
+		e, found := v.space.warm.next(from)
+		if !found || e.Start >= within.end() {
 			v.mu.Unlock()
 			return nil
 		}
-		e.Pages = min(e.Pages, all.end()-e.Start, punchPages)
-		from, err = e.end(), v.punchAndUnlock(set, e)
+		e.Pages = min(e.Pages, within.end()-e.Start, punchPages)
+		from, err = e.end(), v.punchWarmAndUnlock(e)
 	}
 	return err
 }
 
+// eraseStrays punches all the free pages that are neither warm nor busy. That can take minutes, so it rests for as long as it works.
+func (v *volume) eraseStrays(within extent) error {
+	for from := within.Start; from < within.end(); from += stridePages {
+		began := v.rt.Elapsed()
+		var held []extent
+		err := v.watched(func() error {
+			return v.withFree(extent{from, min(stridePages, within.end()-from)}, func(e extent) {
+				v.space.cold.exclude(e)
+				v.space.hold(e)
+				held = append(held, e)
+			})
+		})
+		if err != nil {
+			return err
+		}
+		for _, e := range held {
+			for at := e.Start; at < e.end(); at += punchPages {
+				if err := v.punch(extent{at, min(punchPages, e.end()-at)}); err != nil && !errors.Is(err, disk.ErrNoSpace) {
+					return err
+				}
+			}
+		}
+		if err := errors.Join(v.measure(), v.punchExcess()); err != nil {
+			return err
+		}
+		if from+stridePages < within.end() {
+			v.tasks.Sleep(v.rt.Elapsed() - began)
+		}
+	}
+	return nil
+}
+
+func (v *volume) punchExcess() error {
+	return v.punchWhile(func() bool { return v.space.hasExcess(v.state.Used) })
+}
+
 // punchWhile punches warm extents while wanted, which runs under mu, returns true.
-// It takes the largest first, which gives the most back for each call.
+// It takes the largest first, which gives the most back for each call. If there are too many it takes the smallest, which few pieces fit.
 func (v *volume) punchWhile(wanted func() bool) error {
 	for {
 		v.mu.Lock()
@@ -90,8 +130,11 @@ func (v *volume) punchWhile(wanted func() bool) error {
 			return nil
 		}
 		e, _ := v.space.warm.bySize.Max()
+		if v.space.warm.count() > v.space.limit {
+			e, _ = v.space.warm.bySize.Min()
+		}
 		e.Pages = min(e.Pages, punchPages)
-		if err := v.punchAndUnlock(v.space.warm, e); errors.Is(err, disk.ErrNoSpace) {
+		if err := v.punchWarmAndUnlock(e); errors.Is(err, disk.ErrNoSpace) {
 			return nil
 		} else if err != nil {
 			return err
@@ -99,29 +142,39 @@ func (v *volume) punchWhile(wanted func() bool) error {
 	}
 }
 
-// punchAndUnlock moves an extent from a set to the cold pages. The caller holds mu, under which it chose the extent.
-// A hole can cost the file system a block of its own. If it has none, the extent is left warm, for the next pass.
-func (v *volume) punchAndUnlock(set *extentSet, e extent) error {
-	var warm page
-	if set == v.space.warm {
-		warm = e.Pages
-	}
-	set.remove(e)
-	v.space.punching += warm
+// punchWarmAndUnlock is called under mu, under which the extent was chosen.
+func (v *volume) punchWarmAndUnlock(e extent) error {
+	v.space.warm.remove(e)
+	v.space.hold(e)
+	v.space.punching += e.Pages
 	v.mu.Unlock()
-
 	err := v.watched(func() error { return v.data.punch(e) })
 	if err == nil {
 		err = v.measure()
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.space.punching -= warm
-	if err != nil {
-		v.space.release([]extent{e}, v.space.passSince)
-		v.space.noteRefusal(v.rt.Elapsed())
-	} else {
-		v.space.cold.add(e)
-	}
+	v.locked(func() {
+		v.space.punching -= e.Pages
+		v.notePunched(e, err)
+	})
 	return err
+}
+
+// punch erases an extent that its caller has made busy.
+func (v *volume) punch(e extent) error {
+	err := v.watched(func() error { return v.data.punch(e) })
+	v.locked(func() { v.notePunched(e, err) })
+	return err
+}
+
+// notePunched makes the extent cold. A hole can cost the file system a block of its own. If it had none, the extent is
+// left warm, for the next pass. The caller holds mu.
+func (v *volume) notePunched(e extent, err error) {
+	if err == nil {
+		v.space.letGo(e)
+		v.space.remember(e)
+		return
+	}
+	freedAt, _ := v.space.oldestUnerased()
+	v.space.release([]extent{e}, freedAt)
+	v.space.noteRefusal(v.rt.Elapsed())
 }

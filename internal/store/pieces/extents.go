@@ -2,7 +2,6 @@ package pieces
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tidwall/btree"
 )
@@ -12,8 +11,6 @@ type extentSet struct {
 	byStart *btree.BTreeG[extent]
 	bySize  *btree.BTreeG[extent]
 	pages   page
-	// onChange, if set, is told of each extent that comes or goes.
-	onChange func(e extent, present bool)
 }
 
 func newExtentSet() *extentSet {
@@ -33,18 +30,12 @@ func (s *extentSet) insert(e extent) {
 	s.byStart.Set(e)
 	s.bySize.Set(e)
 	s.pages += e.Pages
-	if s.onChange != nil {
-		s.onChange(e, true)
-	}
 }
 
 func (s *extentSet) delete(e extent) {
 	s.byStart.Delete(e)
 	s.bySize.Delete(e)
 	s.pages -= e.Pages
-	if s.onChange != nil {
-		s.onChange(e, false)
-	}
 }
 
 // first returns the extent at which a walk from pivot begins.
@@ -99,12 +90,17 @@ func (s *extentSet) next(from page) (extent, bool) {
 	return first(s.byStart.Ascend, extent{Start: from})
 }
 
+// fit returns the beginning of the smallest extent that has so many pages.
+func (s *extentSet) fit(pages page) (extent, bool) {
+	e, ok := first(s.bySize.Ascend, extent{Pages: pages})
+	return extent{e.Start, pages}, ok
+}
+
 // take removes so many pages, in at most limit extents, or returns nil. It takes the largest extents whole until one
 // is enough for the rest, and cuts the rest from the smallest such one.
 func (s *extentSet) take(pages page, limit int) (taken []extent) {
 	for len(taken) < limit && pages <= s.pages {
-		if fit, ok := first(s.bySize.Ascend, extent{Pages: pages}); ok {
-			fit.Pages = pages
+		if fit, ok := s.fit(pages); ok {
 			s.remove(fit)
 			return append(taken, fit)
 		}
@@ -118,9 +114,32 @@ func (s *extentSet) take(pages page, limit int) (taken []extent) {
 	return nil
 }
 
-func (s *extentSet) hasAll(extents []extent) bool {
-	return !slices.ContainsFunc(extents, func(e extent) bool {
-		_, has := s.around(e)
-		return !has
-	})
+// outside returns the parts of e that the set does not have.
+func (s *extentSet) outside(e extent) (parts []extent) {
+	for from := e.Start; from < e.end(); {
+		in, found := s.next(from)
+		if !found || in.Start >= e.end() {
+			return append(parts, extent{from, e.end() - from})
+		}
+		if in.Start > from {
+			parts = append(parts, extent{from, in.Start - from})
+		}
+		from = in.end()
+	}
+	return parts
 }
+
+// include adds the parts of e that the set does not have.
+func (s *extentSet) include(e extent) {
+	for _, part := range s.outside(e) {
+		s.add(part)
+	}
+}
+
+// exclude removes the parts of e that the set has.
+func (s *extentSet) exclude(e extent) {
+	s.include(e)
+	s.remove(e)
+}
+
+func (s *extentSet) count() int { return s.byStart.Len() }

@@ -21,7 +21,8 @@ const (
 	pieceTable   table = 'p' // born, id → pieceRow
 	arrivalTable table = 'a' // born, arrival → id
 	lostTable    table = 'l' // born, id → nothing
-	freeTable    table = 'f' // first page → extent
+	usedTable    table = 'u' // region → bitmap
+	freeTable    table = 'f' // first page → extent, in format 2 only
 )
 
 // pageRows is how many rows background work takes at a time.

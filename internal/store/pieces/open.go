@@ -58,7 +58,7 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	}
 	v.mu.Lock()
 	v.tuning = tuning.withDefaults(v.space.capacity)
-	v.space.reserve, v.space.slack = v.tuning.Reserve, v.tuning.Slack
+	v.space.reserve, v.space.slack, v.space.limit = v.tuning.Reserve, v.tuning.Slack, v.tuning.Extents
 	v.mu.Unlock()
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
@@ -100,6 +100,9 @@ func (v *volume) settleLog() (frames []frame, _ error) {
 // It fails with ErrCorrupt if the index must be rebuilt.
 func (v *volume) recover(frames []frame) ([]op, error) {
 	if err := v.watched(v.load); err != nil {
+		return nil, err
+	}
+	if err := v.mapFreeList(); err != nil {
 		return nil, err
 	}
 	for _, f := range frames {
@@ -154,31 +157,27 @@ func (v *volume) load() error {
 	}
 	var state stateRow
 	var epochs record.Epochs
-	groups, free := map[record.GroupID]groupRow{}, newExtentSet()
+	groups := map[record.GroupID]groupRow{}
 	found, stateErr := getRow(v.index, stateTable.start(), &state)
 	_, epochsErr := getRow(v.index, epochTable.start(), &epochs)
 	groupsErr := scanRows(v.index, groupTable.start(), groupTable.end(), func(key []byte, row groupRow) bool {
 		groups[record.GroupID(firstNumber(key))] = row
 		return true
 	})
-	freeErr := scanRows(v.index, freeTable.start(), freeTable.end(), func(_ []byte, e extent) bool {
-		free.insert(e)
-		return true
-	})
-	if err := errors.Join(stateErr, epochsErr, groupsErr, freeErr); err != nil {
+	if err := errors.Join(stateErr, epochsErr, groupsErr); err != nil {
 		return err
 	}
 	if !found || state.Salt != v.data.Salt || state.Files > len(v.data.files) {
 		return fmt.Errorf("%w: the index is empty, or does not match the data files", ErrCorrupt)
 	}
-	v.reset(state, epochs, groups, free)
+	v.reset(state, epochs, groups)
 	return nil
 }
 
-func (v *volume) reset(state stateRow, epochs record.Epochs, groups map[record.GroupID]groupRow, free *extentSet) {
+func (v *volume) reset(state stateRow, epochs record.Epochs, groups map[record.GroupID]groupRow) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.state, v.epochs, v.groups, v.free = state, epochs, groups, free
+	v.state, v.epochs, v.groups = state, epochs, groups
 	v.space.stored = 0
 	for _, g := range groups {
 		v.space.stored += g.Bytes
@@ -215,12 +214,14 @@ func (v *volume) begin(torn []op) error {
 			return err
 		}
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.space.started, v.space.erasing, v.space.passSince = true, true, v.rt.Elapsed()
-	v.free.byStart.Scan(func(e extent) bool {
-		v.space.cold.insert(e)
-		return true
+	v.locked(func() {
+		v.space.started = true
+		v.space.strays.add(v.rt.Elapsed()) // what the last run had freed, or had written and not logged
 	})
+	for n := range v.data.files {
+		if err := v.watched(func() error { return v.withFree(v.data.unwritten(n), v.space.remember) }); err != nil {
+			return err
+		}
+	}
 	return nil
 }

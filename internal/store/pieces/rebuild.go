@@ -61,10 +61,10 @@ func (v *volume) emptyIndex(state stateRow) (err error) {
 	if v.index, err = v.disk.openIndex(true, v.asIndexUser()); err != nil {
 		return err
 	}
-	v.reset(state, nil, map[record.GroupID]groupRow{}, newExtentSet())
+	v.reset(state, nil, map[record.GroupID]groupRow{})
 	return v.transact(func(t *txn) {
 		t.rows.DeleteRange([]byte{0}, []byte{0xff})
-		t.addFiles(len(v.data.files))
+		t.state.Files = len(v.data.files)
 	})
 }
 
@@ -83,11 +83,14 @@ func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
 			}
 			row := *h.row(size)
 			c, err := v.data.readPiece(h.ID, row, 0, h.Size)
+			if errors.Is(err, ErrCorrupt) {
+				continue // it was dropped and partly overwritten, or has rotted
+			}
+			free, mapErr := allFree(t.rows, row.Extents...)
 			switch {
-			case errors.Is(err, ErrCorrupt): // it was dropped and partly overwritten, or has rotted
-			case err != nil:
-				t.check(err)
-			case v.free.hasAll(row.Extents):
+			case err != nil || mapErr != nil:
+				t.check(errors.Join(err, mapErr))
+			case free:
 				t.put(h.ID, row)
 			default:
 				displaced = append(displaced, c.piece())

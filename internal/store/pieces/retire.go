@@ -71,7 +71,7 @@ func (v *volume) isVacant() bool {
 
 // leave erases the disk first, since it still has the bytes of pieces that may be deleted later.
 func (v *volume) leave() error {
-	if err := v.erase(v.space.warm); err != nil {
+	if err := v.eraseDue(0); err != nil {
 		return err
 	}
 	v.log.Info("the disk is retired, and may be taken out")

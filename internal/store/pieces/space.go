@@ -8,26 +8,27 @@ import (
 // maxExtents is the most extents that one piece takes. Each may cost a reader a seek.
 const maxExtents = 2
 
-// space says which pages may be written. A page that no piece has is in exactly one of these places, or with the
-// writer or the eraser. It moves from pinned to warm, and from there to a new piece or, once punched, to cold.
+// space is a bounded part of the free pages, which the index has in full. A page is in at most one of its sets.
+// A dropped piece's pages are busy while it may have readers, and then warm. From there they go to a new piece or, once punched, to cold.
 type space struct {
-	// started is false during recovery, whose replay may free a page and take it again. All that it leaves free is cold.
+	// started is false during recovery, whose replay may free a page and take it again.
 	started bool
+	// busy pages are free in the index, and yet in use: pinned, being punched, or written and not yet committed.
+	busy *extentSet
 	// pinned were freed by durable drops, oldest first, and may still have readers.
 	pinned []pinnedExtents
 	// warm pages still have their blocks and old bytes. Overwriting them is the cheapest write.
+	// Beyond limit extents the eraser punches the smallest. If it falls as far behind again, freed pages become strays.
 	warm *extentSet
-	// cold pages are holes, or lie beyond the end of a file.
-	cold *extentSet
+	// cold pages are holes, strays, or lie beyond the end of a file. Beyond limit extents the smallest are forgotten.
+	cold  *extentSet
+	limit int
 	// punching counts the warm pages that are being punched.
 	punching page
 
-	// unerased is true if pages have turned warm since the eraser's last pass began. The first were freed at warmSince.
-	unerased  bool
-	warmSince time.Duration
-	// erasing is true during a pass, whose first pages were freed at passSince. That of a start counts from the start.
-	erasing   bool
-	passSince time.Duration
+	// Each says whether some free pages may still have old bytes, and since when. Strays are such pages that are not warm:
+	// only a pass over the whole index finds them. After a start any free page may be one. erasing is for the pass that is under way.
+	unerased, strays, erasing debt
 
 	// retiring is as in the index. vacated is set once no group has a part here, nor can get one.
 	retiring, vacated bool
@@ -45,6 +46,20 @@ type space struct {
 	reserve, slack int64
 	stored         int64 // the Bytes of all groups
 }
+
+// debt is the erasing that is owed for pages of which the first were freed at since.
+type debt struct {
+	owed  bool
+	since time.Duration
+}
+
+func (d *debt) add(freedAt time.Duration) {
+	if !d.owed || freedAt < d.since {
+		*d = debt{true, freedAt}
+	}
+}
+
+func newSpace() space { return space{busy: newExtentSet(), warm: newExtentSet(), cold: newExtentSet()} }
 
 type pinnedExtents struct {
 	extents []extent
@@ -74,6 +89,7 @@ func (s *space) allocate(pages page) []extent {
 	}
 	if extents := s.warm.take(pages, maxExtents); extents != nil {
 		s.freedSince -= pages.bytes()
+		s.hold(extents...)
 		return extents
 	}
 	if s.free+s.punching.bytes()-pages.bytes() < s.reserve {
@@ -82,20 +98,53 @@ func (s *space) allocate(pages page) []extent {
 	extents := s.cold.take(pages, maxExtents)
 	s.free -= totalPages(extents).bytes()
 	s.freedSince -= totalPages(extents).bytes()
+	s.hold(extents...)
 	return extents
 }
 
-func (s *space) release(extents []extent, freedAt time.Duration) {
+func (s *space) hold(extents ...extent) {
 	for _, e := range extents {
+		if !s.busy.add(e) {
+			panic(fmt.Sprintf("%+v has two users", e))
+		}
+	}
+}
+
+func (s *space) letGo(extents ...extent) {
+	for _, e := range extents {
+		if !s.busy.remove(e) {
+			panic(fmt.Sprintf("%+v was given up twice", e))
+		}
+	}
+}
+
+// release makes busy pages warm.
+func (s *space) release(extents []extent, freedAt time.Duration) {
+	s.letGo(extents...)
+	for _, e := range extents {
+		if s.warm.count() >= 2*s.limit {
+			s.strays.add(freedAt)
+			continue
+		}
 		if !s.warm.add(e) {
 			panic(fmt.Sprintf("%+v was freed twice", e))
 		}
+		s.unerased.add(freedAt)
 	}
 	s.freedSince += totalPages(extents).bytes()
-	if !s.unerased {
-		s.unerased, s.warmSince = true, freedAt
+}
+
+// remember makes free pages cold that are neither warm nor busy.
+func (s *space) remember(e extent) {
+	s.cold.include(e)
+	for s.cold.count() > s.limit {
+		smallest, _ := s.cold.bySize.Min()
+		s.cold.delete(smallest)
 	}
 }
+
+// known counts the free pages that are in memory.
+func (s *space) known() page { return s.busy.pages + s.warm.pages + s.cold.pages }
 
 // unpin releases what no call from oldestCall on can have seen.
 func (s *space) unpin(oldestCall uint64) (released bool) {
@@ -112,18 +161,19 @@ func (s *space) hasExcess(used page) bool {
 	if s.free < s.reserve+s.reserve/4 || s.doubtUntil != 0 {
 		return s.warm.pages > 0
 	}
-	return s.warm.pages.bytes() > max(s.stored+s.stored/10-used.bytes(), 0)+s.slack
+	return s.warm.count() > s.limit || s.warm.pages.bytes() > max(s.stored+s.stored/10-used.bytes(), 0)+s.slack
 }
 
 // oldestUnerased returns when the first of the pages that may still have old bytes was freed.
 func (s *space) oldestUnerased() (freedAt time.Duration, found bool) {
-	switch {
-	case s.erasing:
-		return s.passSince, true
-	case s.unerased:
-		return s.warmSince, true
-	case len(s.pinned) > 0:
-		return s.pinned[0].freedAt, true
+	var all debt
+	for _, d := range []debt{s.unerased, s.strays, s.erasing} {
+		if d.owed {
+			all.add(d.since)
+		}
 	}
-	return 0, false
+	if len(s.pinned) > 0 {
+		all.add(s.pinned[0].freedAt)
+	}
+	return all.since, all.owed
 }

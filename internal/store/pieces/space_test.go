@@ -107,7 +107,8 @@ func TestADiskThatIs95PercentFullRefusesNoSize(t *testing.T) {
 func TestHeavyTailedSizesDoNotFragment(t *testing.T) {
 	const capacity = 16 << 30
 	random, free := rand.New(rand.NewPCG(1, 1)), newExtentSet()
-	s := space{warm: newExtentSet(), cold: newExtentSet(), free: capacity, reserve: capacity / 50}
+	s := newSpace()
+	s.free, s.reserve, s.limit = capacity, capacity/50, Tuning{}.withDefaults(capacity).Extents
 	s.cold.add(extent{0, 1 << 30})
 	free.add(extent{0, 1 << 30})
 	var live [][]extent
@@ -123,6 +124,7 @@ func TestHeavyTailedSizesDoNotFragment(t *testing.T) {
 		pages := pagesFor(heavyTailed(random.NormFloat64()))
 		for (used + pages).bytes() > capacity*95/100 {
 			i := random.IntN(len(live))
+			s.hold(live[i]...)
 			s.release(live[i], 0)
 			for _, e := range live[i] {
 				free.add(e)
@@ -138,6 +140,7 @@ func TestHeavyTailedSizesDoNotFragment(t *testing.T) {
 		for ; extents == nil; extents = s.allocate(pages) {
 			punch()
 		}
+		s.letGo(extents...)
 		for _, e := range extents {
 			free.remove(e)
 			end = max(end, e.end())

@@ -19,6 +19,8 @@ type Tuning struct {
 	Ballast int64
 	// Slack is the free space that a disk keeps for overwriting, beyond 1.1 times its pieces: 32 MiB.
 	Slack int64
+	// Extents is how many warm extents a disk keeps in memory, and how many cold ones: 32,768, which take 2.5 MB.
+	Extents int
 	// QueueBytes bounds the pieces that wait for one disk: 64 MiB.
 	QueueBytes int64
 	// Scrub is the least time between the starts of two passes of the scrubber: a day.
@@ -27,7 +29,7 @@ type Tuning struct {
 
 // Small returns a tuning for a disk in memory, on which opening should cost next to nothing.
 func Small() Tuning {
-	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Ballast: -1, Slack: 256 << 10}
+	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Ballast: -1, Slack: 256 << 10, Extents: 16}
 }
 
 func (t Tuning) withDefaults(capacity int64) Tuning {
@@ -37,6 +39,7 @@ func (t Tuning) withDefaults(capacity int64) Tuning {
 		Reserve:    cmp.Or(t.Reserve, min(max(capacity/20, 48<<20), 3<<30)),
 		Ballast:    cmp.Or(t.Ballast, min(capacity/64, 16<<20)),
 		Slack:      cmp.Or(t.Slack, 32<<20),
+		Extents:    cmp.Or(t.Extents, 1<<15),
 		QueueBytes: cmp.Or(t.QueueBytes, 64<<20),
 		Scrub:      cmp.Or(t.Scrub, 24*time.Hour),
 	}

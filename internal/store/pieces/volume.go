@@ -37,8 +37,10 @@ type volume struct {
 
 	hasBallast atomic.Bool
 
-	// free is the index's free extents. It belongs to whoever applies ops: recovery, and then the committer.
-	free *extentSet
+	// mapping is held while the index's used pages change, and while they are read into space. So the two agree. It comes before mu.
+	mapping sync.Mutex
+	// refillAt is where the writer next looks for free pages.
+	refillAt page
 
 	// mu is never held during a call to the disk or the index, which may hang.
 	mu sync.Mutex
@@ -59,7 +61,7 @@ type volume struct {
 func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
 	v := &volume{
 		rt: o.Runtime, log: o.Log.With("disk", d.name()), disk: d, eraseWithin: o.EraseWithin, onFailure: onFailure,
-		tasks: env.NewGroup(o.Runtime), space: space{warm: newExtentSet(), cold: newExtentSet()},
+		tasks: env.NewGroup(o.Runtime), space: newSpace(),
 		queue: queue{groups: map[record.GroupID]*queuedGroup{}},
 	}
 	for _, wake := range []*env.Signal{&v.wakeWriter, &v.wakeCommitter, &v.wakeCheckpoint, &v.wakeEraser, &v.wakeReaper} {

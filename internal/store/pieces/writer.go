@@ -70,6 +70,9 @@ func (v *volume) writePiece(c *change) error {
 
 // allocate returns nil if the disk is full. Punching scattered pages lets the file system put them to use elsewhere.
 func (v *volume) allocate(pages page) (extents []extent, _ error) {
+	if err := v.refillFor(pages); err != nil {
+		return nil, err
+	}
 	err := v.punchWhile(func() bool {
 		extents = v.space.allocate(pages)
 		return extents == nil && pages.bytes() <= v.space.room()
