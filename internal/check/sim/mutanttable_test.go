@@ -126,7 +126,7 @@ func multipartMutants() []mutant {
 		{"tidy-ignores-the-manifest", safety, usual, one("server/object/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("server/object/tidy.go", "if state.Live {", "if false {")},
 		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
-		{"uploads-never-tidied", liveness, usual, one("server/reclaim/uploads.go", "if needed || w.tidied {", "if needed || true {")},
+		{"uploads-never-tidied", liveness, usual, one("server/reclaim/records.go", "if needed || w.done {", "if needed || true {")},
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -276,4 +277,34 @@ func allParts(_ []record.Header, stored []object.Part) (parts []record.Part, _ r
 		parts = append(parts, p.Part)
 	}
 	return parts, record.Meta{ETag: "e"}, nil
+}
+
+// The other two owners release the blob, so its group is empty and is deleted before the third has acted.
+func TestANoteOnABlobOfADeletedGroupEnds(t *testing.T) {
+	s, old := newReleaseScript(t, time.Second)
+	a, _, _ := s.owners()
+	lift := s.block(inspections().from(a))
+	group := old.Blobs[0].ID.Group()
+	s.closeGroupsOf(s.holdersOf(old)[0])
+	s.wait(aWhile)
+	s.put()
+	s.until("deleting the group", func() bool { return s.config.GroupDeleted(group) })
+	if !hasNotes(t, a) {
+		t.Fatal("the script needs the owner to have kept its note")
+	}
+	lift()
+	s.wait(releaseTime)
+	if hasNotes(t, a) {
+		t.Errorf("%s keeps a note for ever", a.name)
+	}
+}
+
+func hasNotes(t *testing.T, n *node) (has bool) {
+	if err := n.store.Notes(records.NoteID{}, env.Forever, func(records.Note) bool {
+		has = true
+		return false
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return has
 }

@@ -8,7 +8,6 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -147,8 +146,12 @@ func (c *Census) ask(cfg *config.Config, extents []Extent, counts []Count) (newe
 		perBlob = readTime
 	}
 	servers := slices.Sorted(maps.Keys(questions))
-	replies := c.Gather(servers, func(id config.ServerID) (wire.Request, time.Duration) {
-		return wire.Request{Census: &questions[id].Census}, censusTimeout + time.Duration(len(questions[id].Blobs))*perBlob
+	most := 0
+	for _, q := range questions {
+		most = max(most, len(q.Blobs))
+	}
+	replies := c.Gather(servers, censusTimeout+time.Duration(most)*perBlob, func(id config.ServerID) wire.Request {
+		return wire.Request{Census: &questions[id].Census}
 	})
 	for i, reply := range replies {
 		q := questions[servers[i]]
@@ -174,26 +177,17 @@ func (c *Count) add(g *config.Group, member config.ServerID, presence wire.Prese
 }
 
 // Gather sends each server a request, and returns the replies in the same order. That of a Silent server is nil.
-func (c *Census) Gather(servers []config.ServerID, request func(config.ServerID) (wire.Request, time.Duration)) []*wire.Reply {
-	replies := make([]*wire.Reply, len(servers))
-	box, asked, longest := env.NewMailbox[peers.Answer](c.Runtime), 0, time.Duration(0)
+func (c *Census) Gather(servers []config.ServerID, timeout time.Duration, request func(config.ServerID) wire.Request) (replies []*wire.Reply) {
+	requests := map[config.ServerID]wire.Request{}
 	for _, id := range servers {
 		if !slices.Contains(c.Silent, id) {
-			req, timeout := request(id)
-			c.Peers.Post(box, id, req, timeout)
-			asked, longest = asked+1, max(longest, timeout)
+			requests[id] = request(id)
 		}
 	}
-	// A call to this server has no timeout of its own.
-	for deadline := c.Runtime.Elapsed() + longest; asked > 0; asked-- {
-		a, ok := box.Take(max(deadline-c.Runtime.Elapsed(), 0))
-		if !ok {
-			break
-		}
-		replies[slices.Index(servers, a.From)] = a.Reply
-	}
-	for i, id := range servers {
-		if replies[i] == nil && !slices.Contains(c.Silent, id) {
+	answered := c.Peers.SendEach(requests, timeout)(nil)
+	for _, id := range servers {
+		replies = append(replies, answered[id])
+		if answered[id] == nil && !slices.Contains(c.Silent, id) {
 			c.Silent = append(c.Silent, id)
 		}
 	}

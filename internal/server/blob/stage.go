@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -158,6 +158,7 @@ func (s *staging) collect() bool {
 
 func (s *staging) take(a peers.Answer) {
 	slot := slices.Index(s.group.Holders[:], a.From)
+	assert.True(slot >= 0 && s.copies[slot] == underWay, "each answer is to a copy that is under way in this attempt")
 	problem := a.Problem()
 	if problem == nil {
 		s.copies[slot] = acknowledged
@@ -211,8 +212,5 @@ func (c *Client) release(blobs []record.Blob) {
 	for i, b := range blobs {
 		ids[i] = b.ID
 	}
-	drops := wire.Drops(c.Feed.Current(), ids)
-	for _, member := range slices.Sorted(maps.Keys(drops)) {
-		c.Peers.Send(member, drops[member], dropTimeout, func(*wire.Reply, error) {})
-	}
+	c.Peers.SendEach(wire.Drops(c.Feed.Current(), ids), dropTimeout)
 }

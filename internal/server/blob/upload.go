@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -25,6 +26,7 @@ type Upload struct {
 	closeEra func()
 	// failure is that of an Await, which may have left some blobs under an old key or era. No later one names them.
 	failure error
+	ended   bool
 }
 
 type heldBlob struct {
@@ -141,6 +143,7 @@ func (u *Upload) Send() { u.held[0].send() }
 // Await returns the blobs once they are durable, belong to the key, and are of no era below open.
 // A blob that fails either test may be swept, so it is stored again under a new id. Once Await has failed, it always does.
 func (u *Upload) Await(k record.Key, open record.Era) (blobs []record.Blob, _ error) {
+	assert.True(!u.ended, "no record names the blobs of an upload that has ended")
 	if u.failure == nil {
 		blobs, u.failure = u.secure(k, open)
 	}
@@ -189,6 +192,8 @@ func (u *Upload) storeAgain(i int) error {
 
 // End gives the blobs up, unless a record that names them has been sent.
 func (u *Upload) End(named bool) {
+	assert.True(!u.ended, "an upload ends once")
+	u.ended = true
 	u.closeEra()
 	if named {
 		return

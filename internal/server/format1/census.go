@@ -1,8 +1,6 @@
 package format1
 
 import (
-	"time"
-
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -28,7 +26,7 @@ func (f *oldFile) count(census *blob.Census, chunk wire.FetchOld) blob.Count {
 	}
 	holders := cfg.OldHolders(route)
 	ask := func(req wire.Request) []*wire.Reply {
-		return census.Gather(holders, func(config.ServerID) (wire.Request, time.Duration) { return req, callTimeout })
+		return census.Gather(holders, callTimeout, func(config.ServerID) wire.Request { return req })
 	}
 	if !census.Read && !f.asked {
 		f.asked = true

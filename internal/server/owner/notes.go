@@ -39,6 +39,9 @@ func (o *Owner) UpdateNotes(deleted []NoteID, written []Note) error {
 
 // AddNotes returns once new notes are synced.
 func (o *Owner) AddNotes(notes []record.Note) error {
+	if len(notes) == 0 {
+		return nil
+	}
 	return o.Store.Submit(records.Batch{Notes: notes}).Wait()
 }
 
@@ -70,15 +73,22 @@ func (o *Owner) SweepCursors() (map[record.GroupID]SweepCursor, error) {
 	return cursors, err
 }
 
-// Swept syncs some cursors, together with the notes on the blobs that they have passed. It deletes those that are nil.
-func (o *Owner) Swept(cursors map[record.GroupID]*SweepCursor, notes []record.Note) error {
-	batch := records.Batch{Notes: notes}
-	for _, g := range slices.Sorted(maps.Keys(cursors)) {
+// ReplaceSweepCursors syncs the difference between the cursors that are stored and some newer ones.
+func (o *Owner) ReplaceSweepCursors(stored, newer map[record.GroupID]SweepCursor) error {
+	var batch records.Batch
+	all := slices.AppendSeq(slices.Collect(maps.Keys(stored)), maps.Keys(newer))
+	slices.Sort(all)
+	for _, g := range slices.Compact(all) {
 		value := records.Value{Name: fmt.Sprintf("%s%06x", sweepPrefix, g)}
-		if c := cursors[g]; c != nil {
+		if c, kept := newer[g]; c == stored[g] {
+			continue
+		} else if kept {
 			value.Data, _ = binary.Append(nil, binary.BigEndian, c) // its type has a fixed size
 		}
 		batch.Values = append(batch.Values, value)
+	}
+	if len(batch.Values) == 0 {
+		return nil
 	}
 	return o.Store.Submit(batch).Wait()
 }

@@ -1,16 +1,15 @@
-// Package reclaim forgets what no request can need any more. That includes the parts of ended uploads.
-// Dropping a route's records when its floor rises is the owner's part.
+// Package reclaim deletes what no request can need any more. Every decision that a blob is dead is in verdict.go.
 //
-// Blobs go by notes (rule B4): an owner writes one when a record with blobs is displaced, and the sweep when it cannot
-// find a piece live (rule B5). One loop takes the notes that have waited out grace, asks the owners about them, and
-// tells the members to drop those that the verdicts in verdict.go call dead.
+// Blobs go by notes. An owner writes one when a record with blobs is displaced (rule B4), and the sweep writes one when it
+// cannot find a piece live (rule B5, sweep.go). Once a note has waited out grace, its key's owners are asked about it
+// (inspect.go), and the members of the groups are told to drop what is dead (release.go).
 //
-// Tombstones and promises go by floors (rule 7). Each pass acts on the config as it stood a grace period ago, which lets
-// slow requests end undisturbed. That adds no safety: the marks refuse whatever is slower still.
+// Tombstones, promises and the parts of ended uploads are records (records.go).
 package reclaim
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -24,8 +23,12 @@ import (
 
 const (
 	// tick is the least time between passes, and how soon a change to the grace period is noticed.
-	tick     = 500 * time.Millisecond
-	pageSize = 256
+	tick        = 500 * time.Millisecond
+	callTimeout = 2 * time.Second
+	// readers is how many keys or pieces are read at once.
+	readers = 8
+	// loopShare is the part of erase-within by which a loop may lag: its own eighth, and the eighth that is spare.
+	loopShare = 4
 )
 
 // Options are the parts of a booted server that reclaiming needs.
@@ -45,76 +48,61 @@ type Options struct {
 	Log     *slog.Logger
 }
 
-// sleepTick waits for a tick, or less under a short erase-within. It reports whether the server is still running.
-func (o Options) sleepTick() bool {
-	return o.Tasks.Sleep(min(tick, o.Feed.Current().Settings.LongestGrace()/4))
-}
-
-// sleepGrace waits for the grace period, or for least if that is longer. It reports whether the server is still running.
-func (o Options) sleepGrace(least time.Duration) bool {
-	for began := o.Runtime.Elapsed(); o.sleepTick(); {
-		if o.Runtime.Elapsed()-began >= max(least, o.Feed.Current().Settings.GracePeriod()) {
-			return true
-		}
-	}
-	return false
-}
-
 // Reclaimer is safe for concurrent use.
 type Reclaimer struct {
 	Options
-	calls    caller
-	grace    grace
-	progress progress
+	// roomyUntil is for how long every disk is known to have room to spare. It is a time.Duration.
+	roomyUntil atomic.Int64
+	// waited is the last note that has waited out grace.
+	waited atomic.Pointer[owner.NoteID]
+	// Each of these is a time by the owner's NoteClock. Its loop has done all that fell due before it.
+	forgotten, tidied, swept atomic.Int64
+
+	tested, noted, released atomic.Int64
 }
 
 // New returns a Reclaimer that has not started.
 func New(o Options) *Reclaimer {
-	r := &Reclaimer{Options: o, calls: caller{peers: o.Peers, silent: map[config.ServerID]bool{}}}
+	r := &Reclaimer{Options: o}
 	r.HearRoomy(true) // until the controller has had time to answer
-	r.grace.ended.Store(new(owner.NoteID))
-	r.progress.start(o.Owner.NoteClock())
+	r.waited.Store(new(owner.NoteID))
+	for _, done := range []*atomic.Int64{&r.forgotten, &r.tidied, &r.swept} {
+		done.Store(int64(o.Owner.NoteClock()))
+	}
 	return r
 }
 
 // Start begins reclaiming in the background.
 func (r *Reclaimer) Start() {
-	o := r.Options
-	o.Tasks.Go((&releaser{Reclaimer: r}).run)
-	o.Tasks.Go((&sweeper{Reclaimer: r}).run)
-	o.Tasks.Go(r.walkUploads)
-	o.Tasks.Go(func() {
-		for {
-			began, aged := o.Owner.NoteClock(), o.Feed.Current()
-			if !o.sleepGrace(0) {
-				return
+	for _, pass := range []func() error{(&releaser{Reclaimer: r}).pass, (&sweeper{Reclaimer: r}).pass, r.tidyPass(), r.forgetPass()} {
+		r.Tasks.Go(func() {
+			for r.Tasks.Sleep(min(tick, r.Feed.Current().Settings.LongestGrace()/4)) {
+				if err := pass(); err != nil && !r.Tasks.Stopped() {
+					r.Log.Error("reclaiming space failed", "error", err)
+				}
 			}
-			if err := o.forgetTombstones(aged); err != nil {
-				o.Log.Error("reclaiming space failed", "error", err)
-			} else {
-				r.progress.forgotten.Store(int64(began))
-			}
-		}
-	})
+		})
+	}
 }
 
-// forgetTombstones drops the tombstones and promises from before each route's floor.
-func (o Options) forgetTombstones(aged *config.Config) error {
-	for from, seen := (record.Key{}), pageSize; seen == pageSize && !o.Tasks.Stopped(); {
-		var keys []record.Key
-		seen = 0
-		if err := o.Owner.Tombstones(from, func(k record.Key, needed record.WindowNum) bool {
-			if r := aged.RouteOf(k); r != nil && needed <= r.Floor() {
-				keys = append(keys, k)
-			}
-			from, seen = k.Next(), seen+1
-			return seen < pageSize
-		}); err != nil {
-			return err
-		}
-		if err := o.Owner.Forget(keys, aged); err != nil {
-			return err
-		}
-	}
-	return nil
+// Late reports whether some loop lags by so much that deleted files may outlast erase-within.
+// The record store says the same of notes that are left.
+func (r *Reclaimer) Late() bool {
+	done := time.Duration(min(r.forgotten.Load(), r.tidied.Load(), r.swept.Load()))
+	return r.Owner.NoteClock()-done > r.Feed.Current().Settings.EraseDeadline()/loopShare
+}
+
+// Stats are totals since the start, but for SweepLag.
+type Stats struct {
+	// Tested counts the pieces that the sweep has tested, and Noted those that it has not found live.
+	Tested, Noted int64
+	// Released counts the blobs that every member has dropped at this server's word.
+	Released int64
+	// SweepLag is for how long the first pass has had work without catching up.
+	SweepLag time.Duration
+}
+
+// Stats does not block.
+func (r *Reclaimer) Stats() Stats {
+	return Stats{r.tested.Load(), r.noted.Load(), r.released.Load(), r.Owner.NoteClock() - time.Duration(r.swept.Load())}
 }

@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -18,6 +19,8 @@ const (
 	longestRetry = 5 * time.Second
 	// retryShare is the least ratio of that wait to the time that trying them took.
 	retryShare = 10
+	// roomyFor is how long the controller's word that every disk has room is believed. It outlasts an election.
+	roomyFor = 5 * time.Second
 )
 
 // releaser acts on each note once it has waited out grace, and tries again those that it could not finish.
@@ -28,138 +31,126 @@ type releaser struct {
 	nextRetry time.Duration
 }
 
-func (r *releaser) run() {
-	for r.sleepTick() {
-		if err := r.step(); err != nil {
-			r.Log.Error("reclaiming space failed", "error", err)
-		}
-	}
-}
-
-func (r *releaser) step() (err error) {
-	cfg := r.Feed.Current()
+func (r *releaser) pass() error {
+	cfg, waited := r.Feed.Current(), *r.waited.Load()
 	if err := r.handOverNotes(cfg); err != nil {
 		return err
 	}
-	ended := *r.grace.ended.Load()
 	if began := r.Runtime.Elapsed(); began >= r.nextRetry {
-		if _, err := r.walk(owner.NoteID{}, ended.Written+1, r.worthRetrying()); err != nil {
+		if _, err := r.walk(owner.NoteID{}, waited.Written+1, r.settle); err != nil {
 			return err
 		}
 		now := r.Runtime.Elapsed()
 		r.nextRetry = now + env.Jitter(r.Runtime, max(min(longestRetry, cfg.Settings.RenewalPeriod()), retryShare*(now-began)))
 	}
-	due := r.Owner.NoteClock() - r.grace.length(cfg, r.Runtime.Elapsed())
-	ended, err = r.walk(ended, due, func(*config.Config, *record.Note) bool { return true })
-	r.grace.ended.Store(&ended)
+	// Holds protect a download once its owners have heard of it. The rest of grace is a margin, for which there must be room.
+	grace := wire.HoldHeard
+	if r.Runtime.Elapsed() < time.Duration(r.roomyUntil.Load()) {
+		grace = max(grace, cfg.Settings.GracePeriod())
+	}
+	waited, err := r.walk(waited, r.Owner.NoteClock()-grace, r.settle)
+	r.waited.Store(&waited)
 	return err
 }
 
-// worthRetrying passes over the dead blobs that wait for a silent member, and asks each such member once whether it is back.
-func (r *releaser) worthRetrying() func(*config.Config, *record.Note) bool {
-	probed := map[config.ServerID]bool{}
-	return func(cfg *config.Config, n *record.Note) bool {
-		if n.State != record.Dead {
-			return true
-		}
-		return slices.ContainsFunc(n.Blobs, func(id record.BlobID) bool {
-			members := awaitedMembers(cfg.Group(id.Group()))
-			i := slices.IndexFunc(members, r.calls.isSilent)
-			if i >= 0 && !probed[members[i]] {
-				probed[members[i]] = true
-				r.calls.tell(members[i], wire.Request{Drop: &wire.Drop{}})
-			}
-			return i < 0
-		})
+// HearRoomy takes the controller's word on whether every disk has room to spare.
+func (r *Reclaimer) HearRoomy(roomy bool) {
+	var until time.Duration
+	if roomy {
+		until = r.Runtime.Elapsed() + roomyFor
 	}
+	r.roomyUntil.Store(int64(until))
 }
 
-// walk settles the chosen notes after a cursor that were written before a time, a page at a time. It returns the new cursor.
-func (r *releaser) walk(after owner.NoteID, before time.Duration, chosen func(*config.Config, *record.Note) bool) (owner.NoteID, error) {
-	for !r.Tasks.Stopped() {
-		page, err := r.page(after, before)
-		if err != nil || len(page) == 0 {
-			return after, err
-		}
-		after = page[len(page)-1].ID
-		cfg := r.Feed.Current()
-		if err := r.settle(cfg, slices.DeleteFunc(page, func(n owner.Note) bool { return !chosen(cfg, &n.Note) })); err != nil {
-			return after, err
-		}
-	}
-	return after, nil
-}
+// Releasing reports whether any note is still waiting out grace. One that is held up by a download or a dead server is not.
+func (r *Reclaimer) Releasing() bool { return r.hasNotes(*r.waited.Load()) }
 
-func (r *Reclaimer) page(after owner.NoteID, before time.Duration) (page []owner.Note, err error) {
-	blobs := 0
-	err = r.Owner.Notes(after, before, func(n owner.Note) bool {
-		page, blobs = append(page, n), blobs+len(n.Blobs)
-		return blobs < pageBlobs
+// hasNotes reports whether there are notes after one, or may be.
+func (r *Reclaimer) hasNotes(after owner.NoteID) (has bool) {
+	err := r.Owner.Notes(after, env.Forever, func(owner.Note) bool {
+		has = true
+		return false
 	})
-	return page, err
+	return has || err != nil
+}
+
+// walk acts on the notes after a cursor that were written before a time, a page at a time. It returns the new cursor.
+func (r *Reclaimer) walk(after owner.NoteID, before time.Duration, act func([]owner.Note) error) (_ owner.NoteID, err error) {
+	for err == nil && !r.Tasks.Stopped() {
+		var page []owner.Note
+		blobs := 0
+		err = r.Owner.Notes(after, before, func(n owner.Note) bool {
+			page, blobs = append(page, n), blobs+len(n.Blobs)
+			return blobs < pageBlobs
+		})
+		if err != nil || len(page) == 0 {
+			break
+		}
+		after, err = page[len(page)-1].ID, act(page)
+	}
+	return after, err
 }
 
 // settle takes each of some notes as far as it can go now. One that it leaves as it is will be tried again.
-func (r *releaser) settle(cfg *config.Config, page []owner.Note) error {
+func (r *Reclaimer) settle(page []owner.Note) error {
 	var deleted []owner.NoteID
 	var written, condemned []owner.Note
-	notes := make([]*record.Note, len(page))
-	for i := range page {
-		notes[i] = &page[i].Note
-	}
-	outcomes := r.examine(cfg, notes)
-	for i, n := range page {
-		switch o := outcomes[notes[i]]; {
-		case o.verdict == live:
-			deleted = append(deleted, n.ID) // whatever displaces that record will make a new note
-		case o.verdict == dead && n.State == record.Untested:
+	for _, q := range r.examine(page) {
+		n := q.Note
+		switch q.outcome() {
+		case forgetNote:
 			deleted = append(deleted, n.ID)
-			n.ID.Written, n.State = r.Owner.NoteClock(), record.Swept // its file may have been replaced just now
+		case waitAgain:
+			deleted = append(deleted, n.ID)
+			n.ID.Written, n.State = r.Owner.NoteClock(), record.Swept
 			written = append(written, n)
-		case o.verdict == dead && o.unread:
+		case dropBlobs:
 			condemned = append(condemned, n)
+		case tryAgain:
 		}
 	}
 	gone, left := r.drop(condemned)
-	for _, n := range gone {
-		r.progress.released.Add(int64(len(n.Blobs)))
-		deleted = append(deleted, n.ID)
-	}
-	if len(deleted)+len(written)+len(left) == 0 {
+	if len(deleted)+len(gone)+len(written)+len(left) == 0 {
 		return nil
 	}
-	return r.Owner.UpdateNotes(deleted, append(written, left...))
-}
-
-// awaitedMembers returns the members that must answer a release.
-func awaitedMembers(g *config.Group) []config.ServerID {
-	if g == nil {
-		return nil
-	}
-	return slices.DeleteFunc(g.Members(), func(id config.ServerID) bool { return slices.Contains(g.GivenUp, id) })
+	return r.Owner.UpdateNotes(append(deleted, gone...), append(written, left...))
 }
 
 // drop tells every member that the notes' blobs are dead, in one message to each server. It returns the notes that are
-// done with, and what is left of the others. A blob is left unless all its members answer this time, because repair
-// copies it back from any that has kept it.
-func (r *releaser) drop(notes []owner.Note) (gone, left []owner.Note) {
+// done with, and what is left of the others.
+func (r *Reclaimer) drop(notes []owner.Note) (gone []owner.NoteID, left []owner.Note) {
+	cfg := r.Feed.Current()
 	var blobs []record.BlobID
+	// A note that has been sent before is not sent again while each of its blobs waits for a silent member.
+	notes = slices.DeleteFunc(notes, func(n owner.Note) bool {
+		return n.State == record.Dead && len(keptBy(cfg, n.Blobs, r.Peers.Silent)) == len(n.Blobs)
+	})
 	for _, n := range notes {
+		assert.True(n.State != record.Untested, "no blob is dropped before it has been tested")
 		blobs = append(blobs, n.Blobs...)
 	}
-	replies := r.calls.gather(wire.Drops(r.Feed.Current(), blobs))
-	cfg := r.Feed.Current() // a member that has joined meanwhile may have copied a blob
+	replies := r.gather(wire.Drops(cfg, blobs))
+	cfg = r.Feed.Current() // a member that has joined meanwhile may have copied a blob
 	for _, n := range notes {
-		kept := slices.DeleteFunc(slices.Clone(n.Blobs), func(id record.BlobID) bool {
-			g := cfg.Group(id.Group())
-			return g != nil && !slices.ContainsFunc(awaitedMembers(g), func(member config.ServerID) bool { return replies[member] == nil })
-		})
-		switch {
+		switch kept := keptBy(cfg, n.Blobs, func(member config.ServerID) bool { return replies[member] == nil }); {
 		case len(kept) == 0:
-			gone = append(gone, n)
+			r.released.Add(int64(len(n.Blobs)))
+			gone = append(gone, n.ID)
 		case n.State != record.Dead || len(kept) < len(n.Blobs):
 			left = append(left, owner.Note{ID: n.ID, Note: record.Note{State: record.Dead, Blobs: kept}})
 		}
 	}
 	return gone, left
+}
+
+// keptBy returns the blobs of which some member is deaf and has not been given up. All members of such a blob must be
+// told again, because repair copies it back from any that has kept it.
+func keptBy(cfg *config.Config, blobs []record.BlobID, deaf func(config.ServerID) bool) []record.BlobID {
+	return slices.DeleteFunc(slices.Clone(blobs), func(id record.BlobID) bool {
+		g := cfg.Group(id.Group())
+		if g == nil {
+			return cfg.GroupDeleted(id.Group())
+		}
+		return !slices.ContainsFunc(g.Members(), func(m config.ServerID) bool { return deaf(m) && !slices.Contains(g.GivenUp, m) })
+	})
 }

@@ -35,105 +35,82 @@ const (
 // It starts again on a disk that may have missed some drops. The slow pass goes round, and finds those whose notes were lost.
 type sweeper struct {
 	*Reclaimer
-	groups map[record.GroupID]*sweptGroup
+	cursors, stored map[record.GroupID]owner.SweepCursor
+	// waitsFor has the era of the piece at which each group's first pass has stopped.
+	waitsFor map[record.GroupID]record.Era
 	// below is the first era whose pieces are too young to be tested, as of belowAt.
 	below        record.Era
 	belowAt      time.Duration
 	nextSlowPage time.Duration
 }
 
-type sweptGroup struct {
-	owner.SweepCursor
-	saved owner.SweepCursor
-	// held is false for a group that the disks do not have now. Its cursor is about to be deleted.
-	held bool
-	// waitsFor is the era of the piece at which the first pass has stopped, or zero.
-	waitsFor record.Era
-}
-
-func (s *sweeper) run() {
-	for s.sleepTick() {
-		if err := s.resume(); err != nil && !s.Tasks.Stopped() {
-			s.Log.Error("reclaiming space failed", "error", err)
+// pass takes the groups in turn, a page at a time, until the first pass has caught up in all.
+func (s *sweeper) pass() (err error) {
+	if s.cursors == nil {
+		if s.stored, err = s.Owner.SweepCursors(); err != nil {
+			return err
 		}
+		s.cursors, s.waitsFor = maps.Clone(s.stored), map[record.GroupID]record.Era{}
 	}
-}
-
-// resume sweeps from the stored cursors, until the server stops or they cannot be saved.
-func (s *sweeper) resume() error {
-	cursors, err := s.Owner.SweepCursors()
-	s.groups = map[record.GroupID]*sweptGroup{}
-	for id, c := range cursors {
-		s.groups[id] = &sweptGroup{SweepCursor: c, saved: c}
-	}
-	for more := true; err == nil && (more && !s.Tasks.Stopped() || s.sleepTick()); {
-		more, err = s.step()
-	}
-	return err
-}
-
-// step takes each group's first pass a page further, and reports whether there is more to do at once.
-func (s *sweeper) step() (more bool, _ error) {
-	cfg := s.Feed.Current()
-	if now := s.Runtime.Elapsed(); s.below == 0 || now-s.belowAt >= cfg.Settings.RenewalPeriod()/sweepsPerRenewal {
-		s.below, s.belowAt = closedEverywhere(cfg), now
-	}
-	held := s.review(cfg)
-	for _, id := range held {
-		if g := s.groups[id]; g.Behind != 0 && !s.Tasks.Stopped() {
-			notes, worked := s.firstPage(id, g)
-			if err := s.saveWith(notes); err != nil {
-				return false, err
+	for more := true; more && !s.Tasks.Stopped(); {
+		cfg := s.Feed.Current()
+		held := s.review(cfg)
+		more = false
+		for _, id := range held {
+			if s.cursors[id].Behind != 0 && !s.Tasks.Stopped() {
+				more = s.firstPage(id) || more
 			}
-			more = more || worked && g.Behind != 0
 		}
+		for len(held) > 0 && s.Runtime.Elapsed() >= s.nextSlowPage && !s.Tasks.Stopped() {
+			id := slices.MinFunc(held, func(a, b record.GroupID) int { return cmp.Compare(s.cursors[a].SlowEnded, s.cursors[b].SlowEnded) })
+			if s.Owner.NoteClock()-s.cursors[id].SlowEnded < cfg.Settings.RenewalPeriod() {
+				break
+			}
+			s.slowPage(id)
+		}
+		if err := s.Owner.ReplaceSweepCursors(s.stored, s.cursors); err != nil {
+			return err
+		}
+		s.stored = maps.Clone(s.cursors)
 	}
-	for len(held) > 0 && s.Runtime.Elapsed() >= s.nextSlowPage && !s.Tasks.Stopped() {
-		id := slices.MinFunc(held, func(a, b record.GroupID) int { return cmp.Compare(s.groups[a].SlowEnded, s.groups[b].SlowEnded) })
-		if s.Owner.NoteClock()-s.groups[id].SlowEnded < cfg.Settings.RenewalPeriod() {
-			break
-		}
-		if err := s.saveWith(s.slowPage(id, s.groups[id])); err != nil {
-			return false, err
-		}
-	}
-	return more, s.save(nil)
+	return nil
 }
 
 // review brings the cursors into line with the disks, and returns the groups that those hold.
-func (s *sweeper) review(cfg *config.Config) []record.GroupID {
-	for _, g := range s.groups {
-		g.held = false
+func (s *sweeper) review(cfg *config.Config) (held []record.GroupID) {
+	if now := s.Runtime.Elapsed(); s.below == 0 || now-s.belowAt >= cfg.Settings.RenewalPeriod()/sweepsPerRenewal {
+		s.below, s.belowAt = closedEverywhere(cfg), now
+		maps.DeleteFunc(s.waitsFor, func(_ record.GroupID, era record.Era) bool { return era < s.below })
 	}
 	now, lost := max(s.Owner.NoteClock(), 1), cfg.Server(s.Self).Lost
-	oldest := now
-	held := slices.DeleteFunc(s.Pieces.Groups(), func(id record.GroupID) bool {
+	oldest, cursors := now, map[record.GroupID]owner.SweepCursor{}
+	for _, id := range s.Pieces.Groups() {
 		info, err := s.Pieces.Group(id)
 		if err != nil {
-			return true
+			continue
 		}
-		g := s.groups[id]
-		if g == nil || s.wentBack(id, g, info, lost) {
-			g = &sweptGroup{SweepCursor: owner.SweepCursor{SlowEnded: now}}
-			s.groups[id] = g
+		c, known := s.cursors[id]
+		if !known || s.wentBack(id, c, info, lost) {
+			c = owner.SweepCursor{SlowEnded: now}
+			delete(s.waitsFor, id)
 		}
-		g.held, g.Head, g.Pieces, g.Lost = true, info.Head, info.Pieces, lost
-		if g.Behind == 0 && g.First.Seq != g.Head.Seq && g.waitsFor < s.below {
-			g.Behind = now
+		c.Head, c.Pieces, c.Lost = info.Head, info.Pieces, lost
+		if c.Behind == 0 && c.First.Seq != c.Head.Seq && s.waitsFor[id] == 0 {
+			c.Behind = now
 		}
-		oldest = min(oldest, cmp.Or(g.Behind, now))
-		return false
-	})
-	s.progress.swept.Store(int64(oldest))
+		cursors[id], held, oldest = c, append(held, id), min(oldest, cmp.Or(c.Behind, now))
+	}
+	s.cursors = cursors
+	s.swept.Store(int64(oldest))
 	return held
 }
 
 // wentBack reports whether a group may have pieces again that were dropped after the first pass had found them live.
 // Nobody will release those a second time. A group that is away for a while loses its cursor, which comes to the same.
-func (s *sweeper) wentBack(id record.GroupID, g *sweptGroup, now pieces.GroupInfo, lost config.Version) bool {
-	cursorWentBack := g.Lost != lost
-	lostArrivals := g.Head != record.Position{} && !s.Pieces.Continues(id, g.Head)
-	lostDrops := now.Head.Seq == g.Head.Seq && now.Pieces > g.Pieces
+func (s *sweeper) wentBack(id record.GroupID, c owner.SweepCursor, now pieces.GroupInfo, lost config.Version) bool {
+	cursorWentBack := c.Lost != lost
+	lostArrivals := c.Head != record.Position{} && !s.Pieces.Continues(id, c.Head)
+	lostDrops := now.Head.Seq == c.Head.Seq && now.Pieces > c.Pieces
 	return cursorWentBack || lostArrivals || lostDrops
 }
 
@@ -151,127 +128,94 @@ func closedEverywhere(cfg *config.Config) record.Era {
 	return eras[len(eras)/laggingShare]
 }
 
-// firstPage returns a note for each piece that it does not find live. worked is false if the disk could not be read.
-func (s *sweeper) firstPage(id record.GroupID, g *sweptGroup) (notes []record.Note, worked bool) {
-	began := s.Runtime.Elapsed()
-	page, err := s.testPage(id, &g.First)
+// firstPage notes each piece that it does not find live, and reports whether the group has more to test at once.
+func (s *sweeper) firstPage(id record.GroupID) (more bool) {
+	began, c := s.Runtime.Elapsed(), s.cursors[id]
+	page, young, err := s.testPage(id, c.First, func(v verdict) bool { return v != live })
 	if err != nil {
-		return nil, false
+		return false
 	}
-	g.waitsFor = page.stoppedAt
-	if page.last {
-		g.Behind = 0
+	c.First, s.waitsFor[id] = page.Next, young
+	if !page.More {
+		c.Behind = 0
 	}
-	s.Tasks.Sleep(max(time.Duration(page.tested)*firstSweepGap-(s.Runtime.Elapsed()-began), 0))
-	return page.notes, true
+	s.cursors[id] = c
+	s.Tasks.Sleep(time.Duration(len(page.IDs))*firstSweepGap - (s.Runtime.Elapsed() - began))
+	return page.More
 }
 
-// slowPage returns a note for each piece that it finds dead. What it cannot decide waits for the next pass.
-func (s *sweeper) slowPage(id record.GroupID, g *sweptGroup) []record.Note {
-	page, err := s.testPage(id, &g.Slow)
-	if page.last {
-		g.Slow = record.Position{}
+// slowPage notes each piece that it finds dead. What it cannot decide waits until it comes round again.
+func (s *sweeper) slowPage(id record.GroupID) {
+	c := s.cursors[id]
+	page, _, err := s.testPage(id, c.Slow, func(v verdict) bool { return v == dead })
+	switch {
+	case err != nil:
+		c.SlowEnded = s.Owner.NoteClock()
+	case page.More:
+		c.Slow = page.Next
+	default:
+		c.Slow, c.SlowEnded = record.Position{}, s.Owner.NoteClock()
 	}
-	if page.last || err != nil {
-		g.SlowEnded = s.Owner.NoteClock()
-	}
+	s.cursors[id] = c
 	// Time that was lost waiting for a tick is made up.
-	s.nextSlowPage = max(s.nextSlowPage, s.Runtime.Elapsed()-tick) + time.Duration(page.tested)*slowSweepGap
-	return slices.DeleteFunc(page.notes, func(n record.Note) bool { return n.State == record.Untested })
+	s.nextSlowPage = max(s.nextSlowPage, s.Runtime.Elapsed()-tick) + time.Duration(len(page.IDs))*slowSweepGap
 }
 
-type testedPage struct {
-	tested int
-	notes  []record.Note // on the pieces that were not found live
-	// last says that the pass has come to the group's end, or to a piece whose era, stoppedAt, is too young.
-	last      bool
-	stoppedAt record.Era
-}
-
-// testPage tests the pieces after a position, and moves it past them. An error leaves it where it was.
-func (s *sweeper) testPage(id record.GroupID, at *record.Position) (p testedPage, err error) {
-	page, err := s.Pieces.Since(id, *at, sweepPage)
+// testPage tests the pieces after a position. It ends before the first whose era is too young, and returns that era.
+// Unless it fails, the notes are synced, so a cursor may pass the page.
+func (s *sweeper) testPage(id record.GroupID, after record.Position, noted func(verdict) bool) (_ pieces.Arrivals, young record.Era, _ error) {
+	page, err := s.Pieces.Since(id, after, sweepPage)
 	if errors.Is(err, pieces.ErrVoid) {
-		*at = record.Position{}
-		return p, nil
+		return pieces.Arrivals{More: true}, 0, nil // start again
 	}
-	p.last = !page.More
-	if young := slices.IndexFunc(page.IDs, func(id record.BlobID) bool { return id.Era() >= s.below }); young >= 0 {
-		p.last, p.stoppedAt = true, page.IDs[young].Era()
-		if young == 0 {
-			return p, nil
-		}
-		page, err = s.Pieces.Since(id, *at, young)
+	if i := slices.IndexFunc(page.IDs, func(id record.BlobID) bool { return id.Era() >= s.below }); i == 0 {
+		return pieces.Arrivals{Next: after}, page.IDs[0].Era(), nil
+	} else if i > 0 {
+		young = page.IDs[i].Era()
+		page, err = s.Pieces.Since(id, after, i)
+		page.More = false
 	}
 	if err == nil {
-		p.notes, err = s.test(page.IDs)
+		err = s.test(page.IDs, noted)
 	}
 	if err != nil {
 		s.Log.Debug("a group's sweep is put off", "group", id, "error", err)
-		return testedPage{}, err
+		return pieces.Arrivals{}, 0, err
 	}
-	p.tested, *at = len(page.IDs), page.Next
-	s.progress.tested.Add(int64(p.tested))
-	return p, nil
+	s.tested.Add(int64(len(page.IDs)))
+	return page, young, nil
 }
 
-// test returns a note for each of some pieces that it does not find live.
-func (s *sweeper) test(ids []record.BlobID) (notLive []record.Note, err error) {
+// test examines some pieces, and writes a note for each whose verdict calls for one.
+func (s *sweeper) test(ids []record.BlobID, noted func(verdict) bool) error {
 	type read struct {
-		record.Note
-		err error
+		id   record.BlobID
+		info pieces.Info
+		err  error
 	}
 	reads := make([]*read, len(ids))
 	for i, id := range ids {
-		reads[i] = &read{Note: record.Note{State: record.Untested, Blobs: []record.BlobID{id}}}
+		reads[i] = &read{id: id}
 	}
-	env.Each(s.Runtime, reads, readers, func(r *read) {
-		info, err := s.Pieces.Stat(r.Blobs[0])
-		r.Key, r.Bytes, r.err = info.Key, int64(info.Size), err
-	})
-	var notes []*record.Note
+	env.Each(s.Runtime, reads, readers, func(r *read) { r.info, r.err = s.Pieces.Stat(r.id) })
+	var suspects []owner.Note
 	for _, r := range reads {
-		switch {
-		case r.err == nil:
-			notes = append(notes, &r.Note)
-		case !errors.Is(r.err, pieces.ErrNotFound) && !errors.Is(r.err, pieces.ErrCorrupt): // if repair brings it, it arrives again
-			return nil, r.err
+		if r.err == nil {
+			note := record.Note{State: record.Untested, Key: r.info.Key, Blobs: []record.BlobID{r.id.Blob()}, Bytes: int64(r.info.Size)}
+			suspects = append(suspects, owner.Note{Note: note})
+		} else if !errors.Is(r.err, pieces.ErrNotFound) && !errors.Is(r.err, pieces.ErrCorrupt) { // if repair brings it, it arrives again
+			return r.err
 		}
 	}
-	outcomes := s.examine(s.Feed.Current(), notes)
-	for _, n := range notes {
-		if outcomes[n].verdict == dead {
-			n.State = record.Swept
+	var notes []record.Note
+	for _, q := range s.examine(suspects) {
+		if q.verdict == dead {
+			q.State = record.Swept
 		}
-		if outcomes[n].verdict != live {
-			notLive = append(notLive, *n)
-		}
-	}
-	return notLive, nil
-}
-
-// saveWith saves only if there are notes. A cursor that has passed none can wait for the end of the step.
-func (s *sweeper) saveWith(notes []record.Note) error {
-	if len(notes) == 0 {
-		return nil
-	}
-	return s.save(notes)
-}
-
-// save syncs the cursors that have changed, in one write with the notes on what they have passed.
-func (s *sweeper) save(notes []record.Note) error {
-	changed := map[record.GroupID]*owner.SweepCursor{}
-	for id, g := range s.groups {
-		if !g.held {
-			changed[id] = nil
-		} else if g.SweepCursor != g.saved {
-			changed[id], g.saved = &g.SweepCursor, g.SweepCursor
+		if noted(q.verdict) {
+			notes = append(notes, q.Note.Note)
 		}
 	}
-	maps.DeleteFunc(s.groups, func(_ record.GroupID, g *sweptGroup) bool { return !g.held })
-	if len(changed)+len(notes) == 0 {
-		return nil
-	}
-	s.progress.noted.Add(int64(len(notes)))
-	return s.Owner.Swept(changed, notes)
+	s.noted.Add(int64(len(notes)))
+	return s.Owner.AddNotes(notes)
 }

@@ -1,14 +1,18 @@
 package reclaim
 
 import (
+	"cmp"
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/sys/assert"
 )
 
-// This file has every decision that a blob is dead. It sends nothing and reads no clock.
+// This file has every decision that a blob is dead, and when it may be dropped. It sends nothing and reads no clock.
+// The one other way in which a blob dies is that its writer gives it up before any record names it: see blob.Upload.End.
 
 // verdict is what is known of some blobs. Anything but dead means keep.
 type verdict uint8
@@ -17,7 +21,63 @@ const (
 	undecided verdict = iota
 	live
 	dead
+	forTheSweep // only the sweep's test can tell
 )
+
+// inquiry is a note, and what its key's owners have shown.
+type inquiry struct {
+	owner.Note
+	// windows are those whose owners are asked, under the last of them. confirmed is nil if no record of the key is confirmed.
+	windows   []config.Window
+	answers   []answer
+	confirmed *wire.Finding
+
+	verdict verdict
+	// unread says that no download is reading the blobs.
+	unread bool
+}
+
+// judge gives the verdict of an ordinary query. Keeping a blob needs no mark, so the sweep's test is only for what is left.
+func (q *inquiry) judge(cfg *config.Config, unreadInDeletedBucket func(record.Key) bool) {
+	q.unread = heardEnough(q.windows, q.answers) && unread(q.answers)
+	switch {
+	case q.State == record.Dead:
+		q.verdict, q.unread = dead, true
+	case bucketDeleted(cfg, q.Key.Bucket):
+		q.verdict, q.unread = dead, unreadInDeletedBucket(q.Key)
+	case q.State == record.Swept:
+		q.verdict = dead
+	case q.confirmed != nil && q.confirmed.Names:
+		q.verdict = live
+	case q.State == record.Untested:
+		q.verdict = forTheSweep
+	case q.confirmed != nil:
+		// If this cannot decide, the record lost to an older value, or the tombstone above it has been forgotten.
+		q.verdict = cmp.Or(releaseVerdict(q.Origin, *q.confirmed), forTheSweep)
+	}
+}
+
+// outcome is what becomes of a note that has waited out grace.
+type outcome uint8
+
+const (
+	tryAgain outcome = iota
+	forgetNote
+	waitAgain
+	dropBlobs
+)
+
+func (q *inquiry) outcome() outcome {
+	switch {
+	case q.verdict == live:
+		return forgetNote // whatever displaces that record will make a new note
+	case q.verdict == dead && q.State == record.Untested:
+		return waitAgain // the file may have been replaced just now, and its downloads need time to say so
+	case q.verdict == dead && q.unread:
+		return dropBlobs
+	}
+	return tryAgain
+}
 
 // answer is what one owner has shown of a key. Owners that refused or failed have no answer.
 type answer struct {
@@ -87,12 +147,19 @@ func sweepable(floor *config.Window, blobs []record.BlobID) bool {
 	return !slices.ContainsFunc(blobs, func(id record.BlobID) bool { return id.Era() >= floor.OpenEra })
 }
 
+// sweepMayAsk reports whether the blobs can be tested under the route's floor. Owners refuse once the next window is open.
+func sweepMayAsk(route *config.Route, blobs []record.BlobID, now config.Time) bool {
+	floor := &route.Windows[0]
+	return sweepable(floor, blobs) && route.Current(now, 0) == floor
+}
+
 // sweepVerdict is rule B5, for sweepable blobs. The answers are to a query under the floor, from owners that have made it their mark.
 func sweepVerdict(floor *config.Window, answers []answer) verdict {
 	answers = counted([]config.Window{*floor}, answers)
 	if len(answers) < len(floor.Owners) {
 		return undecided
 	}
+	assert.That(len(answers) <= len(floor.Owners), "each of a floor's owners answers once, and there are %d answers", len(answers))
 	shown := answers[0]
 	differs := slices.ContainsFunc(answers, func(a answer) bool { return a.Version != shown.Version })
 	switch {
