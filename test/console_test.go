@@ -63,7 +63,7 @@ func TestConsole(t *testing.T) {
 		addEventListener(kind, e => problems.push(kind + ' ' + (e.message ?? e.reason ?? e.violatedDirective)))`)
 
 	b.signIn(markup, c.SecretKey)
-	b.see("#sign-in output", "not this cluster's console_password")
+	b.see("#sign-in output", "nor this cluster's console_password")
 	b.signIn(markup, c.ConsolePassword)
 	b.see("#verdict", "Healthy")
 	b.see("#figures", "6 of 6")
@@ -82,7 +82,7 @@ func TestConsole(t *testing.T) {
 	b.click("#move .close")
 	b.scheduleMove("5", "1h", "This moves 5 routes")
 	b.see("[data-plan=p1]", "Pre-copying, opens in 59 min")
-	b.see("#changes", markup+" (console)")
+	b.see("#changes", "root ("+markup+", console)")
 	b.click("[data-plan=p1] button")
 	b.click("#cancel .danger")
 	b.see("[data-plan=p1]", "Cancelled")

@@ -20,6 +20,7 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // soloLedger is the ledger of a lone controller, which never needs to read what it has written itself.
@@ -94,7 +95,7 @@ func BenchmarkConsole(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	page := console.New(operator, "password", slog.New(slog.DiscardHandler))
+	page := console.New(operator, secret.Generate(), slog.New(slog.DiscardHandler))
 	server := httptest.NewServer(page.Server().Handler)
 	defer server.Close()
 	tab := openBrowser(b)

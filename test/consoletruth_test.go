@@ -21,6 +21,7 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // choose picks what the open dialog is to move.
@@ -50,7 +51,7 @@ func TestTheConsolesVerdict(t *testing.T) {
 	})
 	calm := func(*api.Overview) {}
 	enter(calm)
-	page := console.New(admin.NewClient(env.Real(0), controller, []string{"c1"}), "password", slog.New(slog.DiscardHandler))
+	page := console.New(admin.NewClient(env.Real(0), controller, []string{"c1"}), secret.Generate(), slog.New(slog.DiscardHandler))
 	go page.Watch(t.Context())
 	server := httptest.NewServer(page.Server().Handler)
 	defer server.Close()

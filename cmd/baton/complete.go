@@ -51,7 +51,7 @@ func fromCluster(ask func(client *admin.Client, prefix string) ([]string, error)
 				return nil, err
 			}
 			defer c.network.Close()
-			return ask(c.operator(), prefix)
+			return ask(c.operator, prefix)
 		})
 		return names, cobra.ShellCompDirectiveNoFileComp
 	}

@@ -23,7 +23,7 @@ func consoleCommand() *cobra.Command {
 		Use:   "console",
 		Short: "Serve the web console",
 		Long: "Serves a page with the timeline of windows, the servers' health and live waits, from which moves can be scheduled.\n" +
-			"It runs wherever the operator's commands do. Its password is the console_password in cluster.json.",
+			"It needs the cluster's secret, and also serves the HTTP API and the commands of those who have a credential instead.",
 		Example: "  baton console\n  baton console --listen :9443 --tls-cert console.pem --tls-key console.key",
 		Args:    cobra.NoArgs,
 	}
@@ -66,18 +66,21 @@ func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tl
 	if err != nil {
 		return "", nil, err
 	}
-	c, err := connectTo(cluster)
+	c, err := connectTo("", cluster)
+	if err == nil {
+		err = c.needSecret()
+	}
 	if err != nil {
 		return "", nil, errors.Join(err, listener.Close())
 	}
-	page := console.New(c.operator(), c.secret.ConsolePassword(), log)
+	page := console.New(c.operator, c.secret, log)
 	watching, stopWatching := context.WithCancel(cmd.Context())
 	go page.Watch(watching)
 	server := page.Server()
 	go func() { _ = server.Serve(tls.secure(netutil.LimitListener(listener, consoleConnections))) }() // it ends with stop
 
 	url := scheme + "://" + listener.Addr().String()
-	where = url + " (sign in with the console_password in cluster.json)"
+	where = url + " (sign in with a credential's token, or the console_password in cluster.json)"
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		where = page.Link(url, operatorName())
 	}

@@ -10,21 +10,10 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
-	"baton.example/baton/internal/sys/secret"
 )
 
 func keyCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "key", Short: "Create, list and revoke access keys", Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(createKeyCommand(), listKeysCommand(), revokeKeyCommand())
-	return cmd
-}
-
-type createdKey struct {
-	*api.Key
-	SecretKey string `json:"secret_key"`
+	return parent("key", "Create, list and revoke access keys", createKeyCommand(), listKeysCommand(), revokeKeyCommand())
 }
 
 func createKeyCommand() *cobra.Command {
@@ -39,22 +28,10 @@ func createKeyCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&order.Read, "read", nil, "`buckets` whose files it may read and list")
 	cmd.Flags().StringSliceVar(&order.Write, "write", nil, "`buckets` whose files it may also write and delete")
 	cmd.Flags().BoolVar(&order.Admin, "admin", false, "it may do all that S3 offers, with every bucket")
-	return operate(cmd, func(client *admin.Client, args []string) (*createdKey, error) {
-		cluster, err := loadCluster(cmd)
-		if err != nil {
-			return nil, err
-		}
-		root, err := secret.Load(cluster.SecretFile)
-		if err != nil {
-			return nil, err
-		}
+	return operateOn(cmd, func(c *connection, args []string) (*admin.NewKey, error) {
 		order.Name = args[0]
-		key, err := client.CreateKey(order)
-		if err != nil {
-			return nil, err
-		}
-		return &createdKey{key, root.S3SecretKey(key.AccessKey)}, nil
-	}, func(w io.Writer, k *createdKey) {
+		return c.teams().CreateKey(order)
+	}, func(w io.Writer, k *admin.NewKey) {
 		fmt.Fprintf(w, "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n", k.AccessKey, k.SecretKey)
 	})
 }
@@ -82,6 +59,9 @@ func rightsText(k api.Key) string {
 	var rights []string
 	if k.Admin {
 		rights = append(rights, "admin")
+	}
+	if k.ReadAll {
+		rights = append(rights, "read all")
 	}
 	if len(k.Write) > 0 {
 		rights = append(rights, "write "+strings.Join(k.Write, ","))

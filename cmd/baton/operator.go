@@ -21,6 +21,11 @@ import (
 func operate[Result any](
 	cmd *cobra.Command, ask func(client *admin.Client, args []string) (Result, error), show func(io.Writer, Result),
 ) *cobra.Command {
+	return operateOn(cmd, func(c *connection, args []string) (Result, error) { return ask(c.operator, args) }, show)
+}
+
+// operateOn is operate for a command that needs more than the client.
+func operateOn[Result any](cmd *cobra.Command, ask func(c *connection, args []string) (Result, error), show func(io.Writer, Result)) *cobra.Command {
 	clusterFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON value")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -29,11 +34,10 @@ func operate[Result any](
 			return err
 		}
 		defer c.network.Close()
-		client := c.operator().As(operatorName())
 		say := newsTo(cmd.ErrOrStderr())
-		client.Waiting = func(what string) { say("waiting: " + what) }
+		c.operator.Waiting = func(what string) { say("waiting: " + what) }
 
-		result, err := abandon.OnCancel(cmd.Context(), func() (Result, error) { return ask(client, args) })
+		result, err := abandon.OnCancel(cmd.Context(), func() (Result, error) { return ask(c, args) })
 		if err != nil {
 			return err
 		}
@@ -45,6 +49,13 @@ func operate[Result any](
 		show(columns, result)
 		return cmp.Or(columns.Flush(), out.Flush())
 	}
+	return cmd
+}
+
+// parent is a command that only holds others.
+func parent(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
 	return cmd
 }
 

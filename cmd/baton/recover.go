@@ -28,6 +28,9 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		defer c.network.Close()
+		if err := c.needSecret(); err != nil {
+			return err
+		}
 		for i, name := range *lost {
 			if p := c.cluster.Process(name); p != nil && p.Endpoint == "" {
 				(*lost)[i] = p.Address // members know each other only by address

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,7 +54,7 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 		if err != nil {
 			return nil, err
 		}
-		shell := admin.RestartShell{Script: *script, LockFile: cluster.SecretFile}
+		shell := admin.RestartShell{Script: *script, LockFile: cmp.Or(cluster.SecretFile, clusterFile(cmd))}
 		order.Restart, order.Orphans, order.Operator = shell.Restart, shell.Running, fmt.Sprintf("process %d on %s", os.Getpid(), host)
 		order.Progress = redeployProgress()
 		return client.Redeploy(cmd.Context(), order)

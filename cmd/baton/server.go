@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/net/netutil"
 
-	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/rpc"
@@ -157,7 +155,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
 	network := peerLimits.NewClient(key.TLS())
 	defer network.Close()
-	self := identity.Self{Name: f.name, Secret: binary.BigEndian.Uint64(key.Key("cluster id"))}
+	self := identity.Self{Name: f.name, Secret: key.Digest()}
 	self.Ask(rt, network, f.controls)
 	st, err := f.openRecords(rt, self, log)
 	if err != nil {
@@ -218,14 +216,13 @@ func (f *serverFlags) serveS3(
 		return err
 	}
 	defer spooled.Close()
-	access, secretKey := key.S3Credentials()
 	front := s3.NewServer(s3.Options{
-		Backend: node.Objects(), Credentials: sigv4.Credentials{AccessKey: access, SecretKey: secretKey},
-		SecretOf: key.S3SecretKey, Confine: func(k *config.Key) (s3.Backend, s3.Multipart) {
+		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key),
+		SecretOf: keySecrets(key), Confine: func(k *config.Key) (s3.Backend, s3.Multipart) {
 			confined := node.Objects().As(k)
 			return confined, confined
 		},
-		ReservationKey: key.Key("reservations"), Now: node.Objects().Peers.ClusterTime, Log: log,
+		ReservationKey: reservationKey(key), Now: node.Objects().Peers.ClusterTime, Log: log,
 		Multipart: node.Objects(),
 		Spool:     spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,

@@ -55,7 +55,7 @@ func (q *request) require(n need, b *config.Bucket) error {
 	switch right := q.access.RightOn(b); {
 	case n == needsKey, n == needsRead && right >= config.Read, n == needsWrite && right >= config.Write, right == config.Admin:
 		return nil
-	case n == needsCreate && right != config.NoRight:
+	case n == needsCreate && right != config.NoRight && b != nil:
 		return object.ErrBucketExists
 	}
 	return object.ErrDenied
@@ -75,7 +75,7 @@ func (q *request) bucketIn(cfg *config.Config) (*config.Bucket, error) {
 
 // visibleBuckets yields the buckets that the key may read, in order of name from the given one on.
 func (q *request) visibleBuckets(cfg *config.Config, from string) iter.Seq[*config.Bucket] {
-	if q.access.Admin {
+	if q.access.Admin || q.access.ReadsAll {
 		return cfg.BucketsFrom(from)
 	}
 	var buckets []*config.Bucket

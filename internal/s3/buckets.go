@@ -68,7 +68,9 @@ func (q *request) headBucket() error {
 }
 
 func (q *request) deleteBucket() error {
-	if err := q.Backend.DeleteBucket(q.bucket); err != nil {
+	err := q.Backend.DeleteBucket(q.bucket)
+	q.logDeletion("", err)
+	if err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

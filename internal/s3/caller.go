@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"baton.example/baton/client/shared/sigv4"
@@ -11,6 +12,7 @@ import (
 type caller struct {
 	access  *config.Key
 	keyring *sigv4.Keyring
+	secret  string // that the keyring has
 	// These are confined to the key.
 	backend   Backend
 	multipart Multipart
@@ -28,41 +30,82 @@ func (q *request) authenticate() (err error) {
 	}
 	id, named := config.ParseKeyID(q.accessKey())
 	if !named {
-		if err = q.verify(q.root.keyring); err == nil {
-			q.access, q.Backend, q.Multipart = q.root.access, q.root.backend, q.root.multipart
-		}
-		return err
+		return q.authenticateRoot()
 	}
-	if id.Born <= q.config.Version && q.config.Key(id) == nil {
-		return sigv4.UnknownKey() // no later config has it either
+	key := q.config.Key(id)
+	if key == nil && id.Born <= q.config.Version {
+		return sigv4.UnknownKey() // no later config has it either, unless an import has yet to return
 	}
 	slot := &q.callers[id.Token%uint64(len(q.callers))]
 	c := slot.Load()
-	if c == nil || c.access.ID != id {
-		c = &caller{keyring: q.root.keyring.With(sigv4.Credentials{AccessKey: id.String(), SecretKey: q.SecretOf(id.String())})}
+	if c != nil && c.access == key {
+		err = q.verify(c.keyring)
+	} else {
+		c, err = q.verifyAfresh(id, key)
 	}
-	if err := q.verify(c.keyring); err != nil {
+	if err != nil {
 		return err
 	}
 	cfg, err := q.root.backend.Recent()
-	if err == nil && cfg.Version < id.Born {
+	if err == nil && cfg.Version < id.Born && cfg.Key(id) == nil {
 		cfg, err = q.root.backend.Latest()
 	}
 	if err != nil {
 		return err
 	}
-	q.access = cfg.Key(id)
-	if q.access == nil {
+	key = cfg.Key(id)
+	if secret, ok := q.secretOf(key, c); !ok || secret != c.secret {
 		return sigv4.UnknownKey()
 	}
-	if c.access == nil {
-		c.access = q.access
-		c.backend, c.multipart = q.Confine(q.access)
+	if c.access != key {
+		c = &caller{access: key, keyring: c.keyring, secret: c.secret}
+		c.backend, c.multipart = q.Confine(key)
 		slot.Store(c)
 	}
-	q.Backend, q.Multipart = c.backend, c.multipart
+	q.access, q.Backend, q.Multipart = key, c.backend, c.multipart
 	q.useConfig(cfg)
 	return nil
+}
+
+func (q *request) authenticateRoot() error {
+	keyring := q.root.keyring
+	if q.Next != nil && q.accessKey() == q.Next.Credentials.AccessKey {
+		keyring = q.nextRoot
+	}
+	err := q.verify(keyring)
+	if err == nil {
+		q.access, q.Backend, q.Multipart = q.root.access, q.root.backend, q.root.multipart
+	}
+	return err
+}
+
+// secretOf returns false for what is no access key, and for one whose cluster's secret has been removed from the file.
+func (q *request) secretOf(key *config.Key, cached *caller) (string, bool) {
+	switch {
+	case key == nil || key.Role != config.NoRole || q.SecretOf[key.Secret] == nil:
+		return "", false
+	case key == cached.access:
+		return cached.secret, true
+	}
+	return q.SecretOf[key.Secret](key.ID.String()), true
+}
+
+// verifyAfresh checks the signature of a key that is not cached. One that has yet to arrive is nil, and may derive from any
+// of the cluster's secrets. So the caller must check later that the secret which fitted is the key's.
+func (q *request) verifyAfresh(id config.KeyID, key *config.Key) (*caller, error) {
+	query, err := q.query, sigv4.UnknownKey()
+	for digest, derive := range q.SecretOf {
+		if key != nil && digest != key.Secret {
+			continue
+		}
+		c := &caller{secret: derive(id.String())}
+		c.keyring, q.query = q.root.keyring.With(sigv4.Credentials{AccessKey: id.String(), SecretKey: c.secret}), query
+		err = q.verify(c.keyring)
+		if refusal, ok := errors.AsType[*sigv4.Error](err); !ok || refusal.Code != "SignatureDoesNotMatch" {
+			return c, err
+		}
+	}
+	return nil, err
 }
 
 // useConfig makes cfg the request's config, and looks its bucket up there.

@@ -62,6 +62,19 @@ func (q *request) putBucketCORS() error {
 	return q.respond(http.StatusOK)
 }
 
+// CheckBucket reports why S3 would refuse to create a bucket with this name and these rules. It trims the rules' values.
+func CheckBucket(name string, rules []config.CORSRule) error {
+	if !validBucketName(name) || len(rules) > maxCORSRules {
+		return fmt.Errorf("bucket %.80q: its name is not valid, or it has more than %d CORS rules", name, maxCORSRules)
+	}
+	for i, r := range rules {
+		if problem := (&corsRule{r.ID, r.Origins, r.Methods, r.Headers, r.ExposedHeaders, r.MaxAge, nil}).normalize(); problem != "" {
+			return fmt.Errorf("bucket %s: CORS rule %d: %s", name, i+1, problem)
+		}
+	}
+	return nil
+}
+
 // normalize trims the rule's values, and returns what is wrong with it. It refuses a value that no browser could match.
 func (r *corsRule) normalize() (problem string) {
 	switch {

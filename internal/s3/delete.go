@@ -18,6 +18,7 @@ func (q *request) deleteObject() error {
 		return err
 	}
 	version, err := q.Backend.Write(write)
+	q.logDeletion(q.key, err)
 	if err != nil {
 		return err
 	}
@@ -106,5 +107,6 @@ func (q *request) deleteOne(file keyToDelete) error {
 		write.If, write.Call = ifMatch(*file.ETag), q.call(*file.ETag)
 	}
 	_, err := q.Backend.Write(write)
+	q.logDeletion(file.Key, err)
 	return err
 }

@@ -49,7 +49,9 @@ type fixture struct {
 	region  string
 	spool   *spool.Spool
 	// multipart is nil unless a test brings its own.
-	multipart Multipart
+	multipart      Multipart
+	reservationKey []byte
+	next           *NextSecret
 
 	server  *httptest.Server
 	keyring *sigv4.Keyring
@@ -59,6 +61,7 @@ type fixture struct {
 func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
 	f := &fixture{TB: t, backend: &hooked{backend, backend.Write, backend.Read}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
+	f.reservationKey = []byte("key")
 	f.must(backend.CreateBucket(bucket))
 	var err error
 	f.spool, err = spool.Open(t.TempDir())
@@ -71,8 +74,8 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	keys := sigv4.Credentials{AccessKey: "access", SecretKey: "secret"}
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
-		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: []byte("key"), Now: time.Now, Log: f.log,
-		Region: f.region, Spool: f.spool, SecretOf: secretOf, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
+		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: f.reservationKey, Next: f.next, Now: time.Now, Log: f.log,
+		Region: f.region, Spool: f.spool, SecretOf: secrets, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {
@@ -90,6 +93,11 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	})
 	return f
 }
+
+// secrets are those of a cluster that has been rotated once.
+var secrets = map[uint64]func(string) string{0: secretOf, newerSecret: func(accessKey string) string { return "newer " + secretOf(accessKey) }}
+
+const newerSecret = 7
 
 func secretOf(accessKey string) string { return "secret of " + accessKey }
 

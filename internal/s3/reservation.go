@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"baton.example/baton/client/shared/extension"
@@ -16,7 +17,8 @@ import (
 )
 
 // token is what a client is given for a reservation. It is sent in base64: its format (1 byte), its fields in order
-// (big-endian), and an HMAC-SHA256 of those bytes and of the write that it is for. A change to the fields needs a new format.
+// (big-endian), and an HMAC-SHA256 of those bytes and of the write that it is for, under each reservation key.
+// A change to the fields needs a new format.
 type token struct {
 	coord.Reservation
 	// Source is the origin of the file that a copy reads, so that all its attempts write the same.
@@ -66,7 +68,11 @@ func (q *request) reserve() error {
 	if scope == "" {
 		fields[0], fields = plainFormat, fields[:1+plainTokenFields]
 	}
-	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(append(fields, q.tokenMAC(fields, scope)...)))
+	signed := fields
+	for _, key := range q.reservationKeys {
+		signed = append(signed, q.tokenMAC(key, fields, scope)...)
+	}
+	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
 	return q.respond(http.StatusOK)
 }
 
@@ -92,11 +98,24 @@ func (q *request) reserveWrite() (none coord.Reservation, _ error) {
 	return q.Backend.Reserve(q.bucket, q.key)
 }
 
-func (q *request) tokenMAC(fields []byte, scope string) []byte {
-	mac := hmac.New(sha256.New, q.ReservationKey)
+func (q *request) tokenMAC(key, fields []byte, scope string) []byte {
+	mac := hmac.New(sha256.New, key)
 	mac.Write(fields)
 	mac.Write([]byte(q.bucket + "/" + q.key + scope))
 	return mac.Sum(nil)
+}
+
+// vouched reports whether one of the MACs is that of the fields under a key that this server has.
+func (q *request) vouched(fields, macs []byte) bool {
+	for _, key := range q.reservationKeys {
+		want := q.tokenMAC(key, fields, q.tokenScope())
+		for mac := range slices.Chunk(macs, sha256.Size) {
+			if hmac.Equal(mac, want) {
+				return len(macs) == sha256.Size || len(macs) == 2*sha256.Size
+			}
+		}
+	}
+	return false
 }
 
 // token returns the request's token, or nil if it has none.
@@ -106,8 +125,11 @@ func (q *request) token() (*token, error) {
 	}
 	t := new(token)
 	raw, err := base64.RawURLEncoding.DecodeString(q.header(extension.ReservationHeader))
-	n := len(raw) - sha256.Size
-	if err != nil || n < 1 || raw[0] > fullFormat || !hmac.Equal(raw[n:], q.tokenMAC(raw[:n], q.tokenScope())) {
+	n := 1 + plainTokenFields
+	if len(raw) > 0 && raw[0] == fullFormat {
+		n = 1 + binary.Size(t)
+	}
+	if err != nil || len(raw) < n || raw[0] > fullFormat || !q.vouched(raw[:n], raw[n:]) {
 		return nil, invalidArgument("The reservation is not one that this cluster gave out for this write.")
 	}
 	fields := make([]byte, binary.Size(t))

@@ -43,14 +43,16 @@ type Options struct {
 	Backend     Backend
 	Multipart   Multipart
 	Credentials sigv4.Credentials // the root's, which may do anything
-	// SecretOf derives the secret of an access key in the config.
-	SecretOf func(accessKey string) string
+	// SecretOf derives the secrets of access keys. It has a function for each value that a config.Key's Secret may have.
+	SecretOf map[uint64]func(accessKey string) string
 	// Confine returns backends that reach only what the key may.
 	Confine func(*config.Key) (Backend, Multipart)
 	// ReservationKey protects reservations from forgery. All servers of a cluster need the same one.
 	ReservationKey []byte
 	Now            func() time.Time
 	Log            *slog.Logger
+	// Next is set while the cluster's secret is being rotated.
+	Next *NextSecret
 	// Region, if set, is the cluster's. Without it a client may name any.
 	Region string
 	// Spool holds the bytes of slow clients. Without it they wait in memory.
@@ -67,6 +69,13 @@ type Options struct {
 	Unfit func() bool
 	// Refusal, if set, has every request refused while it returns a reason.
 	Refusal func() error
+}
+
+// NextSecret is what will replace the Credentials and the ReservationKey. Some servers may have only that already,
+// or only the present ones still.
+type NextSecret struct {
+	Credentials    sigv4.Credentials
+	ReservationKey []byte
 }
 
 // The limits on what one request may hold. docs/reference/s3.md states them.
@@ -104,6 +113,8 @@ type handler struct {
 	Options
 	limits             limits
 	root               caller
+	nextRoot           *sigv4.Keyring // nil without Next
+	reservationKeys    [][]byte
 	callers            callers
 	operations         []operation
 	lines              requestLog
@@ -130,7 +141,11 @@ func newServer(o Options, l limits) *http.Server {
 		Options: o, limits: l, operations: operations(),
 		lines: newRequestLog(), refusals: newRefusals(), uploads: newBudgets(l), downloads: newBudgets(l),
 	}
-	h.root = caller{&config.Key{Admin: true}, sigv4.NewKeyring(o.Credentials), o.Backend, o.Multipart}
+	h.root = caller{access: &config.Key{Admin: true}, keyring: sigv4.NewKeyring(o.Credentials), backend: o.Backend, multipart: o.Multipart}
+	h.reservationKeys = [][]byte{o.ReservationKey}
+	if o.Next != nil {
+		h.nextRoot, h.reservationKeys = sigv4.NewKeyring(o.Next.Credentials), append(h.reservationKeys, o.Next.ReservationKey)
+	}
 	for _, op := range h.operations {
 		if op.need == 0 {
 			panic("s3: the operation " + op.method + " " + op.selector + " does not state the right that it needs")

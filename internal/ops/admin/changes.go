@@ -4,7 +4,8 @@ import (
 	"baton.example/baton/internal/proto/api"
 )
 
-// As returns a client whose orders are recorded under a name. Whoever holds the cluster's secret can give any name.
+// As returns a client whose orders are recorded under a name. The controller takes the word of whoever holds
+// the cluster's secret. A console replaces the name with that of the credential.
 func (c *Client) As(name string) *Client {
 	named := *c
 	named.by = name

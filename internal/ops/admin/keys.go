@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 // CreateKey returns a key that works on every server at once.
 func (c *Client) CreateKey(k api.CreateKey) (*api.Key, error) {
 	if err := k.Check(); err != nil {
-		return nil, err
+		return nil, Refusal(err.Error())
 	}
 	k.Token = c.token(k.Token)
 	return call[api.Key](c, api.CommandCreateKey, k, patience)
@@ -40,7 +39,7 @@ func (c *Client) RevokeKey(accessKey string) (*api.Revoked, error) {
 	id, ok := config.ParseKeyID(accessKey)
 	if !ok {
 		// The text is not repeated: it may be a secret key, given by mistake.
-		return nil, errors.New("that is not an access key that baton key list shows")
+		return nil, Refusal("that is not an access key that baton key list shows")
 	}
 	// To the controller, revoking a key twice is harmless. So a mistyped one has to be caught here.
 	found, err := c.Keys(api.KeysQuery{From: id.Token, Only: true})
@@ -48,7 +47,7 @@ func (c *Client) RevokeKey(accessKey string) (*api.Revoked, error) {
 		return nil, err
 	}
 	if len(found) == 0 || found[0].AccessKey != id.String() {
-		return nil, fmt.Errorf("there is no key %s: it is mistyped, or has been revoked", id)
+		return nil, Refusal(fmt.Sprintf("there is no key %s: it is mistyped, or has been revoked", id))
 	}
 	revoked, err := call[api.Revoked](c, api.CommandRevokeKey, api.RevokeKey{Key: id}, patience)
 	if err != nil {

@@ -47,7 +47,7 @@ func (c *Client) Usage(bucket string) ([]api.Usage, error) {
 		more = reply.More && bucket == ""
 	}
 	if bucket != "" && (len(all) == 0 || all[0].Bucket != bucket) {
-		return nil, fmt.Errorf("there is no bucket %q", bucket)
+		return nil, Refusal(fmt.Sprintf("there is no bucket %q", bucket))
 	}
 	return all, nil
 }

@@ -12,6 +12,7 @@ import (
 
 const (
 	maxBodyBytes     = 16 << 10
+	maxKeyOrderBytes = 128 << 10 // for as many buckets as a key may name
 	shownRoutes      = 256
 	suggestedBuckets = 20
 )
@@ -48,12 +49,12 @@ func relay[T any](w http.ResponseWriter, value T, err error) {
 	}
 }
 
-func getBuckets(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
+func getBuckets(w http.ResponseWriter, r *http.Request, operator visitor) {
 	names, err := operator.BucketNames(r.URL.Query().Get("prefix"), suggestedBuckets)
 	relay(w, names, err)
 }
 
-func getRoutes(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
+func getRoutes(w http.ResponseWriter, r *http.Request, operator visitor) {
 	bucket := r.URL.Query().Get("bucket")
 	if bucket == "" {
 		fail(w, http.StatusBadRequest, errors.New("name a bucket"))
@@ -66,7 +67,7 @@ func getRoutes(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
 	}{len(routes), routes[:min(len(routes), shownRoutes)]}, err)
 }
 
-func getUsage(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
+func getUsage(w http.ResponseWriter, r *http.Request, operator visitor) {
 	bucket := r.URL.Query().Get("bucket")
 	if bucket == "" {
 		fail(w, http.StatusBadRequest, errors.New("name a bucket"))

@@ -1,4 +1,5 @@
-// Package console is the operator's web page, and the few calls that it makes.
+// Package console is the door for those who lack the cluster's secret: the operator's web page, the HTTP API for teams,
+// and the commands that are given with a credential.
 //
 // A session is a token that the page keeps and sends in a header. There is no cookie: cookies ignore ports, so a browser
 // would give one to the S3 port of the same host, and send it on behalf of any page that a user has stored there.
@@ -12,8 +13,11 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
+	"golang.org/x/time/rate"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/secret"
 )
 
 //go:embed page
@@ -26,14 +30,19 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 // Console serves the page for one cluster.
 type Console struct {
 	operator *admin.Client
+	secret   secret.Secret
 	sessions *sessions
+	refusals rate.Sometimes
 	watcher  watcher
 	log      *slog.Logger
 }
 
-// New returns a console that admits whoever knows the password.
-func New(operator *admin.Client, password string, log *slog.Logger) *Console {
-	return &Console{operator: operator, sessions: newSessions(password), watcher: watcher{operator: operator}, log: log}
+// New returns a console that admits the holders of credentials, and of the secret's password.
+func New(operator *admin.Client, key secret.Secret, log *slog.Logger) *Console {
+	return &Console{
+		operator: operator, secret: key, sessions: newSessions(key.ConsolePassword()), refusals: rate.Sometimes{Interval: time.Second},
+		watcher: watcher{operator: operator}, log: log,
+	}
 }
 
 // Server returns a server for a TCP or TLS listener.
@@ -42,17 +51,22 @@ func (c *Console) Server() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("POST /api/session", c.signIn)
-	mux.Handle("POST /api/sign-out", c.signedIn(c.signOut))
-	mux.Handle("GET /api/overview", gzhttp.GzipHandler(c.signedIn(c.getOverview)))
-	mux.Handle("GET /api/samples", gzhttp.GzipHandler(c.signedIn(c.getSamples)))
-	mux.Handle("GET /api/usage", c.signedIn(getUsage))
-	mux.Handle("GET /api/buckets", c.signedIn(getBuckets))
-	mux.Handle("GET /api/routes", c.signedIn(getRoutes))
-	mux.Handle("POST /api/move", c.signedIn(planning(move)))
-	mux.Handle("POST /api/drain", c.signedIn(planning(drain)))
-	mux.Handle("POST /api/rebalance", c.signedIn(planning(rebalance)))
-	mux.Handle("POST /api/cancel", c.signedIn(cancel))
-	guarded := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(mux, maxBodyBytes))
+	mux.Handle("POST /api/sign-out", c.allow(config.Watch, c.signOut))
+	mux.Handle("GET /api/overview", gzhttp.GzipHandler(c.allow(config.Watch, c.getOverview)))
+	mux.Handle("GET /api/samples", gzhttp.GzipHandler(c.allow(config.Watch, c.getSamples)))
+	mux.Handle("GET /api/usage", c.allow(config.Watch, getUsage))
+	mux.Handle("GET /api/buckets", c.allow(config.Watch, getBuckets))
+	mux.Handle("GET /api/routes", c.allow(config.Watch, getRoutes))
+	mux.Handle("POST /api/move", c.allow(config.Operate, planning(move)))
+	mux.Handle("POST /api/drain", c.allow(config.Operate, planning(drain)))
+	mux.Handle("POST /api/rebalance", c.allow(config.Operate, planning(rebalance)))
+	mux.Handle("POST /api/cancel", c.allow(config.Operate, cancel))
+	c.serveTeams(mux)
+	sized := http.NewServeMux()
+	sized.Handle("/", http.MaxBytesHandler(mux, maxBodyBytes))
+	sized.Handle("/api/v1/keys", http.MaxBytesHandler(mux, maxKeyOrderBytes))
+	sized.Handle("POST "+forwardPath, http.MaxBytesHandler(c.allow(config.Watch, c.forward), maxForwardBytes))
+	guarded := http.NewCrossOriginProtection().Handler(sized)
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", policy)

@@ -13,9 +13,13 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
-const password = "open-sesame"
+var (
+	clusterSecret = secret.Generate()
+	password      = clusterSecret.ConsolePassword()
+)
 
 // rig is a console on a controller that agrees to everything.
 type rig struct {
@@ -25,7 +29,7 @@ type rig struct {
 
 func newRig() *rig {
 	r := &rig{}
-	r.handler = New(admin.NewClient(env.Real(0), r, []string{"controller"}), password, slog.New(slog.DiscardHandler)).Server().Handler
+	r.handler = New(admin.NewClient(env.Real(0), r, []string{"controller"}), clusterSecret, slog.New(slog.DiscardHandler)).Server().Handler
 	return r
 }
 
@@ -72,7 +76,7 @@ func TestNothingReachesTheControllerWithoutASession(t *testing.T) {
 				}
 			}
 		}
-		for _, guess := range []string{"", "open", password + "!"} {
+		for _, guess := range []string{"", password[:4], password + "!"} {
 			if w := r.do("POST /api/session", "", `{"name": "ana", "password": "`+guess+`"}`); w.Code != http.StatusUnauthorized {
 				t.Errorf("the password %q: status %d", guess, w.Code)
 			}
@@ -83,7 +87,7 @@ func TestNothingReachesTheControllerWithoutASession(t *testing.T) {
 			}
 		}
 		r.do("POST /api/cancel", valid, `{"plan": "p1"}`)
-		if len(r.asked) != 1 || r.asked[0].Admin.By != "ana (console)" {
+		if len(r.asked) != 1 || r.asked[0].Admin.By != "root (ana, console)" {
 			t.Errorf("the controller should have had one order, from ana: %+v", r.asked)
 		}
 	})

@@ -43,18 +43,19 @@ func duration(label, text string) (time.Duration, error) {
 	return d, nil
 }
 
-// inFormsWords puts the dialog's labels in place of the flags that the controller's refusals name.
+// inFormsWords puts the dialog's labels and the API's fields in place of the flags that the controller's refusals name.
 func inFormsWords(problem string) string {
 	return strings.NewReplacer(
 		"say what to move, with --routes N, --bucket B or --from SERVER", "say what to move",
 		": see drain --undo", "", "--routes", "“How many”", "--bucket", "“Bucket”", "--from", "“Server”", "--to", "“To server”",
 		"--replace", "“Owners to replace”",
+		"--read-all", "read_all", "--read BUCKET", "read", "--write BUCKET", "write", "--read", "read", "--write", "write", "--admin", "admin",
 	).Replace(problem)
 }
 
 // planning serves one kind of plan.
 func planning(place func(*admin.Client, api.Move) (*api.Moved, error)) call {
-	return func(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
+	return func(w http.ResponseWriter, r *http.Request, operator visitor) {
 		form, err := decode[planForm](r)
 		if err == nil {
 			form.Move, err = form.parse()
@@ -63,7 +64,7 @@ func planning(place func(*admin.Client, api.Move) (*api.Moved, error)) call {
 			fail(w, http.StatusBadRequest, err)
 			return
 		}
-		moved, err := place(operator, form.Move)
+		moved, err := place(operator.Client, form.Move)
 		relay(w, moved, err)
 	}
 }
@@ -83,7 +84,7 @@ func rebalance(operator *admin.Client, m api.Move) (*api.Moved, error) {
 	return operator.Rebalance(api.Rebalance{Order: m.Order()})
 }
 
-func cancel(w http.ResponseWriter, r *http.Request, operator *admin.Client) {
+func cancel(w http.ResponseWriter, r *http.Request, operator visitor) {
 	order, err := decode[api.Cancel](r)
 	if err != nil {
 		fail(w, http.StatusBadRequest, err)

@@ -20,7 +20,8 @@ const (
 	maxName     = 64
 )
 
-// sessions live in memory, so restarting the console signs everyone out.
+// sessions are those of the root, who signs in with the password. They live in memory,
+// so restarting the console signs everyone out.
 // The password is 128 random bits, so guesses need no limit.
 type sessions struct {
 	password []byte
@@ -79,13 +80,18 @@ func (c *Console) Link(base, name string) string { return base + "/#" + c.sessio
 
 func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 	form, err := decode[struct{ Name, Password string }](r)
-	name := strings.TrimSpace(form.Name)
+	name, password := strings.TrimSpace(form.Name), strings.TrimSpace(form.Password)
 	switch {
 	case err != nil:
 		fail(w, http.StatusBadRequest, err)
-	case subtle.ConstantTimeCompare([]byte(strings.TrimSpace(form.Password)), c.sessions.password) != 1:
+	case strings.HasPrefix(password, admin.TokenPrefix):
+		// The page sends the token itself from now on, so that its revocation signs the page out.
+		if _, ok := c.identify(w, r, password); ok {
+			answer(w, http.StatusOK, password)
+		}
+	case subtle.ConstantTimeCompare([]byte(password), c.sessions.password) != 1:
 		c.log.Warn("a sign-in to the console was refused", "client", r.RemoteAddr)
-		fail(w, http.StatusUnauthorized, errors.New("that is not this cluster's console_password"))
+		fail(w, http.StatusUnauthorized, errors.New("that is neither a credential's token nor this cluster's console_password"))
 	case name == "" || utf8.RuneCountInString(name) > maxName:
 		fail(w, http.StatusBadRequest, errors.New("give a name of 1 to 64 characters, for the record of changes"))
 	default:
@@ -93,21 +99,7 @@ func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (c *Console) signOut(w http.ResponseWriter, r *http.Request, _ *admin.Client) {
+func (c *Console) signOut(w http.ResponseWriter, r *http.Request, _ visitor) {
 	c.sessions.close(tokenOf(r))
 	answer(w, http.StatusOK, struct{}{})
-}
-
-// call answers a request of someone who has signed in. The operator gives orders in their name.
-type call func(w http.ResponseWriter, r *http.Request, operator *admin.Client)
-
-func (c *Console) signedIn(next call) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		name, ok := c.sessions.check(tokenOf(r))
-		if !ok {
-			fail(w, http.StatusUnauthorized, errors.New("sign in first"))
-			return
-		}
-		next(w, r, c.operator.As(name+" (console)"))
-	}
 }

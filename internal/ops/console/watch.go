@@ -113,23 +113,30 @@ func (w *watcher) sample() time.Duration {
 	return sampleEvery
 }
 
-func (c *Console) getOverview(w http.ResponseWriter, _ *http.Request, _ *admin.Client) {
+// outage says what is known while there is no controller.
+func (w *watcher) outage() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	up := len(slices.DeleteFunc(slices.Clone(w.members), func(m admin.Member) bool { return !m.Up }))
+	return fmt.Errorf("%d of %d control members answer. %s", up, len(w.members), w.answering)
+}
+
+func (c *Console) getOverview(w http.ResponseWriter, _ *http.Request, _ visitor) {
 	overview, err := c.watcher.overview()
-	c.watcher.mu.Lock()
-	members, answering := c.watcher.members, c.watcher.answering
-	c.watcher.mu.Unlock()
 	if err != nil {
-		up := len(slices.DeleteFunc(slices.Clone(members), func(m admin.Member) bool { return !m.Up }))
-		fail(w, http.StatusBadGateway, fmt.Errorf("%d of %d control members answer. %s", up, len(members), answering))
+		fail(w, http.StatusBadGateway, c.watcher.outage())
 		return
 	}
+	c.watcher.mu.Lock()
+	members := c.watcher.members
+	c.watcher.mu.Unlock()
 	answer(w, http.StatusOK, struct {
 		*api.Overview
 		Members []admin.Member `json:"members"`
 	}{overview, members})
 }
 
-func (c *Console) getSamples(w http.ResponseWriter, _ *http.Request, _ *admin.Client) {
+func (c *Console) getSamples(w http.ResponseWriter, _ *http.Request, _ visitor) {
 	c.watcher.mu.Lock()
 	samples := append([]sample{}, c.watcher.samples...)
 	c.watcher.mu.Unlock()

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"baton.example/baton/internal/sys/durable"
 )
@@ -14,7 +13,8 @@ import (
 // format is the version of the JSON files in a cluster's directory.
 const format = 1
 
-// Cluster is the content of cluster.json. Operator commands need only SecretFile and the controls' addresses.
+// Cluster is the content of cluster.json. Operator commands need only SecretFile and the controls' addresses,
+// or else what a Credential has.
 type Cluster struct {
 	Format          int       `json:"format"`
 	AccessKey       string    `json:"access_key"`
@@ -23,6 +23,7 @@ type Cluster struct {
 	CAFile          string    `json:"ca_file,omitempty"` // the authority behind the endpoints' certificates, if the system does not know it
 	Console         string    `json:"console,omitempty"` // the URL at which baton up serves it
 	ConsolePassword string    `json:"console_password"`
+	Token           string    `json:"token,omitempty"`
 	Servers         []Process `json:"servers,omitempty"`
 	Controls        []Process `json:"controls"`
 }
@@ -40,7 +41,7 @@ type Process struct {
 	Command  []string `json:"command,omitempty"`
 }
 
-// Load reads a cluster file. A relative secret_file is relative to that file.
+// Load reads a cluster file. A relative secret_file or ca_file is relative to that file.
 func Load(path string) (*Cluster, error) {
 	var c Cluster
 	if err := readJSON(path, &c); err != nil {
@@ -49,17 +50,15 @@ func Load(path string) (*Cluster, error) {
 	if c.Format > format {
 		return nil, fmt.Errorf("cluster file %s has format %d, and this build reads %d", path, c.Format, format)
 	}
-	if c.SecretFile == "" || len(c.Controls) == 0 {
-		return nil, fmt.Errorf("cluster file %s needs secret_file and controls", path)
+	if c.Token == "" && (c.SecretFile == "" || len(c.Controls) == 0) {
+		return nil, fmt.Errorf("cluster file %s needs secret_file and controls, or else token and console", path)
 	}
 	for i, p := range c.Controls {
 		if p.Address == "" {
 			return nil, fmt.Errorf("cluster file %s: control member %d has no address", path, i+1)
 		}
 	}
-	if !filepath.IsAbs(c.SecretFile) {
-		c.SecretFile = filepath.Join(filepath.Dir(path), c.SecretFile)
-	}
+	c.SecretFile, c.CAFile = beside(path, c.SecretFile), beside(path, c.CAFile)
 	return &c, nil
 }
 

@@ -26,6 +26,10 @@ type CreateKey struct {
 	Admin bool     `json:"admin,omitempty"`
 	Read  []string `json:"read,omitempty"`
 	Write []string `json:"write,omitempty"`
+	// ReadAll covers the buckets that are created later too.
+	ReadAll bool `json:"read_all,omitempty"`
+	// Secret is the digest of the cluster's secret from which the key's is to derive.
+	Secret uint64 `json:"secret_digest,string,omitempty"`
 }
 
 // Check reports what is wrong with the order, whatever the cluster looks like.
@@ -34,10 +38,10 @@ func (k *CreateKey) Check() error {
 	case k.Name == "" || len(k.Name) > config.MaxKeyName || !utf8.ValidString(k.Name) ||
 		strings.ContainsFunc(k.Name, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return fmt.Errorf("a key's name is 1 to %d bytes of printable text", config.MaxKeyName)
-	case k.Admin && grants > 0:
-		return errors.New("--admin covers every bucket, and cannot be combined with --read or --write")
-	case !k.Admin && grants == 0:
-		return errors.New("say what the key may do, with --read BUCKET, --write BUCKET or --admin")
+	case k.Admin && (grants > 0 || k.ReadAll):
+		return errors.New("--admin covers every bucket, and cannot be combined with --read, --read-all or --write")
+	case !k.Admin && !k.ReadAll && grants == 0:
+		return errors.New("say what the key may do, with --read BUCKET, --write BUCKET, --read-all or --admin")
 	case grants > config.MaxGrants:
 		return fmt.Errorf("a key can name at most %d buckets", config.MaxGrants)
 	}
@@ -46,7 +50,8 @@ func (k *CreateKey) Check() error {
 
 // Arguments implements Logged.
 func (k *CreateKey) Arguments() (string, bool) {
-	return k.Name + flagText("admin", k.Admin) + flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")), true
+	return k.Name + flagText("admin", k.Admin) + flagText("read-all", k.ReadAll) +
+		flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")), true
 }
 
 // Key describes an access key. It holds no secret. Buckets that have been deleted are left out.
@@ -57,6 +62,8 @@ type Key struct {
 	Admin     bool      `json:"admin"`
 	Read      []string  `json:"read"`
 	Write     []string  `json:"write"`
+	ReadAll   bool      `json:"read_all"`
+	Secret    uint64    `json:"secret_digest,string,omitempty"` // as in a config.Key
 }
 
 // KeysQuery picks keys. Its zero value picks all.

@@ -4504,8 +4504,8 @@ func (z *Hash) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.ID.Born))
@@ -4524,6 +4524,11 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint8(o, uint8(z.Grants[za0001].Right))
 	}
+	o = msgp.AppendBool(o, z.ReadsAll)
+	o = msgp.AppendUint64(o, z.Secret)
+	o = msgp.AppendBool(o, z.Imported)
+	o = msgp.AppendUint8(o, uint8(z.Role))
+	o = msgp.AppendBytes(o, z.Proof)
 	return
 }
 
@@ -4657,6 +4662,66 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReadsAll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadsAll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Secret")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Imported, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Imported")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Role")
+				return
+			}
+			z.Role = Role(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Proof")
+			return
+		}
+		if zb0009 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Proof == nil || uint32(cap(z.Proof)) < zb0009 {
+			z.Proof = make([]byte, zb0009)
+		} else {
+			z.Proof = z.Proof[:zb0009]
+		}
+		if uint32(len(bts)) < zb0009 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Proof, bts[:zb0009])
+		bts = bts[zb0009:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4675,6 +4740,7 @@ func (z *Key) Msgsize() (s int) {
 	for za0001 := range z.Grants {
 		s += 1 + z.Grants[za0001].Bucket.Msgsize() + msgp.Uint8Size
 	}
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Proof)
 	return
 }
 
@@ -5960,6 +6026,34 @@ func (z *Right) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Right) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Role) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Role) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Role(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Role) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }

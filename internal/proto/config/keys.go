@@ -62,14 +62,36 @@ func ParseKeyID(text string) (KeyID, bool) {
 	return KeyID{Version(born), token}, bornErr == nil && tokenErr == nil
 }
 
-// Key is an access key. It never changes.
+// Key is an access key, or else an operator's credential. It never changes.
 type Key struct {
 	ID      KeyID
 	Name    string // a label for operators, which several keys may share
 	Created Time
 	Admin   bool
 	Grants  []Grant // in order of bucket
+
+	// The rest is zero until the cluster has format 3.
+
+	ReadsAll bool
+	// Secret is the digest of the cluster's secret from which the key's derives. Zero stands for the oldest.
+	Secret uint64
+	// Imported says that the id was given out by another cluster, so its Born may be any version.
+	Imported bool
+	// Role is set for a credential, which S3 does not take. Proof is then the SHA-256 of its token.
+	Role  Role
+	Proof []byte
 }
+
+// Role is what a credential may do with the cluster. Each includes those before it.
+type Role uint8
+
+// The roles.
+const (
+	NoRole Role = iota
+	Watch
+	ManageTeams
+	Operate
+)
 
 // Grant names its bucket by id, so it does not pass to a later bucket of the same name.
 type Grant struct {
@@ -82,14 +104,19 @@ func (k *Key) RightOn(b *Bucket) Right {
 	switch {
 	case k.Admin:
 		return Admin
+	case b == nil && k.ReadsAll:
+		return Read
 	case b == nil:
 		return NoRight
 	}
 	i, found := slices.BinarySearchFunc(k.Grants, b.ID, func(g Grant, id record.BucketID) int { return cmp.Compare(g.Bucket, id) })
-	if !found {
-		return NoRight
+	switch {
+	case found:
+		return k.Grants[i].Right
+	case k.ReadsAll:
+		return Read
 	}
-	return k.Grants[i].Right
+	return NoRight
 }
 
 // Key returns nil for a key that was revoked, never existed, or was born after this version.
@@ -113,7 +140,7 @@ func (c *Config) KeysFrom(token uint64) iter.Seq[*Key] {
 
 func (e *editor) createKey(k Key) error {
 	_, replaced := e.keys.Set(k.ID.Token, &k)
-	return cmp.Or(require(!replaced && k.ID.Born == e.Version, "a key needs a token of its own, and this version"), e.checkKey(&k))
+	return cmp.Or(require(!replaced && (k.ID.Born == e.Version || k.Imported), "a key needs a token of its own, and this version"), e.checkKey(&k))
 }
 
 func (e *editor) revokeKey(id KeyID) error {
@@ -130,5 +157,5 @@ func (c *Config) checkKey(k *Key) error {
 		}
 		previous = g.Bucket
 	}
-	return require(k.ID.Born <= c.Version, "it is from a later config")
+	return require(k.ID.Born <= c.Version || k.Imported, "it is from a later config")
 }

@@ -1,4 +1,4 @@
-// Package secret holds a cluster's one secret, and derives every credential from it.
+// Package secret holds a cluster's secret, and derives every credential from it.
 package secret
 
 import (
@@ -20,32 +20,59 @@ const (
 	minDistinct = 8
 	maxFileSize = 4096
 	// salt carries the version of the derivation. Changing it changes every credential of every cluster.
-	salt = "baton secret 1"
+	salt        = "baton secret 1"
+	retiredMark = "retired"
 )
 
-// Secret is a cluster's secret. The zero Secret is not usable.
+var errWeak = fmt.Errorf("the secret is too weak: it needs at least %d random characters, such as `openssl rand -hex 32` prints", minLength)
+
+// Secret is the content of a cluster's secret file: one secret, or several once it has been rotated.
+// What it derives comes from the oldest that is not retired, which every process knows throughout a rotation.
+// The zero Secret is not usable.
 type Secret struct {
+	lines []line // oldest first
+}
+
+type line struct {
 	// text is a function so that no way of printing a Secret, or a struct around it, can show it.
 	text func() string
+	// A retired secret gives no membership and no root credentials. It is kept for the access keys that derive from it.
+	retired bool
 }
 
 // Generate returns a new secret of 256 random bits.
 func Generate() Secret {
 	var b [32]byte
 	_, _ = rand.Read(b[:]) // never fails
-	return Secret{func() string { return hex.EncodeToString(b[:]) }}
+	return Secret{[]line{{text: func() string { return hex.EncodeToString(b[:]) }}}}
 }
 
-// Parse reads a secret: one word of printable ASCII. It ignores a byte-order mark and blanks around the word.
-func Parse(text string) (Secret, error) {
-	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
-	if strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return Secret{}, errors.New("the secret must be one word of printable ASCII, saved as ASCII or UTF-8")
+// Parse reads a secret from each line: one word of printable ASCII, which the word "retired" may follow.
+// It ignores a byte-order mark, blank lines and blanks around the words.
+func Parse(content string) (s Secret, _ error) {
+	for text := range strings.Lines(strings.TrimPrefix(content, "\ufeff")) {
+		words := strings.Fields(text)
+		if len(words) == 0 {
+			continue
+		}
+		word, retired := words[0], len(words) == 2 && strings.EqualFold(words[1], retiredMark)
+		switch distinct := slices.Compact(slices.Sorted(slices.Values([]byte(word)))); {
+		case len(words) > 1 && !retired, strings.ContainsFunc(word, func(r rune) bool { return r <= ' ' || r > '~' }):
+			return Secret{}, errors.New("the secret must be one word of printable ASCII, saved as ASCII or UTF-8")
+		case len(word) < minLength || len(distinct) < minDistinct:
+			return Secret{}, errWeak
+		case slices.ContainsFunc(s.lines, func(l line) bool { return l.text() == word }):
+			return Secret{}, errors.New("one word is there twice")
+		}
+		s.lines = append(s.lines, line{func() string { return word }, retired})
 	}
-	if distinct := slices.Compact(slices.Sorted(slices.Values([]byte(text)))); len(text) < minLength || len(distinct) < minDistinct {
-		return Secret{}, fmt.Errorf("the secret is too weak: it needs at least %d random characters, such as `openssl rand -hex 32` prints", minLength)
+	if len(s.lines) == 0 {
+		return Secret{}, errWeak
 	}
-	return Secret{func() string { return text }}, nil
+	if active := len(s.Active()); active < 1 || active > 2 {
+		return Secret{}, fmt.Errorf("it has %d secrets that are not retired, and needs one, or two during a rotation", active)
+	}
+	return s, nil
 }
 
 // Load reads a secret from a file, which must be closed to other users.
@@ -84,7 +111,16 @@ func readPrivate(path string) (string, error) {
 }
 
 // Reveal returns the secret as the text of a file that Load reads.
-func (s Secret) Reveal() []byte { return []byte(s.text() + "\n") }
+func (s Secret) Reveal() (content []byte) {
+	for _, l := range s.lines {
+		content = append(content, l.text()...)
+		if l.retired {
+			content = append(content, " "+retiredMark...)
+		}
+		content = append(content, '\n')
+	}
+	return content
+}
 
 // Key returns 32 bytes that tell nothing about the secret, or about the key for another purpose.
 func (s Secret) Key(purpose string) []byte { return s.derive("key " + purpose) }
@@ -106,7 +142,8 @@ func (s Secret) S3SecretKey(accessKey string) string {
 }
 
 func (s Secret) derive(label string) []byte {
-	return must(hkdf.Key(sha256.New, []byte(s.text()), []byte(salt), label, 32))
+	oldest := s.lines[slices.IndexFunc(s.lines, func(l line) bool { return !l.retired })]
+	return must(hkdf.Key(sha256.New, []byte(oldest.text()), []byte(salt), label, 32))
 }
 
 // must is for calls whose arguments are fixed by this package, so that an error is a bug.

@@ -12,7 +12,7 @@ const pollEvery = 500, drawEvery = 100, lateAfter = 2500;
 function signIn() {
   const form = $('#sign-in');
   form.hidden = false;
-  form.elements.name.focus();
+  form.elements.password.focus();
   form.onsubmit = async event => {
     event.preventDefault();
     try {

@@ -1,0 +1,66 @@
+package console
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+)
+
+// visitor is whoever has shown a token. Their client gives orders in their name.
+type visitor struct {
+	*admin.Client
+	role config.Role
+}
+
+// may returns the refusal of a visitor whose role is too low.
+func (v visitor) may(needed config.Role) error {
+	if v.role < needed {
+		return fmt.Errorf("this needs the role %s, and the credential has the role %s", api.NameOf(needed), api.NameOf(v.role))
+	}
+	return nil
+}
+
+// call answers a visitor's request.
+type call func(w http.ResponseWriter, r *http.Request, v visitor)
+
+// identify takes a credential's token or a session's. If it returns false, it has answered.
+func (c *Console) identify(w http.ResponseWriter, r *http.Request, token string) (visitor, bool) {
+	if !strings.HasPrefix(token, admin.TokenPrefix) {
+		name, ok := c.sessions.check(token)
+		if !ok {
+			fail(w, http.StatusUnauthorized, errors.New("sign in first, or send a credential's token"))
+		}
+		return visitor{c.operator.As(api.Root + " (" + name + ", console)"), config.Operate}, ok
+	}
+	credential, err := c.operator.CheckCredential(token)
+	switch {
+	case errors.As(err, new(admin.Refusal)):
+		c.refusals.Do(func() { c.log.Warn("a token was refused", "client", r.RemoteAddr) })
+		fail(w, http.StatusUnauthorized, err)
+	case err != nil:
+		fail(w, http.StatusBadGateway, c.watcher.outage())
+	default:
+		return visitor{c.operator.As(credential.Name), credential.Role.Role()}, true
+	}
+	return visitor{}, false
+}
+
+// allow admits those who have at least a role.
+func (c *Console) allow(role config.Role, next call) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		v, ok := c.identify(w, r, tokenOf(r))
+		if !ok {
+			return
+		}
+		if err := v.may(role); err != nil {
+			fail(w, http.StatusForbidden, err)
+			return
+		}
+		next(w, r, v)
+	}
+}

@@ -1,0 +1,124 @@
+package console
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+const (
+	forwardPath       = "/api/forward"
+	maxForwardBytes   = 16 << 20
+	maxForwardTimeout = 50 * time.Second // within the server's WriteTimeout
+)
+
+// parcel carries a wire.Request or a wire.Reply over HTTP.
+type parcel struct {
+	Message []byte        `json:"message"`
+	Payload []byte        `json:"payload,omitempty"`
+	Timeout time.Duration `json:"timeout_ns,omitempty"`
+}
+
+func (p parcel) open(into msgp.Unmarshaler) error {
+	// Skipping first proves that every length in the message is backed by bytes, before anything is allocated for it.
+	_, err := msgp.Skip(p.Message)
+	if err == nil {
+		_, err = into.UnmarshalMsg(p.Message)
+	}
+	return err
+}
+
+var errNeedsSecret = errors.New("no credential allows this: it needs the cluster's secret")
+
+// screen returns what may be forwarded of a request, and the role that it needs. The result is built anew,
+// so that it can neither claim to come from a server nor hide a second request.
+func screen(r *wire.Request) (*wire.Request, config.Role, error) {
+	switch {
+	case r.Admin != nil:
+		role, err := roleFor(r.Admin.Command, r.Payload)
+		return &wire.Request{Admin: r.Admin, Payload: r.Payload}, role, err
+	case r.Ping != nil:
+		return &wire.Request{To: r.To, Ping: &wire.Ping{}}, config.Watch, nil
+	case r.Tally != nil:
+		return &wire.Request{To: r.To, Tally: r.Tally}, config.Watch, nil
+	case r.Locate != nil, r.HasPieces != nil, r.Audit != nil, r.Cover != nil, r.Retire != nil:
+		return &wire.Request{To: r.To, Locate: r.Locate, HasPieces: r.HasPieces, Audit: r.Audit, Cover: r.Cover, Retire: r.Retire}, config.Operate, nil
+	}
+	return nil, 0, errNeedsSecret
+}
+
+func roleFor(command string, payload []byte) (config.Role, error) {
+	switch command {
+	case api.CommandStatus, api.CommandRoutes, api.CommandOverview, api.CommandChanges, api.CommandProgress:
+		return config.Watch, nil
+	case api.CommandQuota:
+		var order api.SetQuota
+		if json.Unmarshal(payload, &order) == nil && order.Bytes == nil && order.Files == nil {
+			return config.Watch, nil
+		}
+		return config.ManageTeams, nil
+	case api.CommandKeys, api.CommandRevokeKey:
+		return config.ManageTeams, nil
+	// A holder who could make credentials would outlast their own revocation. Keys are made by serveTeams.
+	case api.CommandCreateCredential, api.CommandCreateKey, api.CommandImportKey, api.CommandImportBucket:
+		return 0, errNeedsSecret
+	}
+	if strings.Contains(command, ".") { // the control members' own commands
+		return 0, errNeedsSecret
+	}
+	return config.Operate, nil
+}
+
+// forward passes on a request of the command line. The caller names a server by its id, and never gives an address.
+func (c *Console) forward(w http.ResponseWriter, r *http.Request, v visitor) {
+	sent, err := decode[parcel](r)
+	var whole wire.Request
+	if err == nil {
+		err = sent.open(&whole)
+	}
+	if err != nil {
+		fail(w, http.StatusBadRequest, err)
+		return
+	}
+	whole.Payload = sent.Payload
+	req, role, err := screen(&whole)
+	if err == nil {
+		err = v.may(role)
+	}
+	if err != nil {
+		fail(w, http.StatusForbidden, err)
+		return
+	}
+	var back parcel
+	reply, err := c.deliver(v, req, min(sent.Timeout, maxForwardTimeout))
+	if err == nil {
+		back.Payload = reply.Payload
+		back.Message, err = reply.MarshalMsg(nil)
+	}
+	relay(w, back, err)
+}
+
+func (c *Console) deliver(v visitor, req *wire.Request, timeout time.Duration) (*wire.Reply, error) {
+	if req.Admin != nil {
+		return v.Relay("", req, timeout)
+	}
+	overview, err := c.watcher.overview()
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(overview.Servers, func(s api.Server) bool { return s.ID == req.To })
+	if i < 0 {
+		return nil, admin.Refusal("there is no such server")
+	}
+	return v.Relay(overview.Servers[i].Address, req, timeout)
+}

@@ -1,0 +1,53 @@
+package console
+
+import (
+	"net/http"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+)
+
+// serveTeams adds the calls that docs/reference/api.md promises to services. The console's others may change with any release.
+func (c *Console) serveTeams(mux *http.ServeMux) {
+	mux.Handle("GET /api/v1/usage", c.allow(config.Watch, func(w http.ResponseWriter, r *http.Request, v visitor) {
+		usage, err := v.Usage(r.URL.Query().Get("bucket"))
+		relay(w, usage, err)
+	}))
+	mux.Handle("PUT /api/v1/quotas/{bucket}", c.allow(config.ManageTeams, taking(func(r *http.Request, v visitor, limits quotaForm) (*api.Quota, error) {
+		return v.SetQuota(api.SetQuota{Bucket: r.PathValue("bucket"), Bytes: limits.MaxBytes, Files: limits.MaxFiles})
+	})))
+	mux.Handle("GET /api/v1/keys", c.allow(config.ManageTeams, func(w http.ResponseWriter, r *http.Request, v visitor) {
+		keys, err := v.Keys(api.KeysQuery{Name: r.URL.Query().Get("name"), Bucket: r.URL.Query().Get("bucket")})
+		relay(w, keys, err)
+	}))
+	mux.Handle("POST /api/v1/keys", c.allow(config.ManageTeams, taking(func(_ *http.Request, v visitor, order api.CreateKey) (*admin.NewKey, error) {
+		return admin.Teams{Client: v.Client, Secret: c.secret}.CreateKey(order)
+	})))
+	mux.Handle("DELETE /api/v1/keys/{key}", c.allow(config.ManageTeams, func(w http.ResponseWriter, r *http.Request, v visitor) {
+		revoked, err := v.RevokeKey(r.PathValue("key"))
+		relay(w, revoked, err)
+	}))
+	mux.Handle("GET /api/v1/export", c.allow(config.ManageTeams, func(w http.ResponseWriter, _ *http.Request, v visitor) {
+		export, err := admin.Teams{Client: v.Client, Secret: c.secret}.Export()
+		relay(w, export, err)
+	}))
+}
+
+type quotaForm struct {
+	MaxBytes *int64 `json:"max_bytes"`
+	MaxFiles *int64 `json:"max_files"`
+}
+
+// taking serves a call whose body is a Form.
+func taking[Form, Result any](do func(*http.Request, visitor, Form) (Result, error)) call {
+	return func(w http.ResponseWriter, r *http.Request, v visitor) {
+		form, err := decode[Form](r)
+		if err != nil {
+			fail(w, http.StatusBadRequest, err)
+			return
+		}
+		result, err := do(r, v, form)
+		relay(w, result, err)
+	}
+}

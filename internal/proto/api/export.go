@@ -1,0 +1,73 @@
+package api
+
+import (
+	"baton.example/baton/internal/proto/config"
+)
+
+// The commands behind export and import.
+const (
+	CommandBuckets      = "bucket list"   // BucketsQuery to a list of Bucket, which is empty after the last
+	CommandImportBucket = "import bucket" // Bucket to Imported; the bucket must exist
+	CommandImportKey    = "import key"    // ImportKey to Imported
+)
+
+// ExportFormat is the version of an Export.
+const ExportFormat = 1
+
+// Export is all that a cluster knows of its teams but their files. It holds no secret.
+type Export struct {
+	Format  int      `json:"format"`
+	Buckets []Bucket `json:"buckets"`
+	Keys    []Key    `json:"keys"`
+}
+
+// BucketsQuery asks for a page of the buckets named From or later.
+type BucketsQuery struct {
+	From string `json:"from"`
+}
+
+// Bucket is a bucket's name and its settings.
+type Bucket struct {
+	Quota
+	CORS []CORSRule `json:"cors,omitempty"`
+}
+
+// Arguments implements Logged.
+func (b *Bucket) Arguments() (string, bool) { return b.Bucket, true }
+
+// CORSRule is a config.CORSRule under the names that the AWS tools use.
+type CORSRule struct {
+	ID             string   `json:"ID,omitempty"`
+	Origins        []string `json:"AllowedOrigins"`
+	Methods        []string `json:"AllowedMethods"`
+	Headers        []string `json:"AllowedHeaders,omitempty"`
+	ExposedHeaders []string `json:"ExposeHeaders,omitempty"`
+	MaxAge         *int32   `json:"MaxAgeSeconds,omitempty"`
+}
+
+// Rules converts the bucket's.
+func (b *Bucket) Rules() (rules []config.CORSRule) {
+	for _, r := range b.CORS {
+		rules = append(rules, config.CORSRule(r))
+	}
+	return rules
+}
+
+// ImportKey orders a key under the id that another cluster gave it.
+type ImportKey Key
+
+// Order returns the order that would create a key with the same rights.
+func (k *ImportKey) Order() *CreateKey {
+	return &CreateKey{Name: k.Name, Admin: k.Admin, ReadAll: k.ReadAll, Read: k.Read, Write: k.Write, Secret: k.Secret}
+}
+
+// Arguments implements Logged.
+func (k *ImportKey) Arguments() (string, bool) {
+	rights, _ := k.Order().Arguments()
+	return k.AccessKey + " " + rights, true
+}
+
+// Imported names a config that has what was imported.
+type Imported struct {
+	Version config.Version `json:"version"`
+}

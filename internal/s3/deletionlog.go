@@ -1,0 +1,32 @@
+package s3
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"log/slog"
+	"net/http"
+)
+
+// logDeletion records who has deleted a file, or the request's bucket if file is empty. These lines have no limit on their rate.
+// A file is named by a hash, because a log outlives the erasing of its name.
+func (q *request) logDeletion(file string, outcome error) {
+	message := "deleted"
+	if outcome != nil {
+		if q.explain(outcome).status < http.StatusInternalServerError {
+			return
+		}
+		message = "perhaps deleted"
+	}
+	accessKey := "root"
+	if q.access != q.root.access {
+		accessKey = q.access.ID.String()
+	}
+	facts := []slog.Attr{slog.String("bucket", q.bucket)}
+	if file != "" {
+		sum := sha256.Sum256([]byte(file))
+		facts = append(facts, slog.String("file_sha256", hex.EncodeToString(sum[:8])))
+	}
+	q.Log.LogAttrs(context.Background(), slog.LevelInfo, message, append(facts, slog.String("access_key", accessKey),
+		slog.String("key_name", q.access.Name), slog.String("client", q.r.RemoteAddr), slog.String("request_id", q.trace.id()))...)
+}
