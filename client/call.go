@@ -161,9 +161,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			k.client.failovers.Add(1)
 			latest.dropIfIncomplete()
 		}
-	case latest.upload != nil && !latest.upload.touched.Load() && latest.server.healthy():
-		return min(delay, quietSpan) // it may be this process that is late, and nothing shows yet how quickly the body comes
-	case k.slowUpload(latest, delay), k.conditional() && latest.age() < conditionalHedgeDelay:
+	case k.slowUpload(latest, delay):
 		if !latest.streaming() && latest.server.suspect.Load() && k.client.hedging.afford() && k.launch() {
 			k.client.hedges.Add(1)
 			latest.dropIfIncomplete()
@@ -182,12 +180,6 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 // slowUpload reports whether an attempt is slow because of its own size, so that its duration says nothing about its server.
 func (k *call) slowUpload(a *attempt, delay time.Duration) bool {
 	return k.completes() || k.copied > hugeUpload || a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))
-}
-
-// conditional reports whether the call is a conditional write. It mostly waits for rivals, and a second attempt would be one more.
-func (k *call) conditional() bool {
-	h := k.request.Header
-	return isWrite(k.request) && (h["If-Match"] != nil || h["If-None-Match"] != nil) && !k.query.Has(extension.ReserveParam)
 }
 
 // completes reports whether the call is a CompleteMultipartUpload. Its time grows with its parts, and its attempts get in each other's way.

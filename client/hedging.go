@@ -9,9 +9,6 @@ const (
 	firstHedgeDelay = 50 * time.Millisecond // until something has been measured
 	minHedgeDelay   = 10 * time.Millisecond
 	maxHedgeDelay   = time.Second
-	// conditionalHedgeDelay is how long servers keep a conditional write's turn. After that a second attempt costs it nothing,
-	// and waiting longer only lets its reservation age.
-	conditionalHedgeDelay = 250 * time.Millisecond
 
 	// One request in hedgeCost may be hedged, and hedgeBurst more at once.
 	hedgeCost  = 10

@@ -15,6 +15,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writes on a hot key](fair-conditional-writes.md)
 - [Plain and conditional writers on one key](rounds-take-turns.md)
 - [Conditional writers on slow disks](turns-on-slow-disks.md)
+- [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
 
 ## Bytes and groups

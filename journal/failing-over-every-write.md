@@ -37,15 +37,9 @@ A large upload or a download left a silent server after 250 ms and a probe of 1 
 So when a probe is 50 ms late the client probes a second server, and suspects the first once it has taken four times as long. Suspicion only allows a hedge, within the usual budget.
 A download keeps its first server until the second has begun to answer, since the file may have been replaced.
 
-**A conditional write was first hedged like any other, and that was wrong.** It mostly waits for rivals, and its second attempt was one more. In a case of the fault matrix in which no server failed,
-a call that took under 200 ms ended as indeterminate: its last attempt found the file deleted, and could not speak for the other. It now leaves only a suspect server, or one that has kept it for 250 ms, which is as long as its turn lasts.
-A second was tried first. Then, with a server that heard nothing from the others and `grace=1s`, a reservation expired before the second attempt, and that call was indeterminate too. A short enough `grace` can still do that.
-The figures below are from before that change, so a pause now costs a conditional write at least the 100 ms that suspicion takes.
-
-**The hedge may not have been the cause of that first failure.** After both changes, another case with no failed server ended the same way, and this time the server's log was read.
-One attempt had got a 500 after 163 ms, "a later write hides the outcome", and the client had then failed over. So a conditional write can lose its outcome with no stall, about once in a run of the whole matrix.
-That fails `TestOneFaultAtABoundary`, and is **not mended**. The guess, not tested: a higher plain delete ends the write's turn at an owner, a rival's promise then lands there, and the commit is refused by two owners.
-Whether 2b4720e does it as often is not known. Its checker excused more.
+**We held back the hedges of conditional writes, and that was wrong.** In a case of the fault matrix in which no server failed, a call of under 200 ms ended as indeterminate, and we blamed its second attempt.
+A delay of a second let a reservation expire under `grace=1s`. With 250 ms (0655106) the first failure came back, and this time we read the server's log: one attempt had got a 500 by itself.
+That was [a fault in the rounds](outcomes-lost-with-no-stall.md). With it mended, a conditional write is hedged like any other.
 
 ## Measured
 Six servers on tmpfs, on a 32-vCPU AMD EPYC VM that other work kept overloaded. A throwaway program saved 400 files of 300 KB once a second each, with `If-Match`, through the SDK and the client, for 30 s.

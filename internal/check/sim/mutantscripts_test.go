@@ -24,6 +24,10 @@ func scriptedMutants() []scriptedMutant {
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
+		{"round-skips-its-turn", "check/sim", "TestWithNoStallAConditionalWriteLearnsItsOutcome", "hides the outcome",
+			one("server/coord/round.go", "o.config.Format < 3", "true")},
+		{"ballot-dropped-at-a-boundary", "check/sim", "TestAConditionalWriteKeepsItsBallotAtABoundary", "the conditional write",
+			one("server/coord/round.go", "w.next = plainCommit", "")},
 		{"promises-not-pulled", "check/sim", "TestAPullBringsPromises", "history: ", one("server/owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
 		{"coordinator-waits-for-its-disk", "check/sim", "TestAServerWithAHungDiskCoordinatesByTheNewConfig", "a put took|for their coordinator's disk",

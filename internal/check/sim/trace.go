@@ -154,7 +154,7 @@ func describeRequest(req *wire.Request) (text string) {
 	case req.Query != nil:
 		text = fmt.Sprintf("query %s %s", describeUnder(req.Query.Under), req.Query.Key.Name)
 		if q := req.Query; !q.Version.IsZero() {
-			text += fmt.Sprint([...]string{wire.Propose: " proposing ", wire.Promise: " ballot "}[q.Intent], versionText(q.Version))
+			text += fmt.Sprint([...]string{wire.Propose: " proposing ", wire.Promise: " ballot ", wire.Turn: " turn "}[q.Intent], versionText(q.Version))
 		}
 	case req.Commit != nil:
 		text = fmt.Sprintf("commit %s %s %v", describeUnder(req.Commit.Under), req.Commit.Key.Name, recordText{&req.Commit.Record})

@@ -29,19 +29,17 @@ type Query struct {
 	Inline  bool // include an inline body
 	Intent  Intent
 	Version record.Version
-	// Yield is for a round that another write's commit would probably make needless. If it has waited for one,
-	// the owner promises nothing and answers BelowPromise.
-	Yield bool
 }
 
 // Intent is what a Query is for.
 type Intent uint8
 
-// The intents. With Propose, the reply's Proposed is the highest counter that another write has announced.
+// The intents. With Propose and Turn, the reply's Proposed is the highest counter that another write has announced.
 const (
 	Look    Intent = iota // a read
 	Propose               // a write, which announces its Version if it has one yet
 	Promise               // a round, whose ballot is the Version: the owner syncs a promise first
+	Turn                  // a round that has yet to ask for promises: the owner answers once lower proposals are over. From format 3.
 )
 
 // Withdraw tells an owner that a round has given up its ballot.

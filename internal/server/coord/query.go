@@ -39,6 +39,11 @@ func (t *findings) add(voter config.Voter, e *record.Entry) {
 // contested reports whether a round may be about to replace the winner.
 func (t *findings) contested() bool { return t.promise.Above(t.winner.Version) }
 
+// passes reports whether a higher ballot or version has made a ballot useless.
+func (t *findings) passes(ballot record.Version) bool {
+	return t.promise.Max(t.winner.Version).Above(ballot)
+}
+
 // confirmed reports whether the winner may be returned as it stands (rule 4).
 func (t *findings) confirmed(w *config.Window) bool {
 	return !t.contested() && w.Votes(t.holders) >= config.Quorum
@@ -113,7 +118,6 @@ type question struct {
 	inline  inline
 	intent  wire.Intent
 	version record.Version
-	yield   bool // as in a wire.Query
 	// confirm asks the third owner before settling for a winner that would have to be written back.
 	confirm bool
 	// room fails the query with ErrFull unless two owners can take a new file.
@@ -126,7 +130,7 @@ func (o *op) query(q question) (*findings, error) {
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version, Yield: q.yield}}
+		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.add(voter, &r.Entries[0])

@@ -27,7 +27,10 @@ func (r *reader) pass() (record.Record, error) {
 			return record.Record{}, errAgain
 		}
 		ballot := r.choose(r.newWriteID(), 0)
-		if winner, err = r.prepareOrYield(ballot, !r.displace); err != nil {
+		if r.displace {
+			t = nil
+		}
+		if winner, err = r.prepareOrYield(ballot, t); err != nil {
 			return record.Record{}, err
 		}
 		winner.Version, confirmed = ballot, false

@@ -46,27 +46,39 @@ func (w *writer) beforeRounds() error {
 			return outcome
 		}
 	}
-	w.next = runRound
+	w.next, w.seen = runRound, t
+	if w.exposure == inDoubt {
+		w.seen = nil
+	}
 	return errAgain
+}
+
+// needRound makes the write's next pass start a round. A conditional write looks first, since a rival's value usually ends it.
+func (w *writer) needRound() {
+	w.next = runRound
+	if w.If != nil {
+		w.next = lookFirst
+	}
 }
 
 // round is one round of Paxos on the key: a query that leaves a promise, then a commit under that ballot.
 // Conditional writes go this way, and so does a plain write that has met a higher promise.
 func (w *writer) round() error {
-	// A conditional write that loses a round goes back to a plain query, which the rival's value usually ends.
-	if w.If != nil {
-		w.next = lookFirst
-	}
+	w.needRound()
 	w.untried = false
 	ballot := w.choose(w.id, w.attempt)
-	winner, err := w.prepareOrYield(ballot, w.If != nil && w.exposure != inDoubt)
+	winner, err := w.prepareOrYield(ballot, w.seen)
 	if err != nil {
 		return err
 	}
 	outcome := w.judge(&winner)
 	switch {
 	case errors.Is(outcome, errPropose):
-		if err = w.propose(ballot, successionOf(&winner)); err != nil {
+		err = w.propose(ballot, successionOf(&winner))
+		if errors.Is(err, errAgain) && w.exposure == inDoubt {
+			// The window has changed, and the ballot still stands. A new round would let a plain write in, which hides the outcome.
+			w.next = plainCommit
+		} else if err != nil {
 			w.withdraw(ballot)
 		}
 		return err
@@ -85,23 +97,42 @@ func (w *writer) round() error {
 
 // prepare is the first half of a round: it leaves a promise on two owners, and returns the highest record.
 func (o *op) prepare(ballot record.Version) (record.Record, error) {
-	return o.prepareOrYield(ballot, false)
+	return o.prepareOrYield(ballot, nil)
 }
 
-// prepareOrYield is prepare. With yield, the request would rather look again than follow a rival's round with its own.
+// prepareOrYield is prepare for a request that has just looked, and would rather look again than follow a rival's round with its own.
 // A plain query then usually ends it, and takes no sync. It gives way after that query, so it needs no backoff.
-func (o *op) prepareOrYield(ballot record.Version, yield bool) (record.Record, error) {
-	t, err := o.query(question{inline: fromAll, intent: wire.Promise, version: ballot, yield: yield && o.config.Format >= 3})
-	if err == nil && t.promise.Max(t.winner.Version).Above(ballot) {
+func (o *op) prepareOrYield(ballot record.Version, seen *findings) (record.Record, error) {
+	var t *findings
+	err := o.awaitTurn(ballot, seen)
+	if err == nil {
+		t, err = o.query(question{inline: fromAll, intent: wire.Promise, version: ballot})
+	}
+	if err == nil && t.passes(ballot) {
 		err = errBelowPromise
 	}
-	if err != nil {
-		o.withdraw(ballot)
+	if err == nil {
+		return t.winner, nil
 	}
-	if yield && errors.Is(err, errBelowPromise) {
+	o.withdraw(ballot)
+	if seen != nil && errors.Is(err, errBelowPromise) {
 		err = errAgain
 	}
-	return t.winner, err
+	return record.Record{}, err
+}
+
+// awaitTurn returns once two owners have no other write under way on the key, or have given up waiting for it.
+// Any two rounds meet on one of them, so only one asks for promises at a time. Otherwise the later round would leave its promise
+// on the third owner, and repair could spread it to the others ahead of the earlier round's commit.
+func (o *op) awaitTurn(ballot record.Version, seen *findings) error {
+	if o.config.Format < 3 {
+		return nil
+	}
+	t, err := o.query(question{intent: wire.Turn, version: ballot})
+	if err == nil && (t.passes(ballot) || t.proposed >= ballot.Counter || seen != nil && t.promise.Above(seen.promise)) {
+		return errBelowPromise
+	}
+	return err
 }
 
 // withdraw gives up a ballot's turn, so that no other round waits for its commit.

@@ -53,6 +53,8 @@ type writer struct {
 	first record.Version
 	// untried is set while the last query shows that no attempt of a reserved swap had begun a round.
 	untried bool
+	// seen is what a conditional write's last look found, if it may still yield to a rival's round.
+	seen *findings
 	rivalry
 	replaced *record.Manifest
 }
@@ -148,13 +150,13 @@ func (w *writer) plainPass() error {
 	w.replaced = t.winner.Manifest
 	if t.promise.Above(w.Value.Version) {
 		if w.exposure != unsent { // otherwise it can simply choose a higher version
-			w.next = runRound
+			w.needRound()
 		}
 		return errAgain
 	}
 	err = w.commit()
 	if errors.Is(err, errBelowPromise) {
-		w.next = runRound
+		w.needRound()
 	}
 	return err
 }

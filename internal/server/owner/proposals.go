@@ -135,31 +135,31 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	return highest
 }
 
-// promise syncs a round's promise, once the lower proposals on its key have been committed or have had their turn.
-// A promise would get those commits refused, and a write that only some owners took may never learn its outcome.
+// takeTurn admits a round's query once the lower proposals on its key have been committed or have had their turn.
+// It then syncs the promise, if the query asks for one. It returns the highest counter that others had proposed when the query came.
+//
+// An early promise would get the lower commits refused, and a write that only some owners took may never learn its outcome.
 // No answer's safety depends on the wait.
-func (o *Owner) promise(q *wire.Query) (admission, error) {
+func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error) {
 	turn := turnWait + turnSyncs*o.syncs.Time()
 	deadline := o.Runtime.Elapsed() + turn
-	for {
+	for waited := false; ; waited = true {
 		var ahead *env.Latch
-		a, err := o.enter(q.Under, func(a *admission) *records.Batch {
-			o.hearProposal(q, a) // so that later writes count past the ballot while it waits
+		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
+			highest := o.hearProposal(q, a)
+			if !waited {
+				proposed = highest
+			}
 			ahead = a.held.proposals.ahead(subjectOf(q.Key), q.Version)
-			if ahead != nil || !a.counts {
+			if ahead != nil || !a.counts || q.Intent == wire.Turn {
 				return nil
 			}
 			return &records.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Version}}}
 		})
 		if ahead == nil || err != nil {
-			return a, err
+			return a, proposed, err
 		}
 		if ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0)) {
-			if q.Yield {
-				o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Version})
-				a.Status = wire.BelowPromise
-				return a, nil
-			}
 			deadline = o.Runtime.Elapsed() + turn // the next one's turn begins only now
 		}
 		ahead.Open() // if it has stalled, no other round waits for it again

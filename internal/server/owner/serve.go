@@ -13,8 +13,8 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 	var proposed uint64
 	var a admission
 	var err error
-	if q.Intent == wire.Promise {
-		a, err = o.promise(q)
+	if q.Intent == wire.Turn || q.Intent == wire.Promise {
+		a, proposed, err = o.takeTurn(q)
 	} else {
 		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
 			// The proposals are read before the entry. One that is committed in between shows in the entry.
