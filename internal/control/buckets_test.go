@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -77,7 +78,7 @@ func TestAClosedBucketReopensAndThenMoves(t *testing.T) {
 		old := c.route()
 		c.change(wire.BucketChange{Action: wire.CloseBucket, ID: old.Span.Bucket})
 		c.move(api.Move{Routes: 1})
-		time.Sleep(closedFor - time.Second)
+		time.Sleep(routes.ClosedFor - time.Second)
 		equal(c, "closed", c.route().Last().Closed, true)
 		time.Sleep(time.Second)
 		r := c.route()

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -149,7 +150,7 @@ func (c *cluster) silence(silent bool, ids ...config.ServerID) {
 // kill silences servers, and returns when the controller has noticed.
 func (c *cluster) kill(ids ...config.ServerID) {
 	c.silence(true, ids...)
-	time.Sleep(silence + 2*reportEvery)
+	time.Sleep(core.Silence + 2*reportEvery)
 }
 
 func (c *cluster) work(working bool) {
@@ -226,7 +227,7 @@ func (c *cluster) create(n int) {
 
 // route returns the route of bucket b0, after the controller has had time to act.
 func (c *cluster) route() *config.Route {
-	time.Sleep(3 * tick)
+	time.Sleep(3 * core.Tick)
 	cfg := c.config()
 	return cfg.Route(cfg.BucketNamed("b0").Routes[0].ID)
 }

@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/control/groups"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/sys/env"
 )
 
 func TestAnEpochCompletesOnlyWhenEveryHolderHasFinished(t *testing.T) {
@@ -72,7 +70,7 @@ func TestErasCloseAfterGraceAndOnlyWithAFix(t *testing.T) {
 	withEras(t, 10*time.Second, func(c *cluster) {
 		time.Sleep(time.Minute)
 		era := c.config().Era()
-		time.Sleep(time.Minute + eraMargin - time.Second)
+		time.Sleep(time.Minute + groups.EraMargin - time.Second)
 		equal(c, "an era is closed within grace of its end", c.config().OpenEra > era, false)
 		time.Sleep(40 * time.Second)
 		equal(c, "a window knows that it is closed", c.route().Last().OpenEra > era, true)
@@ -83,29 +81,4 @@ func TestErasCloseAfterGraceAndOnlyWithAFix(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		equal(c, "the version of an idle cluster", c.config().Version, version)
 	})
-}
-
-func TestAnUploadKeepsItsEraOpenForAboutADay(t *testing.T) {
-	const upload = 5
-	cfg, _, err := new(config.Config).Apply((&config.Delta{Boots: testBoots(1, 1)}).Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
-	term := &term{member: &Member{heartbeats: newHeartbeats(env.Real(0))}}
-	for hour := range 48 {
-		// Each hour has one change, in which a window is fixed.
-		from := wire.Sender{Server: 1, Boot: 1, Config: cfg.Version}
-		term.member.heartbeats.hear(from, &wire.Report{Term: 1, OldestEra: upload})
-		d := &draft{term: term, config: cfg, health: place.Healths{0, place.Up}, elapsed: time.Duration(hour) * time.Hour}
-		d.delta.Fix = make([]config.Fix, 1)
-		d.closeEras()
-		cfg, _, err = cfg.Apply((&config.Delta{OpenEra: d.delta.OpenEra}).Encode())
-		if err != nil {
-			t.Fatal(err)
-		}
-		age := hour - upload
-		if age > 1 && age < 24 && cfg.OpenEra != upload || age > 30 && cfg.OpenEra <= upload {
-			t.Fatalf("when the upload is %d hours old, the first open era is %d", age, cfg.OpenEra)
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
@@ -17,7 +18,7 @@ func erasing() Options {
 func (c *cluster) expectFloorsToRise(span time.Duration) {
 	c.Helper()
 	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
-		if age := must(c.admin.Status())(c).FloorAge; age > time.Minute+2*fixAhead {
+		if age := must(c.admin.Status())(c).FloorAge; age > time.Minute+2*core.FixAhead {
 			c.Fatalf("the floor is %v old: %+v", age, c.route())
 		}
 	}

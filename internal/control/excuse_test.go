@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
@@ -16,7 +17,7 @@ func (f *fleet) checkSpared(id config.ServerID) {
 	if !slices.Contains(excused, id) {
 		f.Errorf("s%d is stopped, and writers may count on it", id)
 	}
-	if shared := f.groups(func(g *config.Group) bool { return countFunc(excused, g.HasHolder) > 1 }); len(shared) > 0 {
+	if shared := f.groups(func(g *config.Group) bool { return core.CountFunc(excused, g.HasHolder) > 1 }); len(shared) > 0 {
 		f.Errorf("two of %v hold %+v", excused, shared[0])
 	}
 	if len(f.groups(func(g *config.Group) bool { return !g.Closed && !slices.ContainsFunc(excused, g.HasHolder) })) == 0 {
@@ -95,7 +96,7 @@ func TestAnAbandonedRedeployExcusesNobody(t *testing.T) {
 	withFleet(t, 4, 8, func(f *fleet) {
 		f.fails(func(api.Turn) error { return errors.New("no such package") }, "no such package")
 		equal(f.cluster, "excused servers", len(f.config().Excused()), 1)
-		time.Sleep(max(abandonedAfter, f.config().Settings.ReplaceAfter) + time.Second)
+		time.Sleep(max(core.AbandonedAfter, f.config().Settings.ReplaceAfter) + time.Second)
 		equal(f.cluster, "excused servers", len(f.config().Excused()), 0)
 		f.finish()
 	})

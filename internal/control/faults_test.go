@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -113,42 +112,4 @@ func TestAGivenUpMemberBesideALostDiskIsWaitedForAndComparedWith(t *testing.T) {
 		quiesce()
 		equal(c, "groups that wait once s1 is back", c.incomplete(), 0)
 	})
-}
-
-func TestAGroupThatHasLostItsDisksIsNotTakenForEmpty(t *testing.T) {
-	g := group{Group: &config.Group{ID: 1, Epoch: 5, Complete: 5, Holders: []config.ServerID{1, 2, 3}}}
-	for _, id := range g.Holders {
-		g.holdings = append(g.holdings, holding{server: id, GroupProgress: wire.GroupProgress{Group: 1}})
-	}
-	if !g.isEmpty() {
-		t.Error("a group whose holders have nothing is not empty")
-	}
-	g.holdings[0].Lost = g.Epoch
-	if g.isEmpty() {
-		t.Error("a group is taken for empty, though a holder reports a lost disk")
-	}
-}
-
-// The config of format 2 can neither heal nor waive a fault, and a dead server keeps the format from rising.
-func TestInARollingUpgradeOnlyReportedLossesHoldUpAGroup(t *testing.T) {
-	d := &draft{config: &config.Config{Format: 2}}
-	g := group{Group: &config.Group{ID: 1, Epoch: 7, Complete: 5, Holders: []config.ServerID{1, 2, 3}, Wiped: []config.ServerID{1, 2}}}
-	g.holdings = []holding{{server: 1, GroupProgress: wire.GroupProgress{Lost: 5}}, {server: 2, GroupProgress: wire.GroupProgress{Lost: 6}}}
-	if !d.isBlocked(g) {
-		t.Error("a group may complete while two disks are away")
-	}
-	g.holdings[0].GroupProgress = wire.GroupProgress{Whole: true}
-	if d.isBlocked(g) {
-		t.Error("a group still waits once one of them is back")
-	}
-}
-
-func TestASlotLeavesAHolderThatIsNotFullAndHasNoRoomForItsPieces(t *testing.T) {
-	cfg := &config.Config{Settings: config.Settings{ReplaceAfter: time.Minute, ReplaceRoutes: 1}}
-	small := spaceOf([]wire.DiskState{{Capacity: 20 * mib, Room: record.MaxBlobSize / 2}, {Capacity: 20 * mib, Room: record.MaxBlobSize / 2}})
-	d := &draft{config: cfg, health: place.Healths{0, place.Up}, elapsed: time.Hour}
-	m := &slotMover{groupDraft: &groupDraft{draft: d, space: []space{{}, small}}, drained: make([]bool, 2), dead: make([]bool, 2)}
-	if g := (group{holdings: []holding{{server: 1, GroupProgress: wire.GroupProgress{Missing: 1}}}}); small.full() || !m.needsRepair(g, 1) {
-		t.Errorf("with %+v it keeps a slot of which it has fetched nothing for an hour", small)
-	}
 }

@@ -8,15 +8,15 @@ import (
 
 // raiseFormat takes the cluster to the next level, once every process speaks that.
 // A server's boot is a config change too, so the ledger's compare-and-swap orders the two.
-func (t *term) raiseFormat() {
-	m, next := t.member, t.config.Format+1
+func (t *controller) raiseFormat() {
+	m, next := t.member, t.Config.Format+1
 	if m.opts.Ledger.CommonFormat() < next || !t.current() {
 		return
 	}
-	health := *t.health.Load()
-	for s := range t.config.Servers() {
+	health := *t.Health.Load()
+	for s := range t.Config.Servers() {
 		// The config keeps for ever the servers that have been drained and switched off.
-		gone := s.Leaves != 0 && int(s.ID) < len(health) && health[s.ID] == place.Down && !t.needs(s.ID)
+		gone := s.Leaves != 0 && int(s.ID) < len(health) && health[s.ID] == place.Down && !t.Needs(s.ID)
 		if s.Formats.Newest < next && !gone {
 			return
 		}

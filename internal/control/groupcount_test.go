@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/groups"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -35,7 +37,7 @@ func (o *overwriter) overwrite(share float64) bool {
 	added := map[record.GroupID]int64{}
 	for tries := 0; tries < 10*files && written < files; tries++ {
 		g := open[o.random.IntN(len(open))]
-		if countFunc(g.Holders, func(id config.ServerID) bool { return room[id] < size }) > 0 {
+		if core.CountFunc(g.Holders, func(id config.ServerID) bool { return room[id] < size }) > 0 {
 			continue
 		}
 		added[g.ID], written = added[g.ID]+size, written+1
@@ -89,7 +91,7 @@ func (c *cluster) cram(id config.ServerID, full bool) {
 
 // Each set of servers that have room asks for groups of its own, and some of those sets lack a zone.
 func TestServersThatAreFullByTurnsAddNoGroups(t *testing.T) {
-	for _, turn := range []time.Duration{time.Second, 2 * fullAfter} {
+	for _, turn := range []time.Duration{time.Second, 2 * groups.FullAfter} {
 		t.Run(turn.String(), func(t *testing.T) {
 			withBoundedGroups(t, 9, 2, func(c *cluster, random *rand.Rand) {
 				for range 40 {
@@ -120,7 +122,7 @@ func withBoundedGroups(t *testing.T, servers config.ServerID, allowance float64,
 		c.fill(0.7, random)
 		test(c, random)
 		// A server needs enough closed groups to fill it, and the open ones.
-		most := allowance * float64(servers) * (slotsPerServer/reopenBelow + place.GroupsPerServer) / config.Copies
+		most := allowance * float64(servers) * (groups.SlotsPerServer/groups.ReopenBelow + place.GroupsPerServer) / config.Copies
 		made := c.config().LastGroup
 		c.Logf("%d groups were made", made)
 		if float64(made) > most {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/groups"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 )
@@ -37,7 +39,7 @@ func TestGroupsExistWithTheThirdServerAndSpreadByTheFirstBucket(t *testing.T) {
 		quiesce()
 		equal(c, "groups on two servers", c.config().LastGroup, 0)
 		c.boot(3, true)
-		time.Sleep(2 * tick)
+		time.Sleep(2 * core.Tick)
 		c.wantOpen(place.GroupsPerServer, 1, 2, 3)
 		for id := range config.ServerID(9) {
 			c.boot(4+id, true)
@@ -86,7 +88,7 @@ func TestOpenGroupsFollowDiskSizes(t *testing.T) {
 func TestALargeGroupMakesWayUntilItShrinks(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.setCapacity(slotsPerServer*gib, c.serverIDs()...)
+		c.setCapacity(groups.SlotsPerServer*gib, c.serverIDs()...)
 		quiesce()
 		first := c.groups(func(g *config.Group) bool { return !g.Closed })
 		c.store(gib)

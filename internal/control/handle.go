@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/orders"
+	"baton.example/baton/internal/control/routes"
+	"baton.example/baton/internal/control/status"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
@@ -16,13 +20,9 @@ const configWait = 500 * time.Millisecond
 
 func notLeader() *wire.Reply { return &wire.Reply{Status: wire.NotLeader} }
 
-func notReady(problem string) *wire.Reply {
-	return &wire.Reply{Status: wire.NotReady, Problem: problem}
-}
-
 // Handle is the member's wire.Handler.
 func (m *Member) Handle(req *wire.Request) *wire.Reply {
-	switch t := m.term.Load(); {
+	switch t := m.controller.Load(); {
 	case req.Watch != nil:
 		return m.feed.Answer(req.Watch)
 	case t == nil:
@@ -31,17 +31,17 @@ func (m *Member) Handle(req *wire.Request) *wire.Reply {
 		return m.report(t, req.From, req.Report)
 	case req.Witness != nil:
 		return m.read(func(c *config.Config) *wire.Reply {
-			return &wire.Reply{Version: c.Version, Witness: m.heartbeats.witness(c.Server(req.Witness.Server))}
+			return &wire.Reply{Version: c.Version, Witness: m.heartbeats.Witness(c.Server(req.Witness.Server))}
 		})
 	case req.Latest != nil:
 		return m.read(func(c *config.Config) *wire.Reply {
-			now := t.time.read()
+			now := t.Time.Read()
 			return &wire.Reply{Version: c.Version, Time: &now, Cluster: c.Cluster}
 		})
 	case req.Register != nil:
-		return t.requests.submit(func(d *draft) *wire.Reply { return d.register(req.Register) })
+		return t.requests.submit(func(d *orders.Draft) *wire.Reply { return register(d.Draft, req.Register) })
 	case req.Bucket != nil:
-		return t.requests.submit(func(d *draft) *wire.Reply { return d.changeBucket(req.Bucket) })
+		return t.requests.submit(func(d *orders.Draft) *wire.Reply { return d.Routes.ChangeBucket(req.Bucket) })
 	case req.Admin != nil:
 		return m.command(t, req.Admin, req.Payload)
 	}
@@ -62,7 +62,7 @@ func (m *Member) read(answer func(*config.Config) *wire.Reply) *wire.Reply {
 }
 
 // report never waits for the controller's task, so a slow ledger does not make servers look dead.
-func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Reply {
+func (m *Member) report(t *controller, from wire.Sender, report *wire.Report) *wire.Reply {
 	c, ok := m.feed.Await(max(from.Config, from.Boot), configWait)
 	if !ok {
 		return notLeader()
@@ -70,58 +70,57 @@ func (m *Member) report(t *term, from wire.Sender, report *wire.Report) *wire.Re
 	if c.Server(from.Server) == nil {
 		return wire.Fail(fmt.Errorf("server %d has not registered", from.Server))
 	}
-	m.heartbeats.hear(from, report)
-	t.progress.add(c, from.Server, report.Progress)
-	t.holdings.add(c, from, report.Groups, m.rt.Elapsed())
-	t.loads.add(c, from.Server, report.Loads, m.rt.Elapsed())
+	m.heartbeats.Hear(from, report)
+	t.Routes.Hear(c, from.Server, report)
+	t.Groups.Hear(c, from, report)
 	// If the server hears no answers, its reports may be arriving late, and its clocks would look slow.
 	if report.Term != 0 {
-		t.time.hear(from.Server, report)
+		t.Time.Hear(from.Server, report)
 	}
-	now := t.time.read()
+	now := t.Time.Read()
 	return &wire.Reply{Version: c.Version, Report: new(*t.advice.Load()), Time: &now}
 }
 
-func (m *Member) command(t *term, from *wire.Admin, payload []byte) *wire.Reply {
+func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.Reply {
 	switch from.Command {
 	case api.CommandMove:
-		return order(t, from, payload, (*draft).move)
+		return order(t, from, payload, (*orders.Draft).Move)
 	case api.CommandSplit:
-		return order(t, from, payload, (*draft).split)
+		return order(t, from, payload, (*orders.Draft).Split)
 	case api.CommandRedeploy:
-		return order(t, from, payload, (*draft).redeploy)
+		return order(t, from, payload, (*orders.Draft).Redeploy)
 	case api.CommandDrain:
-		return order(t, from, payload, (*draft).drain)
+		return order(t, from, payload, (*orders.Draft).Drain)
 	case api.CommandDrainDir:
-		return order(t, from, payload, (*draft).drainDir)
+		return order(t, from, payload, (*orders.Draft).DrainDir)
 	case api.CommandUndrain:
-		return order(t, from, payload, (*draft).undrain)
+		return order(t, from, payload, (*orders.Draft).Undrain)
 	case api.CommandRebalance:
-		return order(t, from, payload, (*draft).rebalance)
+		return order(t, from, payload, (*orders.Draft).Rebalance)
 	case api.CommandSalvage:
-		return order(t, from, payload, (*draft).salvage)
+		return order(t, from, payload, (*orders.Draft).Salvage)
 	case api.CommandCancel:
-		return order(t, from, payload, (*draft).cancel)
+		return order(t, from, payload, (*orders.Draft).Cancel)
 	case api.CommandCreateKey:
-		return order(t, from, payload, (*draft).createKey)
+		return order(t, from, payload, (*orders.Draft).CreateKey)
 	case api.CommandRevokeKey:
-		return order(t, from, payload, (*draft).revokeKey)
+		return order(t, from, payload, (*orders.Draft).RevokeKey)
 	case api.CommandQuota:
-		return order(t, from, payload, (*draft).setQuota)
+		return order(t, from, payload, (*orders.Draft).SetQuota)
 	case api.CommandKeys:
-		return query(m, payload, listKeys)
+		return query(m, payload, orders.ListKeys)
 	case api.CommandStatus:
-		return m.read(func(c *config.Config) *wire.Reply { return result(m.status(t, c), nil) })
+		return m.read(func(c *config.Config) *wire.Reply { return result(t.Status(c), nil) })
 	case api.CommandRoutes:
 		return query(m, payload, func(c *config.Config, query api.RoutesQuery) (*api.RoutesPage, error) {
-			return listRoutes(c, t.time.now(), query)
+			return routes.List(c, t.Time.Now(), query)
 		})
 	case api.CommandOverview:
-		return m.read(func(c *config.Config) *wire.Reply { return result(m.overview(t, c)) })
+		return m.read(func(c *config.Config) *wire.Reply { return result(t.Overview(c)) })
 	case api.CommandChanges:
-		return query(m, payload, listChanges)
+		return query(m, payload, status.ListChanges)
 	case api.CommandProgress:
-		return query(m, payload, t.planProgress)
+		return query(m, payload, t.PlanProgress)
 	}
 	return wire.Fail(fmt.Errorf("the controller has no command %q", from.Command))
 }
@@ -136,21 +135,21 @@ func query[Args, Result any](m *Member, payload []byte, run func(*config.Config,
 }
 
 // order runs a command that changes plans. It may touch any route, so it gets a draft in which none is claimed.
-func order[Args, Result any](t *term, from *wire.Admin, payload []byte, run func(*draft, *Args) (*Result, error)) *wire.Reply {
+func order[Args, Result any](t *controller, from *wire.Admin, payload []byte, run func(*orders.Draft, *Args) (*Result, error)) *wire.Reply {
 	var args Args
 	if err := json.Unmarshal(payload, &args); err != nil {
 		return wire.Fail(err)
 	}
-	return t.requests.submit(func(d *draft) *wire.Reply {
-		if !d.isFree() {
+	return t.requests.submit(func(d *orders.Draft) *wire.Reply {
+		if !d.IsFree() {
 			return nil
 		}
-		before := d.delta.Msgsize()
+		before := d.Delta.Msgsize()
 		value, err := run(d, &args)
-		if d.delta.Msgsize() != before {
-			noteChange(d, from, &args)
+		if d.Delta.Msgsize() != before {
+			orders.NoteChange(d, from, &args)
 		}
-		if errors.Is(err, errUnmeasured) {
+		if errors.Is(err, core.ErrUnmeasured) {
 			return nil
 		}
 		return result(value, err)
@@ -166,4 +165,12 @@ func result[T any](value *T, err error) *wire.Reply {
 		return wire.Fail(err)
 	}
 	return &wire.Reply{Payload: payload}
+}
+
+// Status returns nil unless the member is the controller. It does not ask the ledger, so it may lag.
+func (m *Member) Status() *api.Status {
+	if t := m.controller.Load(); t != nil {
+		return t.Status(m.Config())
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
@@ -44,7 +45,7 @@ func (c *cluster) fill(share float64, random *rand.Rand) {
 		}
 		for g := range c.config().Groups() {
 			more := random.Int64N(gib)
-			if !g.Closed && countFunc(g.Holders, func(id config.ServerID) bool { return used[id]+more > livedInCapacity-gib }) == 0 {
+			if !g.Closed && core.CountFunc(g.Holders, func(id config.ServerID) bool { return used[id]+more > livedInCapacity-gib }) == 0 {
 				c.stored[g.ID] += more
 				for _, id := range g.Holders {
 					used[id] += more

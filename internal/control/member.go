@@ -1,5 +1,6 @@
 // Package control is the control plane's logic. Every member follows the ledger and serves the config. The one that
-// leads is the controller, and the only author of changes.
+// leads is the controller, and the only author of changes. In each round it begins a core.Draft, lets the packages
+// orders, routes, groups and redeploy add their decisions, and writes the result as one change.
 //
 // Safety rests on the ledger's compare-and-swap alone. What a controller keeps in memory is either derived from the
 // config, or a fact that stays true (a server has pulled for a window), or a guess that only decides when to act.
@@ -10,9 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
@@ -52,9 +57,9 @@ type Member struct {
 	rt         env.Runtime
 	tasks      *env.Group
 	feed       *feed.Feed
-	heartbeats *heartbeats
+	heartbeats *core.Heartbeats
 	wake       env.Signal
-	term       atomic.Pointer[term] // nil unless it is the controller
+	controller atomic.Pointer[controller] // nil unless it is the controller
 
 	audited    atomic.Int64 // the config.Time at which the last audit began that it has seen through
 	compacting atomic.Bool
@@ -69,7 +74,7 @@ func Start(opts Options) *Member {
 	opts.CompactEvery = cmp.Or(opts.CompactEvery, compactDeltas)
 	m := &Member{
 		opts: opts, rt: opts.Runtime, tasks: env.NewGroup(opts.Runtime),
-		feed: feed.New(opts.Runtime, &config.Config{}), heartbeats: newHeartbeats(opts.Runtime),
+		feed: feed.New(opts.Runtime, &config.Config{}), heartbeats: core.NewHeartbeats(opts.Runtime),
 	}
 	m.wake = m.tasks.NewSignal()
 	m.tasks.Go(m.run)
@@ -140,8 +145,8 @@ func (m *Member) follow(wait time.Duration) (bool, error) {
 }
 
 func (m *Member) publish(next *config.Config, delta []byte, changed []config.RouteID) {
-	if t := m.term.Load(); t != nil {
-		t.observe(next, changed)
+	if t := m.controller.Load(); t != nil {
+		t.follow(next, changed)
 	}
 	m.uncompacted.deltas++
 	m.uncompacted.bytes += len(delta)
@@ -184,18 +189,18 @@ func (m *Member) lead() error {
 	if err := m.adoptConfig(); err != nil {
 		return err
 	}
-	t := newTerm(m)
-	m.term.Store(t)
-	m.opts.Log.Info("became the controller", "version", t.config.Version)
+	t := newController(m)
+	m.controller.Store(t)
+	m.opts.Log.Info("became the controller", "version", t.Config.Version)
 	for !m.tasks.Stopped() && m.opts.Ledger.Leads() && t.current() {
 		t.round()
 		t.raiseFormat()
 		m.compact()
-		m.wake.Wait(tick)
+		m.wake.Wait(core.Tick)
 	}
-	m.term.Store(nil)
+	m.controller.Store(nil)
 	t.requests.close()
-	m.opts.Log.Info("no longer the controller", "version", t.config.Version)
+	m.opts.Log.Info("no longer the controller", "version", t.Config.Version)
 	return nil
 }
 
@@ -238,4 +243,25 @@ func (m *Member) compact() {
 			m.opts.Log.Warn("compacting the ledger failed", "version", c.Version, "error", err)
 		}
 	})
+}
+
+// settingChanges records the settings that a member's command line changes.
+func settingChanges(now config.Time, stored, wanted config.Settings) (changes []config.Change) {
+	if stored == (config.Settings{}) {
+		return nil
+	}
+	old, named := stored.Named(), wanted.Named()
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		if named[name] != old[name] {
+			changes = append(changes, config.Change{Time: now, By: "baton control", Order: "--set " + name + "=" + named[name]})
+		}
+	}
+	return changes
+}
+
+// logChanges keeps in the controller's log what the config will forget.
+func (m *Member) logChanges(c *config.Config) {
+	for _, a := range c.Changes[sort.Search(len(c.Changes), func(i int) bool { return c.Changes[i].Version >= c.Version }):] {
+		m.opts.Log.Info("the config was changed", "version", a.Version, "by", a.By, "order", a.Order)
+	}
 }

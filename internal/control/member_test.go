@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -74,7 +76,7 @@ func TestADeposedControllerGivesNoStaleAnswer(t *testing.T) {
 		c.create(1)
 		old := c.config().BucketNamed("b0").ID
 		c.ledgers[0].set(func() { c.ledgers[0].deaf, c.ledgers[1].leads = true, true })
-		time.Sleep(2 * silence)
+		time.Sleep(2 * core.Silence)
 		ask := func(member int, change wire.BucketChange) *wire.Reply {
 			return c.members[member].Handle(&wire.Request{Bucket: &change})
 		}
@@ -137,7 +139,7 @@ func TestProgress(t *testing.T) {
 		expect(1, 1, 1)
 		c.failAppends(lostWrite, lostWrite)
 		c.report(owners[1], pulled)
-		time.Sleep(2 * tick)
+		time.Sleep(2 * core.Tick)
 		expect(2, 1, 1)
 
 		c.failOver()
@@ -170,11 +172,11 @@ func TestAnOvertakenWindowSettlesButNeverCompletes(t *testing.T) {
 }
 
 func TestPeriodicRenewals(t *testing.T) {
-	const every, buckets = time.Minute, 3 * renewalBatch
+	const every, buckets = time.Minute, 3 * routes.RenewalBatch
 	withCluster(t, 6, Options{Settings: config.Settings{RenewEvery: every, Grace: time.Hour}}, func(c *cluster) {
 		c.create(buckets)
 		created := c.config().Version
-		time.Sleep(every - 2*fixAhead)
+		time.Sleep(every - 2*core.FixAhead)
 		equal(c, "version before they are due", c.config().Version, created)
 
 		time.Sleep(3 * every)
@@ -185,7 +187,7 @@ func TestPeriodicRenewals(t *testing.T) {
 			equal(c, "on time", every <= gap && gap < every+5*time.Second, true)
 			batches[r.Last().FixedAt]++
 		}
-		equal(c, "batches", len(batches), buckets/renewalBatch)
+		equal(c, "batches", len(batches), buckets/routes.RenewalBatch)
 		if _, err := c.admin.Wait(c.Context(), api.Complete, 0, nil); err != nil {
 			c.Fatal("a periodic renewal held up wait:", err)
 		}

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/orders"
+	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
@@ -17,9 +20,9 @@ func TestABoundaryIsOneDelta(t *testing.T) {
 			c.create(5000)
 			before := c.config()
 			moved := c.move(api.Move{Routes: 5000, Replace: 3, In: 10 * time.Second})
-			time.Sleep(10*time.Second - fixAhead - 2*tick)
+			time.Sleep(10*time.Second - core.FixAhead - 2*core.Tick)
 			equal(c, "version while planned", c.config().Version, before.Version+1)
-			time.Sleep(4 * tick)
+			time.Sleep(4 * core.Tick)
 			for r := range c.config().Routes() {
 				equal(c, "fixed at", r.Last().FixedAt, before.Version+2)
 				equal(c, "start", r.Last().Start, config.TimeOf(moved.Start))
@@ -61,7 +64,7 @@ func TestCancellingAnEarlierPlanLeavesTheLaterOne(t *testing.T) {
 			old := c.route().Last().Owners
 			first := c.move(api.Move{From: name(old[0]), In: in})
 			c.move(api.Move{From: name(old[1]), In: 30 * time.Second})
-			both := ownersAt(c.route(), endOfTime)
+			both := core.OwnersAt(c.route(), core.EndOfTime)
 			equal(c, "replaced by both", replaced(old, both), 2)
 			equal(c, "outcome", c.cancel(first).Outcome, outcome)
 			c.complete()
@@ -92,11 +95,11 @@ func TestALoanNeverCompletesAndComesBack(t *testing.T) {
 }
 
 func TestAPlanWaitsForTwoHealthyOwnersOnBothSides(t *testing.T) {
-	for _, side := range []config.Time{0, endOfTime} {
+	for _, side := range []config.Time{0, core.EndOfTime} {
 		withCluster(t, 6, Options{}, func(c *cluster) {
 			c.create(1)
 			c.move(api.Move{Routes: 1, Replace: 3, In: 10 * time.Second})
-			owners := ownersAt(c.route(), side)
+			owners := core.OwnersAt(c.route(), side)
 			c.kill(owners[0], owners[1])
 			_, err := c.admin.Wait(c.Context(), api.Settled, time.Minute, nil)
 			equal(c, "wait failed", err != nil, true)
@@ -113,7 +116,7 @@ func TestAWindowOpensEvenIfTheClocksNeverReachIt(t *testing.T) {
 		c.create(1)
 		c.move(api.Move{Routes: 1})
 		equal(c, "window", c.route().Current(0, 0).Num, 1)
-		time.Sleep(openAfter)
+		time.Sleep(routes.OpenAfter)
 		equal(c, "window later", c.route().Current(0, 0).Num, 2)
 	})
 }
@@ -150,27 +153,27 @@ func TestPlanHistoryIsBoundedAndKeepsWhatIsPending(t *testing.T) {
 		c.create(1)
 		order := api.Move{Routes: 1, In: time.Hour}
 		pending := c.move(order)
-		for range maxPlans {
+		for range orders.MaxPlans {
 			c.cancel(c.move(order))
 		}
 		status, _ := c.admin.Status()
-		equal(c, "plans", len(status.Plans), maxPlans)
+		equal(c, "plans", len(status.Plans), orders.MaxPlans)
 		equal(c, "outcome", c.cancel(pending).Outcome, api.Unplanned)
 	})
 }
 
 func TestRoutesListsEveryWindowWithItsEnd(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
-		c.create(routesPage + 1)
+		c.create(routes.PageSize + 1)
 		c.move(api.Move{Bucket: "b0"})
 		c.move(api.Move{Bucket: "b0", In: 2 * time.Second})
 		c.move(api.Move{Bucket: "b0", In: time.Minute})
 		c.route()
-		routes, err := c.admin.Routes("")
+		listed, err := c.admin.Routes("")
 		equal(c, "error", err, nil)
-		equal(c, "routes", len(routes), routesPage+1)
+		equal(c, "listed", len(listed), routes.PageSize+1)
 		var states []string
-		windows := routes[0].Windows
+		windows := listed[0].Windows
 		for i, w := range windows {
 			states = append(states, string(w.State))
 			equal(c, "number", int(w.Number), i+1)

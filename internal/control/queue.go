@@ -3,6 +3,8 @@ package control
 import (
 	"sync"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/orders"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -14,7 +16,7 @@ const maxRequests = 8192
 type request struct {
 	// decide adds to the draft, and returns the reply to give once the draft is written.
 	// Or it leaves the draft alone and returns nil, to be asked again in the next round.
-	decide func(*draft) *wire.Reply
+	decide func(*orders.Draft) *wire.Reply
 	reply  *wire.Reply
 	done   env.Signal
 }
@@ -35,14 +37,14 @@ type queue struct {
 }
 
 // submit blocks until the request has been answered.
-func (q *queue) submit(decide func(*draft) *wire.Reply) *wire.Reply {
+func (q *queue) submit(decide func(*orders.Draft) *wire.Reply) *wire.Reply {
 	r := &request{decide: decide, done: q.rt.NewSignal()}
 	q.mu.Lock()
 	switch {
 	case q.closed:
 		r.answer(notLeader())
 	case len(q.waiting) >= maxRequests:
-		r.answer(notReady("the controller is busy"))
+		r.answer(core.NotReady("the controller is busy"))
 	default:
 		q.waiting = append(q.waiting, r)
 		q.wake.Notify()

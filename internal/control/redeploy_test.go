@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/redeploy"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -108,7 +110,7 @@ func (f *fleet) startAgain(id config.ServerID) {
 
 func (f *fleet) restart(t api.Turn) error {
 	f.stop(t.ID)
-	time.Sleep(2 * silence)
+	time.Sleep(2 * core.Silence)
 	f.startAgain(t.ID)
 	return nil
 }
@@ -209,7 +211,7 @@ func TestAFailedRestartKeepsItsLoansUntilItIsRepeatedOrAbandoned(t *testing.T) {
 				f.stop(t.ID)
 				return errors.New("no such package")
 			}, "restarting s2: no such package")
-			time.Sleep(abandonedAfter)
+			time.Sleep(core.AbandonedAfter)
 			f.checkUnused(2)
 			switch next {
 			case "resume":
@@ -221,7 +223,7 @@ func TestAFailedRestartKeepsItsLoansUntilItIsRepeatedOrAbandoned(t *testing.T) {
 					f.Fatal(aborted, err)
 				}
 			default:
-				time.Sleep(f.config().Settings.ReplaceAfter - abandonedAfter)
+				time.Sleep(f.config().Settings.ReplaceAfter - core.AbandonedAfter)
 			}
 			time.Sleep(time.Second)
 			equal(f.cluster, "loans", f.loans(), 0)
@@ -237,7 +239,7 @@ func TestARedeployResumesFromAnyStep(t *testing.T) {
 			restart := func(t api.Turn) error {
 				running.Go(func() {
 					f.stop(t.ID)
-					time.Sleep(5 * tick)
+					time.Sleep(5 * core.Tick)
 					f.startAgain(t.ID)
 				})
 				return nil
@@ -272,7 +274,7 @@ func TestASecondRedeployIsRefused(t *testing.T) {
 			if t.ID == 3 {
 				f.failOver()
 			}
-			time.Sleep(2 * driverGone)
+			time.Sleep(2 * redeploy.DriverGone)
 			_, errSecond := f.redeploy(f.Context(), f.restart)
 			_, errAbort := f.operator.AbortRedeploy(f.Context())
 			for _, err := range []error{errSecond, errAbort} {
@@ -346,7 +348,7 @@ func TestARedeployWaitsForAnOperatorsLoan(t *testing.T) {
 		loan := f.move(api.Move{Routes: 8, For: 20 * time.Second})
 		time.Sleep(time.Second)
 		_, err := f.redeploy(f.Context(), func(t api.Turn) error {
-			if time.Now().Before(loan.End.Add(-fixAhead)) {
+			if time.Now().Before(loan.End.Add(-core.FixAhead)) {
 				f.Errorf("%s was stopped during the loan", t.Name)
 			}
 			return f.restart(t)

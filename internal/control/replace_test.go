@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
@@ -19,7 +20,7 @@ func replacing(routes int64) Options {
 // leavingNow returns the routes that are on their way off a server.
 func (c *cluster) leavingNow(id config.ServerID) (routes []*config.Route) {
 	for r := range c.config().Routes() {
-		if r.Names(id) && !ownersAt(r, endOfTime).Has(id) {
+		if r.Names(id) && !core.OwnersAt(r, core.EndOfTime).Has(id) {
 			routes = append(routes, r)
 		}
 	}

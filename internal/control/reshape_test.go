@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
@@ -35,8 +37,8 @@ func (c *cluster) follow(m *api.Moved) {
 }
 
 func (c *cluster) routes() []*config.Route {
-	time.Sleep(3 * tick)
-	return routesOf(c.config(), c.config().BucketNamed("b0"))
+	time.Sleep(3 * core.Tick)
+	return routes.OfBucket(c.config(), c.config().BucketNamed("b0"))
 }
 
 // naming counts the routes that name a server in any window.
@@ -203,7 +205,7 @@ func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
 		// The owners pull at once, and would need two minutes to finish.
-		for range 2 * maxChain {
+		for range 2 * routes.MaxChain {
 			_, err := c.admin.Move(api.Move{Bucket: "b0"})
 			r := c.route()
 			if err == nil {
@@ -213,8 +215,8 @@ func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		equal(c, "windows", len(c.route().Windows), maxChain+1)
-		if s := must(c.admin.Status())(c); s.FloorAge < 2*maxChain*time.Second || s.FloorBucket != "b0" {
+		equal(c, "windows", len(c.route().Windows), routes.MaxChain+1)
+		if s := must(c.admin.Status())(c); s.FloorAge < 2*routes.MaxChain*time.Second || s.FloorBucket != "b0" {
 			c.Errorf("the floor is %v old, in %q", s.FloorAge, s.FloorBucket)
 		}
 		c.complete()
@@ -259,7 +261,7 @@ func TestALatePlanIsNotCompleteOnceItIsFixed(t *testing.T) {
 		c.create(1)
 		c.work(true)
 		plan := c.move(api.Move{Bucket: "b0", Replace: 3, In: 10 * time.Second})
-		old, next := c.route().Last().Owners, ownersAt(c.route(), endOfTime)
+		old, next := c.route().Last().Owners, core.OwnersAt(c.route(), core.EndOfTime)
 		c.kill(next[0], next[1])
 		time.Sleep(20 * time.Second)
 		c.boot(old[0], true)

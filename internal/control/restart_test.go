@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
@@ -32,7 +34,7 @@ func TestARestartRenewsAtOnceWithoutAVouch(t *testing.T) {
 func TestARestartOpensAWindowThatWasWaitingForItsStart(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(1)
-		c.move(api.Move{Routes: 1, In: fixAhead})
+		c.move(api.Move{Routes: 1, In: core.FixAhead})
 		owners := c.route().Window(2).Owners
 		c.boot(owners[0], true)
 		w := c.route().Current(config.TimeOf(time.Now()), 0)
@@ -55,7 +57,7 @@ func TestVouchWhenAWindowStalls(t *testing.T) {
 	withCluster(t, 3, Options{}, func(c *cluster) {
 		c.create(1)
 		c.boot(1, true)
-		time.Sleep(stalledAfter - time.Second)
+		time.Sleep(routes.StalledAfter - time.Second)
 		equal(c, "served before", c.servedBy(1, 3), false)
 		time.Sleep(time.Second)
 		equal(c, "served after", c.servedBy(1, 3), true)
@@ -69,7 +71,7 @@ func TestANewTermDoesNotTakeSilenceForDeath(t *testing.T) {
 		c.route()
 		c.silence(true, 2)
 		c.failOver()
-		time.Sleep(silence - 2*reportEvery)
+		time.Sleep(core.Silence - 2*reportEvery)
 		equal(c, "vouches at first", len(c.route().Vouched), 0)
 		time.Sleep(time.Second)
 		equal(c, "vouches later", len(c.route().Vouched), 1)
@@ -95,7 +97,7 @@ func TestRestartOfEverything(t *testing.T) {
 					c.boot(config.ServerID(i+1), intact)
 				}
 				equal(c, "served", c.servedBy(1, 2, 3), test.served)
-				time.Sleep(2 * stalledAfter)
+				time.Sleep(2 * routes.StalledAfter)
 				r := c.route()
 				equal(c, "served later", c.servedBy(1, 2, 3), test.served)
 				equal(c, "complete", len(r.Windows) == 1, test.served)
@@ -111,7 +113,7 @@ func TestACrashLoopGrowsTheChainOnlySoFar(t *testing.T) {
 			c.boot(1, false)
 			time.Sleep(3 * time.Second)
 		}
-		equal(c, "windows", len(c.route().Windows), 1+freeRenewals+2)
+		equal(c, "windows", len(c.route().Windows), 1+routes.FreeRenewals+2)
 		c.complete()
 	})
 }
@@ -122,9 +124,9 @@ func TestOrdinaryRestartsOnALongLoanEarnNoProbation(t *testing.T) {
 	withCluster(t, 4, Options{Settings: settings}, func(c *cluster) {
 		c.create(1)
 		c.work(true)
-		c.move(api.Move{Routes: 1, Replace: 1, In: fixAhead, For: 24 * time.Hour})
-		for restart := range freeRenewals + 4 {
-			time.Sleep(crashLoopGap + time.Minute)
+		c.move(api.Move{Routes: 1, Replace: 1, In: core.FixAhead, For: 24 * time.Hour})
+		for restart := range routes.FreeRenewals + 4 {
+			time.Sleep(routes.CrashLoopGap + time.Minute)
 			id := c.route().Last().Owners[0]
 			c.boot(id, true)
 			last := c.route().Last()

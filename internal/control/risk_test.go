@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/groups"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -31,7 +33,7 @@ func exposureOf(servers config.ServerID, triples []config.Owners) (e exposure) {
 	for a := config.ServerID(1); a <= servers; a++ {
 		for b := a + 1; b <= servers; b++ {
 			for c := b + 1; c <= servers; c++ {
-				e.triplesHitTwo += oneIf(pairs[[2]config.ServerID{a, b}] || pairs[[2]config.ServerID{a, c}] || pairs[[2]config.ServerID{b, c}])
+				e.triplesHitTwo += core.OneIf(pairs[[2]config.ServerID{a, b}] || pairs[[2]config.ServerID{a, c}] || pairs[[2]config.ServerID{b, c}])
 			}
 		}
 	}
@@ -70,7 +72,7 @@ func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
 	withCluster(t, 0, replacing(1000), func(c *cluster) {
 		for id := range config.ServerID(60) {
 			c.boot(id+1, true)
-			time.Sleep(2 * joinsSettleAfter)
+			time.Sleep(2 * groups.JoinsSettleAfter)
 		}
 		c.create(10_000)
 		c.work(true)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -20,13 +21,21 @@ type instantLedger struct{ *fakeLedger }
 
 func (instantLedger) Append(config.Version, []byte) error { return nil }
 
+// fastForward is a runtime whose monotonic clock can be put ahead.
+type fastForward struct {
+	env.Runtime
+	ahead time.Duration
+}
+
+func (f *fastForward) Elapsed() time.Duration { return f.Runtime.Elapsed() + f.ahead }
+
 // benchMember returns a member whose task the benchmark plays itself.
 func benchMember(b *testing.B, servers, buckets int) *Member {
-	settings, rt := config.DefaultSettings(), env.Real(0)
+	settings, rt := config.DefaultSettings(), &fastForward{Runtime: env.Real(0)}
 	d := config.Delta{Settings: &settings, Boots: testBoots(servers, 3)}
 	m := &Member{
 		opts: Options{Ledger: instantLedger{&fakeLedger{fakeLog: &fakeLog{}, deaf: true}}, Log: slog.New(slog.DiscardHandler)},
-		rt:   rt, feed: feed.New(rt, &config.Config{}), heartbeats: newHeartbeats(rt), wake: rt.NewSignal(),
+		rt:   rt, feed: feed.New(rt, &config.Config{}), heartbeats: core.NewHeartbeats(rt), wake: rt.NewSignal(),
 	}
 	mustWrite(b, m, &d)
 	d = config.Delta{}
@@ -36,9 +45,11 @@ func benchMember(b *testing.B, servers, buckets int) *Member {
 		d.CreateBuckets = append(d.CreateBuckets, config.NewBucket{Name: fmt.Sprint("b", i), Created: config.TimeOf(rt.Now()), Owners: owners})
 	}
 	mustWrite(b, m, &d)
+	rt.ahead = env.Forever / 2 // so no server ever seems silent
 	for s := range m.Config().Servers() {
-		m.heartbeats.latest[s.ID] = heartbeat{furthest: wire.Sender{Boot: s.Boot}, at: env.Forever}
+		m.heartbeats.Hear(wire.Sender{Server: s.ID, Boot: s.Boot}, &wire.Report{Term: 1})
 	}
+	rt.ahead = 0
 	return m
 }
 
@@ -58,36 +69,37 @@ func BenchmarkController(b *testing.B) {
 				}
 			})
 		}
-		var t *term
+		var t *controller
 		takeOver := func(*testing.B) {
-			t = newTerm(m)
-			t.time.began -= silence // no server reports its clock
-			m.term.Store(t)
+			t = newController(m)
+			m.rt.(*fastForward).ahead += core.Silence // no server reports its clock
+			m.controller.Store(t)
 			t.round()
 		}
 		takeOver(b)
 		run("take-over", takeOver)
 		run("idle-round", func(*testing.B) { t.round() })
 		run("maintain-groups", func(*testing.B) {
-			t.began, t.groupsMaintained, t.serversChanged = -time.Hour, -time.Hour, -time.Hour
+			m.rt.(*fastForward).ahead += core.MaintainEvery
+			t.Began, t.ServersChanged = -time.Hour, -time.Hour
 			t.round()
 		})
-		run("status", func(*testing.B) { m.status(t, m.Config()) })
+		run("status", func(*testing.B) { t.Status(m.Config()) })
 		run("plan-a-quarter", func(b *testing.B) {
-			d := t.newDraft()
-			if _, err := d.move(&api.Move{Token: 1, Routes: size.buckets / 4, Replace: 3}); err != nil {
+			d := t.startDraft()
+			if _, err := d.Move(&api.Move{Token: 1, Routes: size.buckets / 4, Replace: 3}); err != nil {
 				b.Fatal(err)
 			}
-			delta := d.delta.Encode()
+			delta := d.Delta.Encode()
 			if _, _, err := m.Config().Apply(delta); err != nil {
 				b.Fatal(err)
 			}
 			b.ReportMetric(float64(len(delta)), "delta-bytes")
 		})
 		run("create-a-bucket", func(b *testing.B) {
-			d := t.newDraft()
-			d.createBucket(fmt.Sprint("new", d.config.LastBucket))
-			mustWrite(b, m, &d.delta)
+			d := t.startDraft()
+			d.Routes.ChangeBucket(&wire.BucketChange{Action: wire.CreateBucket, Name: fmt.Sprint("new", d.Config.LastBucket)})
+			mustWrite(b, m, &d.Delta)
 			t.round()
 		})
 	}

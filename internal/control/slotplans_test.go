@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/groups"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
@@ -49,7 +50,7 @@ func TestADrainGoesOnIfItsServerDies(t *testing.T) {
 		c.stall(true, 4)
 		must(c.admin.Drain(api.Drain{Server: "s1"}))(c)
 		quiesce()
-		equal(c, "moves to one server at once", len(c.moving()), maxPlannedMoves)
+		equal(c, "moves to one server at once", len(c.moving()), groups.MaxPlannedMoves)
 		c.kill(1)
 		c.stall(false, 4)
 		c.watch(30*time.Second, nil)
@@ -126,8 +127,8 @@ func TestCancellingARebalanceHandsItsSlotsBack(t *testing.T) {
 		now := must(c.admin.Rebalance(api.Rebalance{}))(c)
 		quiesce()
 		undone := c.cancel(now)
-		equal(c, "slots that go back", undone.SlotsHandedBack, maxPlannedMoves)
-		equal(c, "slots that stay", undone.SlotsUnplanned, now.Slots-maxPlannedMoves)
+		equal(c, "slots that go back", undone.SlotsHandedBack, groups.MaxPlannedMoves)
+		equal(c, "slots that stay", undone.SlotsUnplanned, now.Slots-groups.MaxPlannedMoves)
 		time.Sleep(30 * time.Second)
 		c.stall(false, 4)
 		quiesce()

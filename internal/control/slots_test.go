@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/groups"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
@@ -73,7 +75,7 @@ func TestRepairsArePacedAndTheLeastRedundantGoFirst(t *testing.T) {
 		c.stall(true, 3, 4, 5, 6)
 		c.kill(1, 2)
 		for len(c.moving()) == 0 {
-			time.Sleep(tick)
+			time.Sleep(core.Tick)
 		}
 		for _, g := range c.moving() {
 			equal(c, "one of the first groups to move has lost two holders", g.HasMember(1) && g.HasMember(2), true)
@@ -83,7 +85,7 @@ func TestRepairsArePacedAndTheLeastRedundantGoFirst(t *testing.T) {
 		c.stall(true, 4)
 		c.kill(1)
 		c.watch(2*time.Minute, nil)
-		equal(c, "moves to one server at once", len(c.moving()), maxRepairMoves)
+		equal(c, "moves to one server at once", len(c.moving()), groups.MaxRepairMoves)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -24,7 +25,7 @@ func TestANewBucketSparesAStoppedServerAndThenSpansTheZones(t *testing.T) {
 		equal(f.cluster, "the redeploy's error", err, nil)
 		f.complete()
 		cfg := f.config()
-		owners := routesOf(cfg, cfg.BucketNamed("new"))[0].Last().Owners
+		owners := routes.OfBucket(cfg, cfg.BucketNamed("new"))[0].Last().Owners
 		if !owners.Has(2) || !owners.Has(3) {
 			f.Errorf("the new bucket's owners are %v, which leaves a zone out", owners)
 		}

@@ -45,7 +45,7 @@ func handoverMutants() []mutant {
 		{"continuing-skips-pull", safety, usual, one("server/handover/assignment.go", "if config.Covered(a.windows,",
 			"if len(a.windows) > 1 && a.windows[len(a.windows)-2].Owners.Has(h.self) || config.Covered(a.windows,")},
 		{"fixed-span-only", safety, usual, fixedSpan},
-		{"settle-on-one", safety, usual, one("control/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
+		{"settle-on-one", safety, usual, one("control/routes/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
 		{"replace-in-place", safety, usual, slices.Concat(
 			one("proto/config/apply.go", "r.Windows = append(slices.Clip(r.Windows), Window{",
 				"if r.Last().Num > max(r.Settled, r.Opened) { r.Windows = r.Windows[:len(r.Windows)-1] }\n"+
@@ -113,8 +113,8 @@ func restartMutants() []mutant {
 		{"no-witnesses", "restart", usual, one("server/boot.go", "intact = false", "")},
 		{"full-disk-stops-scans", liveness, usual, one("server/handover/collect.go", "errors.Is(err, owner.ErrFull) &&", "false &&")},
 		{"full-disk-stops-the-server", "restart", usual, one("store/seglog/writer.go", `return fmt.Errorf("%w: %w", ErrNoRoom, err)`, `return fmt.Errorf("%w", err)`)},
-		{"no-vouch", liveness, usual, one("control/review.go", "d.vouch(r, settled)", "")},
-		{"no-renew", liveness, usual, one("control/review.go", "d.renewAfterRestart(r)", "false")},
+		{"no-vouch", liveness, usual, one("control/routes/review.go", "d.vouch(r, settled)", "")},
+		{"no-renew", liveness, usual, one("control/routes/review.go", "d.renewAfterRestart(r)", "false")},
 	}
 }
 

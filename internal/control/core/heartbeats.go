@@ -1,0 +1,106 @@
+package core
+
+import (
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+// Silence is how long a server may go unheard before it is taken to be down. Servers report about six times as often.
+const Silence = 1500 * time.Millisecond
+
+// Heartbeat is what a server has reported under its latest boot.
+type Heartbeat struct {
+	Furthest  wire.Sender
+	at        time.Duration
+	Usage     wire.Usage
+	Disks     []wire.DiskState
+	OldestEra record.Era
+	hasNotes  bool
+	Old       *wire.OldBytes
+	Files     wire.FileReport
+	Traffic   *wire.Traffic
+	Offset    time.Duration // of its wall clock from the cluster's time
+	Backups   []wire.Backup
+}
+
+// Heartbeats holds the heartbeats. It outlives terms, because the disk check wants the furthest that anyone has seen.
+type Heartbeats struct {
+	rt     env.Runtime
+	mu     sync.Mutex
+	latest map[config.ServerID]Heartbeat
+}
+
+// NewHeartbeats returns an empty set.
+func NewHeartbeats(rt env.Runtime) *Heartbeats {
+	return &Heartbeats{rt: rt, latest: map[config.ServerID]Heartbeat{}}
+}
+
+// Hear takes reports in any order.
+func (r *Heartbeats) Hear(from wire.Sender, report *wire.Report) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch old := r.latest[from.Server].Furthest; {
+	case from.Boot < old.Boot:
+		return
+	case from.Boot == old.Boot:
+		from.Config = max(from.Config, old.Config)
+		if old.Log.Seq > from.Log.Seq {
+			from.Log = old.Log
+		}
+	}
+	// A server that cannot hear the answers is of no use to its routes, so only a report that echoes a term is a heartbeat.
+	at := r.rt.Elapsed()
+	if report.Term == 0 {
+		at = r.latest[from.Server].at
+	}
+	r.latest[from.Server] = Heartbeat{
+		from, at, report.Usage, report.Disks, report.OldestEra, report.HasNotes, report.Old, report.Files, report.Traffic, time.Duration(report.Clock - report.Time.Now),
+		report.Backups,
+	}
+}
+
+// Last returns the heartbeat of the server's present boot.
+func (r *Heartbeats) Last(s *config.Server) (Heartbeat, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if b, ok := r.latest[s.ID]; ok && b.Furthest.Boot == s.Boot {
+		return b, true
+	}
+	return Heartbeat{}, false
+}
+
+// Witness returns nil if s is nil, or has not reported under its present boot.
+func (r *Heartbeats) Witness(s *config.Server) *wire.Sender {
+	if s == nil {
+		return nil
+	}
+	if b, ok := r.Last(s); ok {
+		return &b.Furthest
+	}
+	return nil
+}
+
+// HasNotes reports whether a server that is being drained has yet to give away its notes on replaced blobs.
+// One that is down is not waited for: the sweep finds those blobs.
+func (t *Term) HasNotes(s *config.Server) bool {
+	b, _ := t.Heartbeats.Last(s)
+	return b.hasNotes && DescribeHealth(*t.Health.Load(), s.ID) == api.Up
+}
+
+// DescribeHealth returns a server's health as operators see it.
+func DescribeHealth(h place.Healths, id config.ServerID) api.Health {
+	switch {
+	case int(id) >= len(h) || h[id] == place.Unknown:
+		return api.Unknown
+	case h[id] == place.Up:
+		return api.Up
+	}
+	return api.Down
+}

@@ -1,0 +1,73 @@
+package core
+
+import (
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// Space sums up a server's disks for pieces, since any group can use any of them. A disk that has failed counts for nothing.
+type Space struct {
+	Known          bool // the server has reported its disks
+	Capacity, Room int64
+	used           int64
+	largestRoom    int64 // on one disk, which is where a piece must fit
+}
+
+// SpaceOf sums up a server's report of its disks.
+func SpaceOf(disks []wire.DiskState) Space {
+	s := Space{Known: len(disks) > 0}
+	for _, disk := range disks {
+		if disk.Problem != "" {
+			continue
+		}
+		s.used += disk.Used
+		if disk.Retiring {
+			s.Room -= disk.Used // which the others are about to take
+			continue
+		}
+		s.Capacity, s.largestRoom = s.Capacity+disk.Capacity, max(s.largestRoom, disk.Room)
+		if disk.Room > 0 && disk.Room >= min(record.MaxBlobSize, disk.Capacity/100) { // or the next blob may not fit
+			s.Room += disk.Room
+		}
+	}
+	s.Room = max(s.Room, 0)
+	return s
+}
+
+// MayRefuse reports whether some piece would not fit. A server with small disks is not yet full then.
+func (s Space) MayRefuse() bool { return s.Full() || s.Known && s.largestRoom < record.MaxBlobSize }
+
+// Full reports whether the server takes no more pieces.
+func (s Space) Full() bool { return s.Known && s.Room == 0 }
+
+// Crowded reports whether pieces take four fifths of what they could. Garbage must not fill the rest, which repair and moves need.
+func (s Space) Crowded() bool { return s.Known && s.Room < max(s.used/4, record.MaxBlobSize) }
+
+// Spaces returns each server's space by its last report, indexed by server id.
+func (r *Heartbeats) Spaces(servers int) []Space {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := make([]Space, servers+1)
+	for id, b := range r.latest {
+		if int(id) <= servers {
+			all[id] = SpaceOf(b.Disks)
+		}
+	}
+	return all
+}
+
+// Usages holds what each server last reported of its first disk, which has the records, by server id. One that has not reported is taken to have room.
+type Usages []wire.Usage
+
+// Disks returns every server's last report, even from before a restart, which frees no space.
+func (r *Heartbeats) Disks(servers int) Usages {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := make(Usages, servers+1)
+	for id, b := range r.latest {
+		if int(id) <= servers {
+			all[id] = b.Usage
+		}
+	}
+	return all
+}

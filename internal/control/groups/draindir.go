@@ -1,0 +1,73 @@
+package groups
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// drainDirKind is the plan that makes room for the pieces of one disk. The server empties the disk by itself.
+const drainDirKind config.Kind = "drain-dir"
+
+// PlanDrainDir moves slots off a server until its other disks can take all that it has, with a tenth to spare if it can.
+func (d *Draft) PlanDrainDir(plan *config.Plan, s *config.Server, dir string) error {
+	plan.Kind = drainDirKind
+	m, err := d.planningSlots(plan)
+	if err != nil {
+		return err
+	}
+	beat, heard := d.Term.Heartbeats.Last(s)
+	if !heard {
+		return fmt.Errorf("%s has not reported its disks: wait until it is up", s.Name)
+	}
+	used, usable := withoutDir(beat.Disks, dir)
+	left := m.shed(plan, s.ID, used-usable*9/10) + usable*9/10
+	if left > usable {
+		return fmt.Errorf("no room: without %s the disks of %s take %s of pieces, and it has %s that no other server can take; add a disk or a server, or delete files",
+			dir, s.Name, humanize.IBytes(uint64(usable)), humanize.IBytes(uint64(left)))
+	}
+	return nil
+}
+
+// withoutDir returns what a server's pieces take, and what they could take without one of its disks.
+// A disk that shares its file system leaves its room to the others, which this does not count.
+func withoutDir(disks []wire.DiskState, dir string) (used, usable int64) {
+	for _, disk := range disks {
+		used += disk.Used
+		if disk.Problem == "" && !disk.Retiring && filepath.Clean(disk.Dir) != filepath.Clean(dir) {
+			usable += disk.Used + disk.Room
+		}
+	}
+	return used, usable
+}
+
+// shed adds to a plan the handover of a server's largest slots, until they come to so many bytes. It returns how many are left.
+// It keeps the zones apart.
+func (m *slotMover) shed(plan *config.Plan, from config.ServerID, bytes int64) int64 {
+	layout, future := m.groupLayout(), futureHolders(m.Config, core.EndOfTime)
+	groups := slices.Clone(m.groups)
+	slices.SortStableFunc(groups, func(a, b Group) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	for _, g := range groups {
+		holders := cmp.Or(future[g.ID], g.copyHolders())
+		slot := slices.Index(holders[:], from)
+		if bytes <= 0 || slot < 0 || g.Bytes == 0 {
+			continue
+		}
+		item := groupItem(g, holders)
+		next := holders
+		next[slot] = layout.Emptiest(item, slot)
+		if next[slot] != 0 && m.sets.Clashes(next) <= m.sets.Clashes(holders) {
+			layout.Assign(item, slot, next[slot])
+			noteGroup(plan, g, holders, item.Owners)
+			bytes -= g.On(from).Bytes
+		}
+	}
+	return bytes
+}

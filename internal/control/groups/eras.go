@@ -1,0 +1,65 @@
+package groups
+
+import (
+	"time"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/record"
+)
+
+const (
+	// EraMargin is added to grace before an era closes. It lets the report of an upload arrive.
+	EraMargin = 3 * time.Second
+	// longestUpload is how long an upload can keep its era open, and so hold up the sweep.
+	longestUpload = 24 * time.Hour
+	// eraSamples is about how many samples an eraDelay keeps.
+	eraSamples = 8
+)
+
+// eraDelay remembers which era was the present one a while ago.
+type eraDelay struct {
+	samples []eraSample // those that are not old enough yet, oldest first
+	old     record.Era
+}
+
+type eraSample struct {
+	at  time.Duration
+	era record.Era
+}
+
+// advance notes the present era, and updates old to one that had begun at least span ago.
+func (e *eraDelay) advance(present record.Era, now, span time.Duration) {
+	for len(e.samples) > 0 && now-e.samples[0].at >= span {
+		e.old, e.samples = e.samples[0].era, e.samples[1:]
+	}
+	if len(e.samples) == 0 || now-e.samples[len(e.samples)-1].at >= span/eraSamples {
+		e.samples = append(e.samples, eraSample{now, present})
+	}
+}
+
+// CloseEras closes the eras in which no running upload began. A closed era matters only to the windows that are
+// fixed after it (rules B2 and B5), so it rides with them, and an idle cluster writes nothing for it.
+func (d *Draft) CloseEras() {
+	t, span := d.tracker, d.Config.Settings.GracePeriod()+EraMargin
+	t.recentEra.advance(d.Config.Era(), d.Elapsed, span)
+	t.ancientEra.advance(d.Config.Era(), d.Elapsed, span+longestUpload)
+	if len(d.Delta.Fix) == 0 {
+		return
+	}
+	open := t.recentEra.old
+	for s := range d.Config.Servers() {
+		b, reported := d.Term.Heartbeats.Last(s)
+		if !reported || d.Health[s.ID] != place.Up {
+			continue
+		}
+		// A server whose config lags makes its next blob in an old era.
+		open = min(open, record.Era(b.Furthest.Config))
+		if b.OldestEra != 0 {
+			open = min(open, b.OldestEra)
+		}
+	}
+	open = max(open, t.ancientEra.old)
+	if open > d.Config.OpenEra {
+		d.Delta.OpenEra = open
+	}
+}

@@ -1,0 +1,74 @@
+package groups
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
+)
+
+// This file counts a group's faults: its members that are given up or have lost its disk (rules D2 to D4).
+
+// faultsFormat is the first format whose config can heal, recall and salvage.
+const faultsFormat = 3
+
+// reviewFaults changes what the config shows of one member, if that is due, and reports whether it did.
+// Each such change begins an epoch, so no comparison that came before it completes the group.
+func (d *Draft) reviewFaults(g Group) bool {
+	for _, id := range g.Members() {
+		member := config.GroupMember{Group: g.ID, Server: id}
+		switch r := g.On(id); {
+		case g.hasUnrecordedLoss(id):
+			d.Delta.LostDisks = append(d.Delta.LostDisks, member)
+		case d.Config.Format < faultsFormat:
+			continue
+		case slices.Contains(g.GivenUp, id) && d.Health[id] == place.Up:
+			d.Delta.RecallMembers = append(d.Delta.RecallMembers, member)
+		case slices.Contains(g.Wiped, id) && r.Whole && r.boot == d.Config.Server(id).Boot && !d.mayComplete(g):
+			d.Delta.HealMembers = append(d.Delta.HealMembers, member)
+		default:
+			continue
+		}
+		return true
+	}
+	return false
+}
+
+// isBlocked reports whether a group has two faults, so that no epoch of it may complete (rule D3).
+func (d *Draft) isBlocked(g Group) bool {
+	if d.Config.Format < faultsFormat {
+		// Nothing could release a group from the faults in this config. Losses that members report end with the upgrade at the latest.
+		return len(g.GivenUp) == 0 && core.CountFunc(g.Members(), g.reportsLoss) > 1
+	}
+	return len(g.Faults()) > 1 && !g.Waived
+}
+
+// reportsLoss reports whether a member has said that it lost a disk since the last complete epoch began, and has not healed.
+func (g Group) reportsLoss(id config.ServerID) bool { return g.On(id).Lost >= g.Complete }
+
+// HasLostDisk reports whether a member answers nothing for the group until it has a new epoch.
+func (g Group) HasLostDisk(id config.ServerID) bool { return g.On(id).Lost >= g.Epoch }
+
+// hasUnrecordedLoss reports whether the config has yet to show a member's lost disk. Only the config outlasts this controller.
+func (g Group) hasUnrecordedLoss(id config.ServerID) bool {
+	return g.HasLostDisk(id) || g.reportsLoss(id) && !slices.Contains(g.Wiped, id)
+}
+
+// isWiped reports whether a member has lost a disk and not healed, by the config or by its own word.
+func (g Group) isWiped(id config.ServerID) bool {
+	return slices.Contains(g.Wiped, id) || g.reportsLoss(id)
+}
+
+// wipedBut returns the other members that are wiped.
+func (g Group) wipedBut(but config.ServerID) []config.ServerID {
+	return slices.DeleteFunc(g.Members(), func(id config.ServerID) bool { return id == but || !g.isWiped(id) })
+}
+
+// hasTwoFaults reports whether a group cannot complete until a server or a disk is back, or it is salvaged.
+// A member that is down counts, since the controller may not give up on it beside another fault (rule B7).
+func (g Group) hasTwoFaults(alive func(config.ServerID) bool) bool {
+	awaited := func(id config.ServerID) bool { return !alive(id) && !slices.Contains(g.GivenUp, id) }
+	faulty := func(id config.ServerID) bool { return !alive(id) || g.isWiped(id) }
+	return core.CountFunc(g.Members(), faulty) > 1 && (!g.Waived || slices.ContainsFunc(g.Members(), awaited))
+}

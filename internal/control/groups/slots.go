@@ -1,0 +1,246 @@
+package groups
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
+)
+
+const (
+	// MaxPlannedMoves bounds the moves of slots that a server takes part in at once, so that the first ones finish soon.
+	MaxPlannedMoves = 4
+	// MaxRepairMoves is the higher bound for moves that restore a copy.
+	MaxRepairMoves = 8
+	// A group of up to smallGroup bytes moves at once, and does not count toward those limits.
+	smallGroup = 16 << 20
+	// separateUpTo is the largest group that is spread over the zones without a rebalance.
+	separateUpTo = 1 << 30
+	// To keep to a triple that is in use, a slot goes to a server that has this much more to fetch.
+	busierForTriple = 1
+	// drainedGoneAfter is how long a server that is being drained may be down before it is taken to be gone.
+	drainedGoneAfter = 5 * time.Second
+)
+
+// slotMover is the part of a draft that gives slots to other servers. Its slices are indexed by server id.
+type slotMover struct {
+	*survey
+	drained, dead []bool
+	moving        []int     // how many of its groups are changing hands
+	lacking       []float64 // the bytes that it has yet to fetch
+	noSuccessor   groupSet  // those with a slot that no server can take
+	layout        *place.Layout
+}
+
+func (d *survey) newSlotMover() *slotMover {
+	m := &slotMover{survey: d, noSuccessor: groupSet{}, moving: make([]int, len(d.Health)), lacking: make([]float64, len(d.Health))}
+	m.drained, m.dead = d.Departures()
+	for _, g := range d.groups {
+		if g.IsComplete() {
+			continue
+		}
+		// A move that cannot finish must not keep others waiting.
+		counts := len(g.Former) > 0 && g.Bytes > smallGroup && len(m.unheard(g)) == 0 &&
+			!slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return d.space[id].Full() })
+		for _, id := range g.Holders {
+			m.lacking[id] += float64(g.Bytes - g.On(id).Bytes)
+			if counts {
+				m.moving[id]++
+			}
+		}
+	}
+	return m
+}
+
+// unheard returns the members that are not up, and that the group's epoch cannot complete without.
+func (d *survey) unheard(g Group) []config.ServerID {
+	return slices.DeleteFunc(g.Members(), func(id config.ServerID) bool {
+		return d.Health[id] == place.Up || slices.Contains(g.GivenUp, id)
+	})
+}
+
+// moveSlots restores copies first, then carries out plans, and then spreads small groups over the zones.
+func (m *slotMover) moveSlots() {
+	isUp := func(id config.ServerID) bool { return m.Health[id] == place.Up }
+	var short []Group
+	for _, g := range m.groups {
+		if slices.ContainsFunc(g.Former, m.isGone) || slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return m.needsRepair(g, id) }) {
+			short = append(short, g)
+		}
+	}
+	slices.SortStableFunc(short, func(a, b Group) int { return cmp.Compare(a.countWhole(isUp), b.countWhole(isUp)) })
+	for _, g := range short {
+		if slices.ContainsFunc(g.Members(), isUp) {
+			m.repair(g)
+		}
+	}
+	planned := m.runPlans()
+	for _, g := range m.groups {
+		_, claimed := m.claimedGroups[g.ID]
+		_, isPlanned := planned[g.ID]
+		switch {
+		case claimed || isPlanned:
+		case slices.ContainsFunc(g.Holders, m.isDrained):
+			m.evict(g, m.isDrained, MaxPlannedMoves)
+		case g.IsComplete() && g.Bytes <= separateUpTo && !m.sets.SpansZones(g.copyHolders()):
+			m.separate(g)
+		}
+	}
+	m.tracker.noSuccessor.Store(int64(len(m.noSuccessor)))
+}
+
+// countWhole counts the members that pass the test, and have about all of the group's bytes.
+func (g Group) countWhole(test func(config.ServerID) bool) int {
+	return core.CountFunc(g.Members(), func(id config.ServerID) bool { return test(id) && g.On(id).Bytes >= g.Bytes*9/10 })
+}
+
+func (m *slotMover) isDrained(id config.ServerID) bool { return m.drained[id] }
+
+// isGone reports whether a server that is down is no longer waited for.
+func (m *slotMover) isGone(id config.ServerID) bool {
+	if m.drained[id] {
+		return m.Health[id] == place.Down && m.Elapsed-m.Term.Servers[id].DownSince >= min(drainedGoneAfter, m.Config.Settings.ReplaceAfter)
+	}
+	return m.dead[id] && m.Config.Settings.ReplaceRoutes > 0
+}
+
+// needsRepair reports whether a holder is gone, or is full and has long fetched none of the pieces that it misses.
+func (m *slotMover) needsRepair(g Group, id config.ServerID) bool {
+	s := m.Config.Settings
+	if m.space[id].MayRefuse() && m.Health[id] == place.Up && s.ReplaceRoutes > 0 {
+		if r := g.On(id); r.Missing > 0 && m.Elapsed-r.progressed >= s.ReplaceAfter {
+			return true
+		}
+	}
+	return m.isGone(id)
+}
+
+// repair gives other servers the slots of holders that need it, and gives up on a member if rule B7 allows.
+// Moving a slot is always safe: its old holder stays a member, and the epoch waits for it until it is given up.
+func (m *slotMover) repair(g Group) {
+	needsRepair := func(id config.ServerID) bool { return m.needsRepair(g, id) }
+	holders := m.evict(g, needsRepair, MaxRepairMoves)
+	if gone := m.toGiveUp(g); gone != 0 && !holders.Has(gone) {
+		m.giveUp(g, gone)
+	}
+}
+
+// toGiveUp returns the member that a group may do without, or 0. Two holders acknowledged each blob, so one of them is
+// still compared with, provided that no other member is given up or has lost its disk.
+func (m *slotMover) toGiveUp(g Group) config.ServerID {
+	unheard := m.unheard(g)
+	if len(unheard) != 1 || !m.isGone(unheard[0]) || len(g.GivenUp) > 0 || len(g.wipedBut(unheard[0])) > 0 {
+		return 0
+	}
+	return unheard[0]
+}
+
+func (d *Draft) giveUp(g Group, member config.ServerID) {
+	d.Delta.GiveUpMembers = append(d.Delta.GiveUpMembers, config.GroupMember{Group: g.ID, Server: member})
+	d.claimedGroups[g.ID] = struct{}{}
+}
+
+// evict gives other servers the slots of the holders that must go, unless the move has to wait. It returns the new holders.
+func (m *slotMover) evict(g Group, mustGo func(config.ServerID) bool, limit int) config.Owners {
+	old := g.copyHolders()
+	// No successor helps if a holder that stays is at the limit.
+	if !slices.ContainsFunc(old[:], mustGo) || !m.mayMove(g, slices.DeleteFunc(slices.Clone(old[:]), mustGo), limit) {
+		return old
+	}
+	layout, item := m.groupLayout(), groupItem(g, old)
+	layout.TriplePenalty = busierForTriple
+	for slot, id := range old {
+		if !mustGo(id) {
+			continue
+		}
+		// What a server has yet to fetch counts far more than what it has, so that many share the copying.
+		to := layout.Successor(item, slot, func(id config.ServerID) float64 { return m.lacking[id] + item.Bytes + layout.Held[id].Bytes/10 })
+		if to == 0 {
+			m.noSuccessor[g.ID] = struct{}{}
+		} else if m.mayMove(g, []config.ServerID{to}, limit) {
+			layout.Assign(item, slot, to)
+		}
+	}
+	m.handOver(g, item.Owners)
+	return item.Owners
+}
+
+// separate mends a group that was opened, or moved, while a zone had no server to spare.
+func (m *slotMover) separate(g Group) {
+	old := g.copyHolders()
+	if m.Health.CountUp(old) < len(old) || slices.ContainsFunc(old[:], m.Leaving) || !m.mayMove(g, old[:], MaxPlannedMoves) {
+		return
+	}
+	item := groupItem(g, old)
+	m.groupLayout().SeparateZones(item)
+	if m.mayMove(g, item.Owners[:], MaxPlannedMoves) {
+		m.handOver(g, item.Owners)
+	}
+}
+
+func (m *slotMover) mayMove(g Group, servers []config.ServerID, limit int) bool {
+	return g.Bytes <= smallGroup || !slices.ContainsFunc(servers, func(id config.ServerID) bool { return m.moving[id] >= limit })
+}
+
+// handOver moves a group, and counts the move against its new holders.
+func (m *slotMover) handOver(g Group, holders config.Owners) {
+	if holders == g.copyHolders() {
+		return
+	}
+	m.moveGroup(g, holders)
+	for _, id := range holders {
+		if g.Bytes > smallGroup {
+			m.moving[id]++
+		}
+		if !g.HasHolder(id) {
+			m.lacking[id] += float64(max(g.Bytes, 1))
+		}
+	}
+}
+
+// room returns how many more bytes a server can be given.
+func (m *slotMover) room(id config.ServerID) float64 {
+	return float64(m.space[id].Room) - m.lacking[id]
+}
+
+// groupLayout has every group, with its holders once every plan has run. It prefers the triples that routes use.
+func (m *slotMover) groupLayout() *place.Layout {
+	if m.layout != nil {
+		return m.layout
+	}
+	placer := place.NewPlacer(m.sets, m.Placeable(), m.Config.Version)
+	for s := range m.Config.Servers() {
+		if m.space[s.ID].Known {
+			placer.Room[s.ID] = m.room(s.ID)
+		}
+	}
+	m.layout = place.NewLayout(placer)
+	m.layout.TriplePenalty = core.FullerForTriple
+	// The order decides ties, and a simulation must replay exactly.
+	for _, triple := range slices.SortedFunc(maps.Keys(m.Term.Triples), func(a, b config.Owners) int { return slices.Compare(a[:], b[:]) }) {
+		m.layout.Prefer(triple)
+	}
+	for _, p := range m.Delta.Plan {
+		m.layout.Prefer(p.Planned.Owners)
+	}
+	future := futureHolders(m.Config, core.EndOfTime)
+	for _, g := range m.groups {
+		item := groupItem(g, cmp.Or(future[g.ID], g.copyHolders()))
+		m.layout.Put(item, +1)
+		m.layout.Prefer(item.Owners)
+		placer.Room.Take(g.copyHolders(), item.Owners, item.Need)
+	}
+	return m.layout
+}
+
+// groupItem gives even an empty group a size, so that empty groups are spread by their number.
+func groupItem(g Group, holders config.Owners) *place.Item {
+	return &place.Item{
+		Owners: holders, Load: place.Load{Bytes: float64(max(g.Bytes, 1))},
+		Need: place.Need{Bytes: float64(g.Bytes), Keepers: g.Holders},
+	}
+}

@@ -1,0 +1,93 @@
+package routes
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// maxChainToClose keeps failed deletions, of two windows each, from growing a chain that cannot complete.
+const maxChainToClose = 64
+
+// ChangeBucket carries out a server's request. It returns nil if that must wait for a later draft.
+func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
+	if req.Action == wire.CreateBucket {
+		return d.createBucket(req.Name)
+	}
+	b := d.Config.Bucket(req.ID)
+	if b == nil {
+		return &wire.Reply{Status: wire.Absent}
+	}
+	if req.Action == wire.SetCORS {
+		d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: req.CORS})
+		return &wire.Reply{}
+	}
+	routes := OfBucket(d.Config, b)
+	if !d.Timed || slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.Claimed[r.ID]; return claimed }) {
+		return nil
+	}
+	at := d.Config.ClosedAt(b)
+	switch req.Action {
+	case wire.CloseBucket:
+		if at != 0 {
+			return &wire.Reply{Version: at}
+		}
+		if slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }) {
+			return core.NotReady("the bucket cannot be deleted until its handovers complete")
+		}
+	case wire.ReopenBucket, wire.DeleteBucket:
+		if at == 0 || at != req.ClosedAt {
+			return &wire.Reply{Status: wire.Conflict}
+		}
+	default:
+		return wire.Fail(fmt.Errorf("unknown bucket action %d", req.Action))
+	}
+	if req.Action == wire.DeleteBucket {
+		d.Delta.DeleteBuckets = append(d.Delta.DeleteBuckets, b.ID)
+	}
+	for _, r := range routes {
+		d.Claimed[r.ID] = struct{}{}
+		if req.Action != wire.DeleteBucket {
+			d.renewNow(r, req.Action == wire.CloseBucket)
+		}
+	}
+	return &wire.Reply{}
+}
+
+func (d *Draft) createBucket(name string) *wire.Reply {
+	switch {
+	case name == "":
+		return wire.Fail(errors.New("a bucket needs a name"))
+	case d.Config.BucketNamed(name) != nil:
+		return &wire.Reply{Status: wire.Exists}
+	case d.created[name] || !d.Informed():
+		return nil
+	}
+	owners, ok := d.Placement().ForNew()
+	if !ok {
+		return core.NotReady("a new bucket needs three servers, of which two are up")
+	}
+	if d.writable(owners) < config.Quorum {
+		return &wire.Reply{Status: wire.Full}
+	}
+	owners, ok = d.spareResting(owners)
+	if !ok {
+		return core.NotReady("a new bucket needs three servers besides those that are being redeployed")
+	}
+	d.created[name] = true
+	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, config.NewBucket{Name: name, Created: d.Now, Owners: owners})
+	return &wire.Reply{}
+}
+
+// OfBucket returns a bucket's routes in order of hash.
+func OfBucket(c *config.Config, b *config.Bucket) []*config.Route {
+	routes := make([]*config.Route, len(b.Routes))
+	for i, ref := range b.Routes {
+		routes[i] = c.Route(ref.ID)
+	}
+	return routes
+}

@@ -1,0 +1,125 @@
+package routes
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+const (
+	// outgrownFor is how long a route must stay too large or too hot. A burst is over before a split could help,
+	// and the estimates for a bucket's routes are too high for a moment when a server drops one of them.
+	outgrownFor = 5 * time.Second
+)
+
+// Load is a route's size and traffic.
+type Load struct {
+	// Records is what an owner stores, and all that a handover copies. Placement goes by it.
+	Records float64
+	// Bytes is the size of the route's files. But for inline bodies, they are in groups, and stay there when the route moves.
+	Bytes float64
+	Ops   float64
+}
+
+// reading is the last load that one server reported for a route.
+type reading struct {
+	server config.ServerID
+	Load
+}
+
+// loads holds the routes' sizes and traffic, as reported in this term.
+type loads struct {
+	mu       sync.Mutex
+	readings map[config.RouteID][]reading
+	outgrown map[config.RouteID]time.Duration // the routes that are too large or too hot, and when each may split
+}
+
+// add records a report. c is no older than the reporter's config.
+func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.RouteLoad, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, news := range reported {
+		r := c.Route(news.Route)
+		if r == nil {
+			continue
+		}
+		owners := config.OwnersOf(r.Windows)
+		l.readings[r.ID] = append(
+			slices.DeleteFunc(l.readings[r.ID], func(old reading) bool { return old.server == server || !slices.Contains(owners, old.server) }),
+			reading{server, Load{Records: float64(news.Records), Bytes: float64(news.Bytes), Ops: news.Ops}})
+
+		_, listed := l.outgrown[r.ID]
+		if !hasOutgrown(c, r, l.combine(r)) {
+			delete(l.outgrown, r.ID)
+		} else if !listed {
+			l.outgrown[r.ID] = now + outgrownFor
+		}
+	}
+}
+
+// hasOutgrown splits a hot route only down to one server's part of its bucket. Or else one hot key, which no split
+// can divide, would shred the bucket.
+func hasOutgrown(c *config.Config, r *config.Route, l Load) bool {
+	s := c.Settings
+	return r.CanSplit() && (s.SplitBytes > 0 && max(l.Bytes, l.Records) > float64(s.SplitBytes) ||
+		s.SplitOps > 0 && l.Ops > float64(s.SplitOps) && r.Span.Share()*float64(c.ServerCount()) > 1)
+}
+
+// combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
+// copying. It takes the middle size: an owner's estimate is off while it gains or drops another route of the bucket.
+func (l *loads) combine(r *config.Route) (sum Load) {
+	sizes := make([]Load, 0, len(config.Owners{}))
+	for _, reading := range l.readings[r.ID] {
+		if r.Windows[0].Owners.Has(reading.server) {
+			sizes = append(sizes, reading.Load)
+		}
+		if r.Last().Owners.Has(reading.server) {
+			sum.Ops = max(sum.Ops, reading.Ops)
+		}
+	}
+	slices.SortFunc(sizes, func(a, b Load) int {
+		return cmp.Or(cmp.Compare(a.Records, b.Records), cmp.Compare(a.Bytes, b.Bytes))
+	})
+	if len(sizes) > 0 {
+		middle := sizes[len(sizes)/2]
+		sum.Records, sum.Bytes = middle.Records, middle.Bytes
+	}
+	return sum
+}
+
+func (l *loads) of(r *config.Route) Load {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.combine(r)
+}
+
+// due returns the routes that are to split, in order.
+func (l *loads) due(now time.Duration) []config.RouteID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	due := core.RouteSet{}
+	for id, at := range l.outgrown {
+		if at <= now {
+			due[id] = struct{}{}
+		}
+	}
+	return due.Sorted()
+}
+
+// forget drops a route that has gone. If it was split, its halves share its readings until they have their own.
+func (l *loads) forget(id config.RouteID, halves []*config.Route) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, half := range halves {
+		for _, r := range l.readings[id] {
+			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, Load{Records: r.Records / 2, Bytes: r.Bytes / 2, Ops: r.Ops / 2}})
+		}
+	}
+	delete(l.readings, id)
+	delete(l.outgrown, id)
+}

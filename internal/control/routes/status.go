@@ -1,0 +1,91 @@
+package routes
+
+import (
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+)
+
+// AtRest reports whether a route is complete on three sound owners. Nearly all are, and need no closer look.
+func AtRest(r *config.Route, sound []config.Version) bool {
+	w := r.Last()
+	return len(r.Windows) == 1 && len(r.Planned) == 0 &&
+		!slices.ContainsFunc(w.Owners[:], func(id config.ServerID) bool { return !w.Counts(id, sound[id]) })
+}
+
+// CountRoute needs s.Servers in order of id.
+func CountRoute(s *api.Status, c *config.Config, r *config.Route, now config.Time) {
+	last := r.Last()
+	s.Routes.Total++
+	if r.Span.From == 0 {
+		s.Buckets++
+	}
+	for _, id := range last.Owners {
+		s.Servers[id-1].Routes++
+	}
+	if len(r.Planned) > 0 {
+		s.Routes.Planned++
+	}
+	switch StateOf(r, last.Num, now) {
+	case api.Complete:
+		s.Routes.Complete++
+	case api.Settled:
+		s.Routes.Settled++
+	case api.Open:
+		s.Routes.Open++
+	default:
+		s.Routes.Fixed++
+	}
+	age := time.Duration(now - r.Windows[0].Start)
+	if age > c.Settings.FloorDeadline() {
+		s.Erasing.Routes++
+	}
+	if age > s.FloorAge {
+		s.FloorAge, s.FloorBucket = age, c.Bucket(r.Span.Bucket).Name
+	}
+}
+
+// CountAwaited needs s.Servers in order of id.
+func CountAwaited(s *api.Status, c *config.Config, r *config.Route) {
+	last := r.Last()
+	// The renewal that a restarted owner is about to get is awaited as a plan is.
+	more := len(r.Planned) > 0 || slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
+		return BootedSince(c, id, last) && s.Servers[id-1].Health != api.Down
+	})
+	if more || !last.Periodic && r.Settled < last.Num {
+		s.Awaited.Settled++
+	}
+	missed := slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
+		return s.Servers[id-1].Health == api.Down || s.Servers[id-1].MissesFiles()
+	})
+	if more || missed || len(c.OldHolders(r)) > 0 || !last.Periodic && r.Floor() < last.Num {
+		s.Awaited.Complete++
+	}
+}
+
+// CountRisks needs s.Servers in order of id.
+func CountRisks(s *api.Status, c *config.Config, r *config.Route) {
+	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
+	whole := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].MissesFiles() }
+	if copies(c, r, whole) < len(config.Owners{}) {
+		s.Routes.Short++
+	}
+	writable, full := 0, 0
+	for _, id := range r.Last().Owners {
+		switch {
+		case !alive(id):
+		case s.Servers[id-1].Full:
+			full++
+		default:
+			writable++
+		}
+	}
+	if full > 0 && writable < config.Quorum {
+		s.Routes.Full++
+	}
+	if !serves(c, r, alive) {
+		s.Routes.Refusing++
+	}
+}

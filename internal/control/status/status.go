@@ -1,0 +1,175 @@
+// Package status answers the operator's questions about the cluster. It changes nothing.
+package status
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/groups"
+	"baton.example/baton/internal/control/routes"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+)
+
+// View is what a controller knows. Any task may use it.
+type View struct {
+	*core.Term
+	Routes *routes.Tracker
+	Groups *groups.Tracker
+	// Audits says that the controller runs audits, and audited is the config.Time at which the last complete one began.
+	Audits  bool
+	Audited *atomic.Int64
+}
+
+// Status walks every route and group, on the task of the request that asked.
+func (v *View) Status(c *config.Config) *api.Status {
+	now := v.Time.Now()
+	s := &api.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
+	s.Format = c.Format
+	judged := *v.Health.Load()
+	for server := range c.Servers() {
+		b, _ := v.Heartbeats.Last(server)
+		s.Servers = append(s.Servers, api.Server{
+			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
+			Weight: cmp.Or(server.Weight, 1),
+			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: b.Offset,
+			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(),
+			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},
+		})
+		if b.Usage.EraseLate && core.DescribeHealth(judged, server.ID) == api.Up {
+			s.Erasing.Servers = append(s.Erasing.Servers, server.Name)
+		}
+		if b.Old != nil {
+			s.Servers[server.ID-1].Old = &api.OldBytes{Bytes: b.Old.Bytes, Stuck: b.Old.Stuck, Problem: b.Old.Problem}
+		}
+	}
+	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
+	underWay := map[config.PlanID]bool{}
+	needed := make([]bool, c.ServerCount()+1)
+	// A window fixed after this version counts the server, and needs no renewal for it.
+	sound := make([]config.Version, c.ServerCount()+1)
+	for server := range c.Servers() {
+		needed[server.ID] = v.HasNotes(server)
+		sound[server.ID] = server.Boot
+		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() {
+			sound[server.ID] = c.Version
+		}
+	}
+	for r := range c.Routes() {
+		routes.CountRoute(s, c, r, now)
+		oldHolders := c.OldHolders(r)
+		for _, id := range oldHolders {
+			needed[id] = true
+		}
+		if len(oldHolders) > 0 {
+			s.Routes.Migrating++
+		}
+		if len(oldHolders) > 0 || !routes.AtRest(r, sound) {
+			routes.CountAwaited(s, c, r)
+			routes.CountRisks(s, c, r)
+		}
+		for i := range r.Windows {
+			if i > 0 {
+				underWay[r.Windows[i].Plan] = true
+			}
+			for _, id := range r.Windows[i].Owners {
+				needed[id] = true
+			}
+		}
+		bytes := int64(v.Routes.LoadOf(r).Bytes)
+		for _, id := range r.Last().Owners {
+			s.Servers[id-1].Bytes += bytes
+		}
+		for _, p := range r.Planned {
+			for _, id := range p.Owners {
+				needed[id] = true
+			}
+			pending[p.Plan]++
+			if p.Start < now {
+				overdue[p.Plan]++
+			}
+		}
+	}
+	for p := range c.Plans() {
+		if p.Bucket != 0 {
+			pending[p.ID] = p.Splits
+			s.Awaited.Settled += p.Splits
+			s.Awaited.Complete += p.Splits
+		}
+		for _, h := range p.Groups {
+			pending[p.ID] += core.OneIf(groups.IsPlanned(c, p, h))
+		}
+		s.Plans = append(s.Plans, api.Plan{Moved: *core.DescribePlan(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
+	}
+	v.Groups.CountGroups(s, c, needed)
+	v.countFiles(s, c)
+	for i, p := range slices.Collect(c.Plans()) {
+		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)
+	}
+	countLeavers(s, c, needed)
+	// Shorter names first puts s2 before s10.
+	slices.SortFunc(s.Servers, func(a, b api.Server) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	return s
+}
+
+// holdsUpPlan reports whether a plan waits for its server to be needed no more, or for a group to be complete.
+func holdsUpPlan(c *config.Config, p *config.Plan, needed []bool) bool {
+	if p.Server != 0 {
+		return c.Server(p.Server).Leaves != 0 && needed[p.Server]
+	}
+	return slices.ContainsFunc(p.Groups, func(h config.GroupHandover) bool {
+		g := c.Group(h.Group)
+		return g != nil && slices.ContainsFunc(g.Former, h.From.Has)
+	})
+}
+
+// countLeavers marks the servers that are leaving, and drops those that have left: drained, and then switched off.
+func countLeavers(s *api.Status, c *config.Config, needed []bool) {
+	inUse, missing := 0, 0
+	for i := range s.Servers {
+		switch server := &s.Servers[i]; {
+		case c.Server(server.ID).Leaves != 0:
+			server.Draining, server.Drained = needed[server.ID], !needed[server.ID]
+		case needed[server.ID]:
+			inUse++
+			if server.Health == api.Down {
+				missing++
+			}
+		}
+	}
+	s.MassOutage = core.InMassOutage(inUse, missing)
+	s.Servers = slices.DeleteFunc(s.Servers, func(server api.Server) bool { return server.Drained && server.Health != api.Up })
+}
+
+// countFiles adds the lost files and the garbage to a status whose servers are in order of id.
+//
+// A route counts by the owner that shows the most: one that has just joined it, or has only borrowed it, may lack the marks.
+// One that is down may have missed a deletion, so it counts only while no owner is up.
+func (v *View) countFiles(s *api.Status, c *config.Config) {
+	lost := map[config.RouteID]int64{}
+	isUp := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
+	for server := range c.Servers() {
+		b, _ := v.Heartbeats.Last(server)
+		if isUp(server.ID) {
+			s.Garbage += b.Files.Garbage
+			s.Auditing = s.Auditing || v.Audits && b.Files.WantsAudit > config.Time(v.Audited.Load())
+		}
+		for _, loss := range b.Files.Lost {
+			r := c.Route(loss.Route)
+			if r == nil {
+				continue
+			}
+			owners := config.OwnersOf(r.Windows)
+			if slices.Contains(owners, server.ID) && (isUp(server.ID) || !slices.ContainsFunc(owners, isUp)) {
+				lost[r.ID] = max(lost[r.ID], loss.Files)
+			}
+		}
+	}
+	for _, files := range lost {
+		s.Lost += files
+	}
+}
