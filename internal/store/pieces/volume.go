@@ -88,7 +88,11 @@ func (v *volume) run(task func() error) {
 // fail takes the disk out of use. Nothing is tried again: after a failed sync, a second one could succeed and store nothing.
 func (v *volume) fail(cause error) {
 	// The cause is only quoted, since ErrCorrupt would tell a reader that one piece was discarded.
-	if !v.stop(fmt.Errorf("%w: %s: %s", ErrDiskFailed, v.disk.name(), cause.Error()), cause) {
+	err := fmt.Errorf("%w: %s: %s", ErrDiskFailed, v.disk.name(), cause.Error())
+	if disk.IsFull(cause) && !v.opened.IsOpen() {
+		err = fmt.Errorf("%w: %s has no room for the store's own files, so free some: %w", ErrDiskFailed, v.disk.name(), cause)
+	}
+	if !v.stop(err, cause) {
 		return
 	}
 	v.onFailure(v)
