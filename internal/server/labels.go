@@ -142,7 +142,7 @@ func (s *Server) checkPieces(folders []identity.Folder, cfg *config.Config) erro
 	}
 	for _, g := range s.Pieces.Groups() {
 		later, _ := s.Pieces.List(g, record.NewBlobID(g, cfg.Era()+1, 0), 1) // a disk that cannot be read shows nothing
-		if g > cfg.LastGroup || len(later) > 0 {
+		if g > cfg.LastGroup || len(later) > 0 && !later[0].ID.IsShard() {
 			return identity.Stranger(strings.Join(unlabelled, " or "), "holds pieces of another cluster")
 		}
 	}

@@ -23,7 +23,7 @@ func holderMutants() []scriptedMutant {
 		{"show-unsynced", dir, "TestAMemberShowsACopyOnlyOnceItIsSynced", "unsynced: ",
 			one("store/pieces/commit.go", "v.data.sync(v.rt)", "func() error { v.rt.Go(func() { _ = v.data.sync(v.rt) }); return nil }()")},
 		{"finish-before-making", dir, "TestOnlySyncedCopiesFinishAnEpoch", "copies: ",
-			in("follow.go", "return h.fetchAll(c, lacking)", "h.Runtime.Go(func() { _ = h.fetchAll(c, lacking) })\nreturn nil")},
+			in("follow.go", "err = h.fetchAll(c, copies)", "h.Runtime.Go(func() { _ = h.fetchAll(c, copies) })")},
 		{"compare-previous-only", dir, "TestTheOnlyCopiesMayBeTwoEpochsBack", "copies: ",
 			in("group.go", "range c.Members() {", "range slices.Concat(c.Holders, c.Former[max(len(c.Former)-3, 0):]) {")},
 		{"compare-without-one", dir, "TestTheOnlyCopyMayBeOnTheMemberThatDoesNotAnswer", "copies: ", slices.Concat(
@@ -33,8 +33,8 @@ func holderMutants() []scriptedMutant {
 		{"absent-piece-has-not-moved", dir, "TestAPieceThatMovesBetweenAnswersIsFound", "copies: ",
 			in("fetch.go", "h.needAllAgain(c.source.group)", "")},
 		{"void-cursor-goes-on", dir, "TestACursorIsVoidOnceItsMemberHasGoneBack", "copies: ",
-			in("answer.go", "page, err = h.Pieces.Since(c.Group, record.Position{}, h.Page)",
-				"head, _ := h.Pieces.Head(c.Group)\npage, err = h.Pieces.Since(c.Group, record.Position{Epoch: head.Epoch, Seq: min(c.After.Seq, head.Seq)}, h.Page)")},
+			in("answer.go", "page, err = h.Pieces.Since(id, record.Position{}, limit)",
+				"head, _ := h.Pieces.Head(id)\npage, err = h.Pieces.Since(id, record.Position{Epoch: head.Epoch, Seq: min(after.Seq, head.Seq)}, limit)")},
 
 		{"drain-early", dir, "TestAFormerHolderKeepsItsPiecesUntilTheEpochIsComplete", "copies: ",
 			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder(")},
@@ -54,9 +54,9 @@ func holderMutants() []scriptedMutant {
 		{"answer-before-the-loss-is-known", dir, "TestAMemberAnswersNothingUntilTheConfigShowsItsLoss", "silence: ",
 			in("loss.go", " || !slices.Contains(c.Wiped, h.Peers.Self))", ")")},
 		{"drop-a-salvaged-group", dir, salvaged, "copies: ", in("group.go", "case !c.Salvaged:", "case true:")},
-		{"offer-to-one-holder", dir, salvaged, "copies: ", in("offer.go", "range c.Holders {", "range c.Holders[:1] {")},
+		{"offer-to-one-holder", dir, salvaged, "copies: ", in("surplus.go", "range holdersOf(c, kind) {", "range holdersOf(c, kind)[:1] {")},
 		{"drop-an-offered-piece-late", dir, "TestAnOfferedPieceIsNotDroppedOnceItsSlotHasComeBack", "copies: ",
-			in("offer.go", "now == nil || now.Epoch != c.Epoch", "now == nil")},
+			in("surplus.go", "now == nil || now.Epoch != c.Epoch", "now == nil")},
 
 		{"read-keeps-config", dir, "TestAReaderLearnsFromDrainedServersWhereABlobWent", "the download broke off",
 			one("server/peers/peers.go", "p.Behind(from.Config, from.Server)", "")},

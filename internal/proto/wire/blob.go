@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
@@ -17,7 +19,7 @@ type PutCopy struct {
 	Sums  record.Sums
 }
 
-// GetCopy asks any server for the bytes [From, To) of a blob (rule B3). The whole blocks that hold them come back as
+// GetCopy asks any server for the bytes [From, To) of a copy or a shard (rule B3). The whole blocks that hold them come back as
 // the Payload, with their Sums. Absent proves nothing about the blob.
 type GetCopy struct {
 	Blob     record.BlobID
@@ -43,6 +45,12 @@ type GroupProgress struct {
 	// Whole says that it has made good any loss: its disks are back, or it has finished an epoch with no other fault (rule D3).
 	// Format 2 never says so.
 	Whole bool
+	// Shards and ShardBytes are the part of Pieces and Bytes that is in shards.
+	Shards, ShardBytes int64
+	// OldestCopy is the age of its oldest copy that is large enough to be coded, or zero. DueBytes is about how much it has
+	// in copies older than code-after, if they came at an even rate. Both are zero for a group of copies.
+	OldestCopy time.Duration
+	DueBytes   int64
 }
 
 // DiskState is one of a server's disks for pieces.

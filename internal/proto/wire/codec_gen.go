@@ -83,37 +83,55 @@ func (z Admin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Blobs"
-	o = append(o, 0x85, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o, err = z.Blobs[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Shards == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Blobs"
+		o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+		for za0001 := range z.Blobs {
+			o, err = z.Blobs[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0001)
+				return
+			}
+		}
+		// string "Next"
+		o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+		o, err = z.Next.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Next")
 			return
 		}
+		// string "More"
+		o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
+		o = msgp.AppendBool(o, z.More)
+		// string "Head"
+		o = append(o, 0xa4, 0x48, 0x65, 0x61, 0x64)
+		o, err = z.Head.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		// string "Pieces"
+		o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.Pieces)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Shards"
+			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+			o = msgp.AppendInt64(o, z.Shards)
+		}
 	}
-	// string "Next"
-	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
-	o, err = z.Next.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Next")
-		return
-	}
-	// string "More"
-	o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
-	o = msgp.AppendBool(o, z.More)
-	// string "Head"
-	o = append(o, 0xa4, 0x48, 0x65, 0x61, 0x64)
-	o, err = z.Head.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Head")
-		return
-	}
-	// string "Pieces"
-	o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.Pieces)
 	return
 }
 
@@ -186,6 +204,12 @@ func (z *Arrivals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Pieces")
 				return
 			}
+		case "Shards":
+			z.Shards, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -204,7 +228,7 @@ func (z *Arrivals) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
 	}
-	s += 5 + z.Next.Msgsize() + 5 + msgp.BoolSize + 5 + z.Head.Msgsize() + 7 + msgp.Int64Size
+	s += 5 + z.Next.Msgsize() + 5 + msgp.BoolSize + 5 + z.Head.Msgsize() + 7 + msgp.Int64Size + 7 + msgp.Int64Size
 	return
 }
 
@@ -1432,6 +1456,115 @@ func (z *ClusterTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ClusterTime) Msgsize() (s int) {
 	s = 1 + 4 + z.Now.Msgsize() + 11 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Coded) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Group"
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "Blobs"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Coded) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "Blobs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Blobs) >= int(zb0002) {
+				z.Blobs = (z.Blobs)[:zb0002]
+			} else {
+				z.Blobs = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Blobs {
+				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Coded) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 6 + z.Epoch.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
 	return
 }
 
@@ -3104,8 +3237,8 @@ func (z *GroupLag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -3126,6 +3259,10 @@ func (z *GroupProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Missing)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendBool(o, z.Whole)
+	o = msgp.AppendInt64(o, z.Shards)
+	o = msgp.AppendInt64(o, z.ShardBytes)
+	o = msgp.AppendDuration(o, z.OldestCopy)
+	o = msgp.AppendInt64(o, z.DueBytes)
 	return
 }
 
@@ -3202,6 +3339,38 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Shards, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShardBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OldestCopy, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DueBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3216,7 +3385,7 @@ func (z *GroupProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupProgress) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Group.Msgsize() + z.Finished.Msgsize() + z.Lost.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size
 	return
 }
 
@@ -4858,6 +5027,105 @@ func (z *PutCopy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PutShard) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Shard"
+	o = append(o, 0x84, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "Key"
+	o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	// string "Sums"
+	o = append(o, 0xa4, 0x53, 0x75, 0x6d, 0x73)
+	o, err = z.Sums.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sums")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PutShard) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "Key":
+			bts, err = z.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Sums":
+			bts, err = z.Sums.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sums")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PutShard) Msgsize() (s int) {
+	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Epoch.Msgsize() + 4 + z.Key.Msgsize() + 5 + z.Sums.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -5194,8 +5462,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -5293,21 +5561,25 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Lags == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Disk == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5614,26 +5886,38 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "Lags"
-			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0007 := range z.Lags {
-				o, err = z.Lags[za0007].MarshalMsg(o)
+			// string "Shown"
+			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
+			for za0007 := range z.Shown {
+				o, err = z.Shown[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0007)
+					err = msgp.WrapError(err, "Shown", za0007)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "Presence"
-			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
-			for za0008 := range z.Presence {
-				o = msgp.AppendUint8(o, uint8(z.Presence[za0008]))
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
+			for za0008 := range z.Lags {
+				o, err = z.Lags[za0008].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0008)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "Presence"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
+			for za0009 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0009]))
+			}
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -5646,7 +5930,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -6232,54 +6516,77 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Lags":
+		case "Shown":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lags")
+				err = msgp.WrapError(err, "Shown")
 				return
 			}
 			if zb0015 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lags) >= int(zb0015) {
-				z.Lags = (z.Lags)[:zb0015]
+			if cap(z.Shown) >= int(zb0015) {
+				z.Shown = (z.Shown)[:zb0015]
 			} else {
-				z.Lags = make([]GroupLag, zb0015)
+				z.Shown = make([]record.PieceKinds, zb0015)
 			}
-			for za0007 := range z.Lags {
-				bts, err = z.Lags[za0007].UnmarshalMsg(bts)
+			for za0007 := range z.Shown {
+				bts, err = z.Shown[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0007)
+					err = msgp.WrapError(err, "Shown", za0007)
 					return
 				}
 			}
-		case "Presence":
+		case "Lags":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Presence")
+				err = msgp.WrapError(err, "Lags")
 				return
 			}
 			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Presence) >= int(zb0016) {
-				z.Presence = (z.Presence)[:zb0016]
+			if cap(z.Lags) >= int(zb0016) {
+				z.Lags = (z.Lags)[:zb0016]
 			} else {
-				z.Presence = make([]Presence, zb0016)
+				z.Lags = make([]GroupLag, zb0016)
 			}
-			for za0008 := range z.Presence {
+			for za0008 := range z.Lags {
+				bts, err = z.Lags[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0008)
+					return
+				}
+			}
+		case "Presence":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presence")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Presence) >= int(zb0017) {
+				z.Presence = (z.Presence)[:zb0017]
+			} else {
+				z.Presence = make([]Presence, zb0017)
+			}
+			for za0009 := range z.Presence {
 				{
-					var zb0017 uint8
-					zb0017, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0018 uint8
+					zb0018, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Presence", za0008)
+						err = msgp.WrapError(err, "Presence", za0009)
 						return
 					}
-					z.Presence[za0008] = Presence(zb0017)
+					z.Presence[za0009] = Presence(zb0018)
 				}
 			}
 		case "Audit":
@@ -6418,9 +6725,13 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Key.Msgsize()
 	}
-	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 5 + msgp.ArrayHeaderSize
-	for za0007 := range z.Lags {
-		s += z.Lags[za0007].Msgsize()
+	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize
+	for za0007 := range z.Shown {
+		s += z.Shown[za0007].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0008 := range z.Lags {
+		s += z.Lags[za0008].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
 	if z.Audit == nil {
@@ -7255,8 +7566,8 @@ func (z *ReportReply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(39)
-	var zb0001Mask uint64 /* 39 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -7370,41 +7681,53 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.FetchOld == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.DropOld == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Watch == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Witness == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Register == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Report == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Bucket == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Latest == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Admin == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
+	}
+	if z.Bucket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7895,6 +8218,45 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "Show"
+			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
+			if z.Show == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Show.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Show")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "PutShard"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
+			if z.PutShard == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PutShard.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PutShard")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "Coded"
+			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
+			if z.Coded == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Coded.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Coded")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -7907,7 +8269,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -7923,7 +8285,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -7949,7 +8311,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -7965,7 +8327,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -7988,7 +8350,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -8001,7 +8363,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -8014,7 +8376,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -8025,7 +8387,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -9147,6 +9509,57 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Show":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Show = nil
+			} else {
+				if z.Show == nil {
+					z.Show = new(Show)
+				}
+				bts, err = z.Show.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Show")
+					return
+				}
+			}
+		case "PutShard":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PutShard = nil
+			} else {
+				if z.PutShard == nil {
+					z.PutShard = new(PutShard)
+				}
+				bts, err = z.PutShard.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutShard")
+					return
+				}
+			}
+		case "Coded":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Coded = nil
+			} else {
+				if z.Coded == nil {
+					z.Coded = new(Coded)
+				}
+				bts, err = z.Coded.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Coded")
+					return
+				}
+			}
 		case "FetchOld":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -9682,6 +10095,24 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Retire.Dir) + 6 + msgp.BoolSize + 5 + msgp.BoolSize
+	}
+	s += 5
+	if z.Show == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Show.Msgsize()
+	}
+	s += 9
+	if z.PutShard == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutShard.Msgsize()
+	}
+	s += 6
+	if z.Coded == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Coded.Msgsize()
 	}
 	s += 9
 	if z.FetchOld == nil {
@@ -10651,6 +11082,115 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sender) Msgsize() (s int) {
 	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Show) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Group"
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "Blobs"
+	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Show) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "Blobs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Blobs) >= int(zb0002) {
+				z.Blobs = (z.Blobs)[:zb0002]
+			} else {
+				z.Blobs = make([]record.BlobID, zb0002)
+			}
+			for za0001 := range z.Blobs {
+				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blobs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Show) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 6 + z.Epoch.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
 	return
 }
 

@@ -20,9 +20,10 @@ type Arrivals struct {
 	Blobs []record.BlobID
 	Next  record.Position
 	More  bool
-	// Head is the position of the member's last arrival, and Pieces how many it has in all.
+	// Head is the position of the member's last arrival. Pieces is how many copies it has, and Shards the most of one number.
 	Head   record.Position
 	Pieces int64
+	Shards int64 `msg:",omitempty"`
 }
 
 // FetchPiece asks a member for a whole piece, which comes back as the Payload with its Sums and Key.

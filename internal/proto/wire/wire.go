@@ -89,6 +89,9 @@ type Request struct {
 	Census     *Census     `msg:",omitempty"`
 	Mend       *Mend       `msg:",omitempty"`
 	Retire     *Retire     `msg:",omitempty"`
+	Show       *Show       `msg:",omitempty"`
+	PutShard   *PutShard   `msg:",omitempty"`
+	Coded      *Coded      `msg:",omitempty"`
 
 	// To a server that holds bytes in format 1.
 	FetchOld *FetchOld `msg:",omitempty"`
@@ -113,7 +116,7 @@ type Request struct {
 func (r *Request) Bulk() bool {
 	return r.PutCopy != nil || r.GetCopy != nil || r.Compare != nil || r.FetchPiece != nil || r.Inspect != nil || r.Notes != nil ||
 		r.FetchOld != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil ||
-		r.Census != nil || r.Audit != nil
+		r.Show != nil || r.PutShard != nil || r.Census != nil || r.Audit != nil
 }
 
 // Status is how a request, or one route of a scan, was taken.
@@ -168,13 +171,14 @@ type Reply struct {
 	Time    *ClusterTime     `msg:",omitempty"` // answers AskTime, Report and Latest
 	Cluster config.ClusterID `msg:",omitzero"`  // answers Latest
 
-	Arrivals *Arrivals   `msg:",omitempty"`
-	Key      *record.Key `msg:",omitempty"` // of a fetched piece
-	Has      []bool      `msg:",omitempty"`
-	Lags     []GroupLag  `msg:",omitempty"`
-	Presence []Presence  `msg:",omitempty"`
-	Audit    *AuditPage  `msg:",omitempty"`
-	Disk     *DiskState  `msg:",omitempty"` // answers Retire, unless the disk is retired
+	Arrivals *Arrivals           `msg:",omitempty"`
+	Key      *record.Key         `msg:",omitempty"` // of a fetched piece
+	Has      []bool              `msg:",omitempty"`
+	Shown    []record.PieceKinds `msg:",omitempty"`
+	Lags     []GroupLag          `msg:",omitempty"`
+	Presence []Presence          `msg:",omitempty"`
+	Audit    *AuditPage          `msg:",omitempty"`
+	Disk     *DiskState          `msg:",omitempty"` // answers Retire, unless the disk is retired
 
 	Payload []byte `msg:"-"`
 }

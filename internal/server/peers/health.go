@@ -30,11 +30,12 @@ const (
 	ReadingBytes
 	WritingBytes
 	Reclaiming
+	Coding
 	errands
 )
 
 func (e Errand) String() string {
-	return [...]string{"anything", "reading records", "writing records", "reading bytes", "writing bytes", "reclaiming"}[e]
+	return [...]string{"anything", "reading records", "writing records", "reading bytes", "writing bytes", "reclaiming", "coding"}[e]
 }
 
 func errandOf(req *wire.Request) Errand {
@@ -49,6 +50,8 @@ func errandOf(req *wire.Request) Errand {
 		return WritingBytes
 	case req.Drop != nil, req.Inspect != nil:
 		return Reclaiming
+	case req.PutShard != nil, req.Show != nil, req.FetchPiece != nil:
+		return Coding
 	}
 	return anything
 }

@@ -165,8 +165,7 @@ func (t *txn) put(id record.BlobID, row pieceRow) {
 	t.clearLost(g, id)
 	t.state.Head++
 	row.Arrival, g.Head = t.state.Head, t.state.Head
-	g.Pieces++
-	g.Bytes += int64(row.Size)
+	g.count(id, row, 1)
 	t.rows.Set(pieceTable.piece(g.Born, id), encode(&row))
 	t.rows.Set(arrivalKey(g.Born, row.Arrival), id[:])
 }
@@ -208,8 +207,7 @@ func (t *txn) lack(id record.BlobID) {
 func (t *txn) remove(g *groupRow, id record.BlobID, row pieceRow) {
 	t.rows.Delete(pieceTable.piece(g.Born, id))
 	t.rows.Delete(arrivalKey(g.Born, row.Arrival))
-	g.Pieces--
-	g.Bytes -= int64(row.Size)
+	g.count(id, row, -1)
 	t.release(row.Extents)
 }
 

@@ -146,8 +146,8 @@ func (z *frame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *groupRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Born.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Born")
@@ -180,6 +180,11 @@ func (z *groupRow) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0002 := range z.Shards {
+		o = msgp.AppendInt64(o, z.Shards[za0002])
+	}
+	o = msgp.AppendInt64(o, z.ShardBytes)
 	return
 }
 
@@ -313,6 +318,35 @@ func (z *groupRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if cap(z.Shards) >= int(zb0005) {
+			z.Shards = (z.Shards)[:zb0005]
+		} else {
+			z.Shards = make([]int64, zb0005)
+		}
+		for za0002 := range z.Shards {
+			z.Shards[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShardBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -331,6 +365,7 @@ func (z *groupRow) Msgsize() (s int) {
 	for za0001 := range z.Layout.Parts {
 		s += 1 + z.Layout.Parts[za0001].Reached.Msgsize() + z.Layout.Parts[za0001].Mask.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Int64Size)) + msgp.Int64Size
 	return
 }
 
@@ -1029,8 +1064,8 @@ func (z *partRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pieceRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Arrival.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arrival")
@@ -1051,6 +1086,7 @@ func (z *pieceRow) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.Stored)
 	return
 }
 
@@ -1116,6 +1152,14 @@ func (z *pieceRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stored, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1134,6 +1178,7 @@ func (z *pieceRow) Msgsize() (s int) {
 	for za0001 := range z.Extents {
 		s += z.Extents[za0001].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

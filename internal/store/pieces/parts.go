@@ -100,6 +100,7 @@ func (g *group) describe() (info GroupInfo, _ error) {
 		row, head := p.row(g.id)
 		info.Head = p.masked(head)
 		info.Pieces, info.Bytes, info.Lost = info.Pieces+row.Pieces, info.Bytes+row.Bytes, info.Lost+row.Lost
+		info.Shards.add(row)
 	}
 	if info.Head != (record.Position{}) {
 		info.Value, info.Disk = g.value, g.home().disk.name()

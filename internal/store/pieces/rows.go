@@ -74,6 +74,8 @@ type pieceRow struct {
 	Size       int
 	HeaderSize int
 	Extents    []extent
+	// Stored is when the piece came to this disk, in milliseconds of the Unix epoch. It is zero if that is not known.
+	Stored int64
 }
 
 // groupRow is one life of a group on a disk, from its first change until DropGroup.
@@ -84,6 +86,9 @@ type groupRow struct {
 	Pieces, Bytes, Lost int64
 	Value               []byte
 	Layout              layout
+	// Shards counts the pieces of each shard number, and is replaced, never changed in place. Pieces and Bytes include them.
+	Shards     []int64
+	ShardBytes int64
 }
 
 // layout says which disks a group is on. Each of them stores it, with the value. At a start the one of the highest Version counts.

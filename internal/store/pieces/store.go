@@ -57,7 +57,7 @@ type Options struct {
 	Tuning   Tuning
 }
 
-// Piece is a whole copy of a blob.
+// Piece is a whole copy of a blob, or one of its shards.
 type Piece struct {
 	ID   record.BlobID
 	Key  record.Key
@@ -282,6 +282,7 @@ type GroupInfo struct {
 	Head record.Position
 	// Pieces, Bytes and Lost follow a Drop once it is durable. They count a piece twice for the moment in which it moves.
 	Pieces, Bytes, Lost int64
+	Shards              ShardCounts
 	Value               []byte // the last that was asked for; must not be changed
 	Disk                string // where new pieces go
 }

@@ -65,6 +65,7 @@ func (v *volume) writePiece(c *change) error {
 		return nil
 	}
 	c.op.Row = h.row(len(sealed))
+	c.op.Row.Stored = v.rt.Now().UnixMilli()
 	return err
 }
 

@@ -104,12 +104,16 @@ func (t *turns) count(turns int, w Work) {
 }
 
 // admit starts what fits: the lowest class first, and within a class in the order of arrival.
+// A class that has just been served is likely to ask again, so those after it leave half the turns free.
 func (p *Pacer) admit(now time.Duration) {
-	t, full := &p.turns, false
+	t, full, outranked := &p.turns, false, false
 	for class := range classes {
 		allowed := load{t.most, busyBytes}
 		if class == LastCopy || !p.holdsBack(now) {
 			allowed.bytes = 1 << 60
+		}
+		if outranked {
+			allowed.turns = max(allowed.turns/2, 1)
 		}
 		if t.ofClass[class] > 0 {
 			t.served[class] = now
@@ -132,5 +136,6 @@ func (p *Pacer) admit(now time.Duration) {
 			t.served[class] = now
 			w.admitted.Notify()
 		}
+		outranked = outranked || t.served[class] > 0 && now-t.served[class] < starving
 	}
 }

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,34 +9,47 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-const announceTimeout = time.Second
+const (
+	announceTimeout = time.Second
+	// shardNewsAfter is how long news of a shard waits. Its coder tries until every holder has one, so there is no hurry.
+	// The news is to move the cursors on, which leaves little to read when an epoch begins.
+	shardNewsAfter = 15 * time.Second
+)
 
 // audience is another holder, with the groups whose new pieces it has not been told of. Holder.mu guards it.
 //
 // Nobody polls, so an idle group costs no message. News is repeated until it is acknowledged. It need not outlive the process,
 // since a holder's boot begins an epoch, in which all compare.
 type audience struct {
-	server  config.ServerID
-	untold  map[record.GroupID]bool
+	server config.ServerID
+	// untold has the time at which to tell of each.
+	untold  map[record.GroupID]time.Duration
 	telling bool
 }
 
-func (h *Holder) noteArrival(id record.GroupID) {
+// noteArrival has the holders told whose pieces this one may call for: a copy concerns only those of copies.
+func (h *Holder) noteArrival(piece record.BlobID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	g := h.Peers.Feed.Current().Group(id)
+	g := h.Peers.Feed.Current().Group(piece.Group())
 	if g == nil {
 		return
 	}
-	for _, server := range g.Holders {
+	holders, due := holdersOf(g, record.Copy), h.Runtime.Elapsed()
+	if piece.IsShard() {
+		holders, due = g.Holders, due+shardNewsAfter
+	}
+	for _, server := range holders {
 		if server == h.Peers.Self {
 			continue
 		}
 		i, found := slices.BinarySearchFunc(h.audiences, server, func(a *audience, id config.ServerID) int { return int(a.server) - int(id) })
 		if !found {
-			h.audiences = slices.Insert(h.audiences, i, &audience{server: server, untold: map[record.GroupID]bool{}})
+			h.audiences = slices.Insert(h.audiences, i, &audience{server: server, untold: map[record.GroupID]time.Duration{}})
 		}
-		h.audiences[i].untold[id] = true
+		if earlier, waiting := h.audiences[i].untold[g.ID]; !waiting || due < earlier {
+			h.audiences[i].untold[g.ID] = due
+		}
 	}
 }
 
@@ -45,18 +57,23 @@ func (h *Holder) noteArrival(id record.GroupID) {
 func (h *Holder) announce() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	now := h.Runtime.Elapsed()
 	for _, a := range h.audiences {
-		if len(a.untold) > 0 {
-			h.runAlone(&a.telling, func() { h.tell(a) })
+		var groups []record.GroupID
+		for id, due := range a.untold {
+			if due <= now && !a.telling {
+				groups = append(groups, id)
+				delete(a.untold, id)
+			}
+		}
+		if len(groups) > 0 {
+			slices.Sort(groups)
+			h.runAlone(&a.telling, func() { h.tell(a, groups) })
 		}
 	}
 }
 
-func (h *Holder) tell(a *audience) {
-	h.mu.Lock()
-	groups := slices.Sorted(maps.Keys(a.untold))
-	clear(a.untold)
-	h.mu.Unlock()
+func (h *Holder) tell(a *audience, groups []record.GroupID) {
 	if _, err := h.Peers.Call(a.server, wire.Request{Arrived: &wire.Arrived{Groups: groups}}, announceTimeout); err == nil {
 		return
 	}
@@ -64,7 +81,7 @@ func (h *Holder) tell(a *audience) {
 	defer h.mu.Unlock()
 	for _, id := range groups {
 		if g := h.Peers.Feed.Current().Group(id); g != nil && g.HasHolder(a.server) {
-			a.untold[id] = true
+			a.untold[id] = 0
 		}
 	}
 }

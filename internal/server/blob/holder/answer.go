@@ -19,7 +19,7 @@ const configWait = 250 * time.Millisecond
 var (
 	errBehind   = errors.New("this server has not heard of the epoch")
 	errOldEpoch = errors.New("the group has a later epoch")
-	errNoSlot   = errors.New("this server has no slot in the group")
+	errNoSlot   = errors.New("this server has no slot for that in the group")
 	errExcused  = errors.New("this server is about to be restarted")
 	errSealed   = errors.New("the group is sealed")
 	errSilent   = errors.New("this server has lost a disk of the group, and waits for a new epoch")
@@ -93,7 +93,7 @@ func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
 		if g.Sealed {
 			return errSealed
 		}
-		if !g.HasHolder(h.Peers.Self) {
+		if put.Blob.IsShard() || !h.hasSlotFor(g, put.Blob) {
 			return errNoSlot
 		}
 		// An excuse that comes later begins an epoch, so this answer would not count.
@@ -106,42 +106,44 @@ func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
 	return reply
 }
 
-// store returns once the piece is synced. Attempts at one piece take turns, so that it is written once.
+// store returns once the piece is synced. Attempts at one blob take turns, so that a piece is written once.
 func (h *Holder) store(p pieces.Piece) error {
-	end := h.lockPiece(p.ID)
-	defer end()
+	defer lock(h, h.storing, p.ID.Blob())()
 	if h.wasDropped(p.ID) {
 		return errDropped
+	}
+	if p.ID.IsShard() {
+		if err := h.discardOther(p); err != nil {
+			return err
+		}
 	}
 	if err := h.Pieces.Put(p); err != nil {
 		return err
 	}
-	h.noteArrival(p.ID.Group())
+	h.noteArrival(p.ID)
 	return h.awaitListed(p.ID.Group())
 }
 
-// lockPiece waits until nobody else is storing the piece, and keeps others from doing so until end is called.
-func (h *Holder) lockPiece(id record.BlobID) (end func()) {
+// lock waits until nobody else has claimed a key, and keeps others from doing so until end is called.
+func lock[K comparable](h *Holder, claims map[K]*env.Latch, key K) (end func()) {
 	for {
 		h.mu.Lock()
-		earlier := h.storing[id]
+		earlier := claims[key]
 		if earlier == nil {
 			defer h.mu.Unlock()
-			return h.claim(h.storing, id)
+			return claim(h, claims, key)
 		}
 		h.mu.Unlock()
 		earlier.Wait(h.Runtime, env.Forever)
 	}
 }
 
-// claim enters a piece in storing or fetching. The caller holds mu, and does not when it calls end.
-func (h *Holder) claim(claims map[record.BlobID]*env.Latch, id record.BlobID) (end func()) {
+// claim enters a key in one of the holder's maps of latches. The caller holds mu, and does not when it calls end.
+func claim[K comparable](h *Holder, claims map[K]*env.Latch, key K) (end func()) {
 	ended := &env.Latch{}
-	claims[id] = ended
+	claims[key] = ended
 	return func() {
-		h.mu.Lock()
-		delete(claims, id)
-		h.mu.Unlock()
+		h.locked(func() { delete(claims, key) })
 		ended.Open()
 	}
 }
@@ -161,17 +163,26 @@ func (h *Holder) getCopy(get *wire.GetCopy) *wire.Reply {
 func (h *Holder) compare(c *wire.Compare) *wire.Reply {
 	var page pieces.Arrivals
 	err := h.within(c.Group, c.Epoch, func(*config.Group) (err error) {
-		page, err = h.Pieces.Since(c.Group, c.After, h.Page)
-		if errors.Is(err, pieces.ErrVoid) {
-			page, err = h.Pieces.Since(c.Group, record.Position{}, h.Page)
-		}
+		page, err = h.arrivalsSince(c.Group, c.After, h.Page)
 		return err
 	})
 	if err != nil {
 		return replyTo(err)
 	}
 	info, _ := h.Pieces.Group(c.Group) // these only decide when a piece is fetched
-	return &wire.Reply{Arrivals: &wire.Arrivals{Blobs: page.IDs, Next: page.Next, More: page.More, Head: info.Head, Pieces: info.Pieces}}
+	return &wire.Reply{Arrivals: &wire.Arrivals{
+		Blobs: page.IDs, Next: page.Next, More: page.More,
+		Head: info.Head, Pieces: info.Count(record.Copy), Shards: slices.Max(info.Shards.ByNumber[:]),
+	}}
+}
+
+// arrivalsSince starts from the beginning if the store cannot prove that the position is in its history.
+func (h *Holder) arrivalsSince(id record.GroupID, after record.Position, limit int) (pieces.Arrivals, error) {
+	page, err := h.Pieces.Since(id, after, limit)
+	if errors.Is(err, pieces.ErrVoid) {
+		page, err = h.Pieces.Since(id, record.Position{}, limit)
+	}
+	return page, err
 }
 
 func (h *Holder) fetchPiece(f *wire.FetchPiece) *wire.Reply {

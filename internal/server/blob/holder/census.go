@@ -58,17 +58,27 @@ func (h *Holder) holds(id record.BlobID, read bool) (bool, error) {
 // It leaves a group whose epoch this holder has yet to finish to the comparisons, which are fetching all that it lacks.
 func (h *Holder) mendShort(q *wire.Mend) *wire.Reply {
 	for _, id := range q.Blobs {
-		h.mu.Lock()
-		m := &mending{Holder: h, group: h.group(id.Group())}
-		if g := m.group; g != nil && g.finished == g.config.Epoch {
-			m.epoch, m.sources = g.config.Epoch, slices.Clone(g.sources)
+		var g *group
+		h.locked(func() {
+			if found := h.group(id.Group()); found != nil && found.finished == found.config.Epoch {
+				g = found
+			}
+		})
+		if g == nil {
+			continue
 		}
-		h.mu.Unlock()
-		if !m.replace(id) && m.failure != nil {
+		m := h.beginMending(g)
+		m.replace([]record.BlobID{id})
+		if m.failure != nil && !h.has(id) {
 			return replyTo(m.failure)
 		}
 	}
 	return &wire.Reply{}
+}
+
+func (h *Holder) has(id record.BlobID) bool {
+	held, _ := h.Pieces.Has(id) // a disk that cannot tell does not have it
+	return held
 }
 
 // TakeUnmended reports whether, since the last call, this server has given up on a damaged piece that no other member has.

@@ -3,9 +3,9 @@ package holder
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/pieces"
 )
@@ -22,21 +22,31 @@ type storedCursor struct {
 	Epoch, Seq uint64
 }
 
-const storedCursorSize = 24
+const (
+	storedCursorSize = 24
+	// Two entries are no member's. One has the coder's cursor. The other has the group's needs in its Seq, which
+	// are a copy alone if it is absent.
+	coderEntry, needsEntry uint64 = math.MaxUint64, math.MaxUint64 - 1
+)
 
-// storedCursor returns zero, which is always safe, if there is none.
-func (h *Holder) storedCursor(id record.GroupID, member config.ServerID) record.Position {
-	info, _ := h.Pieces.Group(id) // a failed disk has no value
+// cursors has the entries of a group's value. One that is absent is zero, which is always safe.
+type cursors map[uint64]record.Position
+
+// storedCursors returns none if they were saved for other needs, since they have then passed pieces that now count.
+func (h *Holder) storedCursors(g *group) cursors {
+	info, _ := h.Pieces.Group(g.id) // a failed disk has no value
 	stored := make([]storedCursor, len(info.Value)/storedCursorSize)
 	if _, err := binary.Decode(info.Value, binary.BigEndian, stored); err != nil {
-		return record.Position{}
+		return nil
 	}
+	all := cursors{needsEntry: {Seq: record.Seq(record.Copy.Set())}}
 	for _, c := range stored {
-		if c.Member == uint64(member) {
-			return record.Position{Epoch: record.Epoch(c.Epoch), Seq: record.Seq(c.Seq)}
-		}
+		all[c.Member] = record.Position{Epoch: record.Epoch(c.Epoch), Seq: record.Seq(c.Seq)}
 	}
-	return record.Position{}
+	if record.PieceKinds(all[needsEntry].Seq) != g.needs {
+		return nil
+	}
+	return all
 }
 
 // save returns once the cursors are synced.
@@ -49,8 +59,8 @@ func (h *Holder) save(g *group) error {
 		h.mu.Unlock()
 		return errNotSaved
 	}
-	var stored []storedCursor
-	for _, s := range g.sources[:min(len(g.sources), pieces.MaxValueSize/storedCursorSize)] {
+	stored := []storedCursor{{needsEntry, 0, uint64(g.needs)}, {coderEntry, uint64(g.coder.cursor.Epoch), uint64(g.coder.cursor.Seq)}}
+	for _, s := range g.sources[:min(len(g.sources), pieces.MaxValueSize/storedCursorSize-len(stored))] {
 		stored = append(stored, storedCursor{uint64(s.member), uint64(s.cursor.Epoch), uint64(s.cursor.Seq)})
 	}
 	value, _ := binary.Append(nil, binary.BigEndian, stored) // its type has a fixed size
@@ -65,12 +75,12 @@ func (h *Holder) save(g *group) error {
 	return err
 }
 
-// maintain starts the periodic work, such as saving cursors and replacing pieces that were found damaged.
+// maintain starts the periodic work, such as saving cursors, replacing pieces that were found damaged, and coding.
 func (h *Holder) maintain() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.keepInventory()
-	h.offerSalvaged()
+	h.shedSurplus()
 	for _, g := range h.groups {
 		if len(g.sources) == 0 {
 			continue
@@ -78,9 +88,11 @@ func (h *Holder) maintain() {
 		if g.unsaved && h.Runtime.Elapsed()-g.savedAt >= saveEvery {
 			h.runAlone(&g.saving, func() { _ = h.save(g) }) // a failure leaves them unsaved
 		}
-		if info, _ := h.Pieces.Group(g.id); info.Lost > 0 {
+		info, _ := h.Pieces.Group(g.id) // a failed disk holds nothing
+		if info.Lost > 0 {
 			h.runAlone(&g.mending, func() { h.mend(g) })
 		}
+		h.startCoding(g, &info)
 		h.checkFinished(g)
 	}
 }

@@ -1,14 +1,20 @@
 package holder
 
 import (
+	"errors"
+	"slices"
+
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
 
-// drop is the member's half of rule B4. It may have overtaken a copy or a fetch of one of its blobs, so it refuses
-// those from now on, and waits for any that has reached the store.
+// drop is the member's half of rule B4: every piece of the blobs goes. It may have overtaken a piece that is on its way,
+// so it refuses those from now on, and waits for any that has reached the store.
 func (h *Holder) drop(d *wire.Drop) *wire.Reply {
+	if slices.ContainsFunc(d.Blobs, record.BlobID.IsShard) {
+		return wire.Fail(errors.New("no record names a shard, so only a blob can be shown to be dead"))
+	}
 	var overtaken []*env.Latch
 	h.mu.Lock()
 	for _, id := range d.Blobs {
@@ -21,16 +27,21 @@ func (h *Holder) drop(d *wire.Drop) *wire.Reply {
 	for _, storing := range overtaken {
 		storing.Wait(h.Runtime, env.Forever)
 	}
-	reply := replyTo(h.Pieces.Drop(d.Blobs...).Wait())
+	var ids []record.BlobID
+	for _, blob := range d.Blobs {
+		ids = piecesOf(ids, blob, h.kindsHere(blob.Group()))
+	}
+	reply := replyTo(h.Pieces.Drop(ids...).Wait())
 	reply.Room = h.Pieces.Room()
 	reply.NoRoom = reply.Room < record.MaxBlobSize
 	return reply
 }
 
+// wasDropped reports whether a piece's blob is known to be dead.
 func (h *Holder) wasDropped(id record.BlobID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.dropped.has(id)
+	return h.dropped.has(id.Blob())
 }
 
 // recentDrops has at least the last limit blobs that were dropped, and at most twice as many.

@@ -3,13 +3,14 @@ package holder
 import (
 	"cmp"
 	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -25,30 +26,20 @@ var (
 	errEnded  = errors.New("the member is no longer followed")
 )
 
-// fetchAll fetches pieces from the member that showed them, and stops at the first failure.
+// fetchAll fetches copies from the member that showed them, and stops at the first failure.
 //
-// The group's other sources show the same pieces, and each fetches those that it comes to first. So the work divides
+// The group's other sources show the same copies, and each fetches those that it comes to first. So the work divides
 // itself among the members by their speed.
 func (h *Holder) fetchAll(c comparison, ids []record.BlobID) error {
 	for len(ids) > 0 {
-		var mu sync.Mutex
-		var failure error
 		var taken []record.BlobID
 		var rivals []*env.Latch
-		env.Each(h.Runtime, ids, fetchesPerSource, func(id record.BlobID) {
-			mu.Lock()
-			failed := failure != nil
-			mu.Unlock()
-			if failed {
-				return
-			}
+		failure := eachUntilFailure(h.Runtime, ids, fetchesPerSource, func(id record.BlobID) error {
 			rival, err := h.fetchShown(c, id)
-			mu.Lock()
-			defer mu.Unlock()
-			failure = cmp.Or(failure, err)
 			if rival != nil {
-				taken, rivals = append(taken, id), append(rivals, rival)
+				h.locked(func() { taken, rivals = append(taken, id), append(rivals, rival) })
 			}
+			return err
 		})
 		if failure != nil {
 			return failure
@@ -57,16 +48,33 @@ func (h *Holder) fetchAll(c comparison, ids []record.BlobID) error {
 			rival.Wait(h.Runtime, env.Forever)
 		}
 		var err error
-		if ids, err = h.lacking(taken); err != nil {
+		if ids, err = h.lacking(c.source.group, taken); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// eachUntilFailure is env.Each, but begins no call once one has failed. It returns the first failure.
+func eachUntilFailure[T any](rt env.Runtime, items []T, workers int, f func(T) error) error {
+	var first atomic.Pointer[error]
+	env.Each(rt, items, workers, func(item T) {
+		if first.Load() != nil {
+			return
+		}
+		if err := f(item); err != nil {
+			first.CompareAndSwap(nil, &err)
+		}
+	})
+	if err := first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // fetchShown is fetch, for a piece that a comparison has shown. It passes over one that the member no longer has.
 func (h *Holder) fetchShown(c comparison, id record.BlobID) (rival *env.Latch, _ error) {
-	rival, err := h.fetch(c.source, c.epoch, id)
+	rival, err := h.fetch(c.source, c.config.Epoch, id)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if errors.Is(err, errAbsent) {
@@ -89,15 +97,24 @@ func (h *Holder) fetch(s *source, epoch config.Epoch, id record.BlobID) (rival *
 		return rival, err
 	}
 	defer end()
-	if lacks, err := h.lacks(id); err != nil || !lacks {
+	if lacking, err := h.lacking(s.group, []record.BlobID{id}); err != nil || len(lacking) == 0 {
 		return nil, err
 	}
-	return nil, h.copyPiece(s, epoch, id)
+	p, err := pieceIn(h.Peers.Call(s.member, wire.Request{FetchPiece: &wire.FetchPiece{Blob: id, Epoch: epoch}}, fetchTimeout))
+	if err != nil {
+		return nil, err
+	}
+	return nil, h.storeFetched(s.group, id, p)
 }
 
-// workOf describes a fetch to the pacer. A piece's size is known only once it has come.
+// usualPiece is the mean size of what has been fetched. A piece's own size is known only once it has come.
+func (h *Holder) usualPiece() int64 {
+	return (h.fetchedBytes.Load() + record.MaxBlobSize) / (h.fetchedPieces.Load() + 1)
+}
+
+// workOf describes a fetch to the pacer.
 func (h *Holder) workOf(s *source) pace.Work {
-	w := pace.Work{Class: pace.Move, Peer: uint64(s.member), Bytes: (h.fetchedBytes.Load() + record.MaxBlobSize) / (h.fetchedPieces.Load() + 1)}
+	w := pace.Work{Class: pace.Move, Peer: uint64(s.member), Bytes: h.usualPiece()}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch copies := s.group.copiesElsewhere(); {
@@ -113,40 +130,57 @@ func (h *Holder) workOf(s *source) pace.Work {
 func (h *Holder) claimFetch(s *source, id record.BlobID) (end func(), rival *env.Latch, _ error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if s.ended || h.Tasks.Stopped() {
+	if s.ended {
 		return nil, nil, errEnded
 	}
 	if rival := cmp.Or(h.storing[id], h.fetching[id]); rival != nil {
 		return nil, rival, nil
 	}
-	if h.Pieces.Room() < s.group.refused {
-		return nil, nil, pieces.ErrFull
+	if err := h.mayFetch(s.group); err != nil {
+		return nil, nil, err
 	}
-	return h.claim(h.fetching, id), nil, nil
+	return claim(h, h.fetching, id), nil, nil
 }
 
-// copyPiece leaves checking the sums to the store.
-func (h *Holder) copyPiece(s *source, epoch config.Epoch, id record.BlobID) error {
-	reply, err := h.Peers.Call(s.member, wire.Request{FetchPiece: &wire.FetchPiece{Blob: id, Epoch: epoch}}, fetchTimeout)
+// mayFetch fails if a piece would be fetched for nothing. The caller holds mu.
+func (h *Holder) mayFetch(g *group) error {
+	switch {
+	case g.ended || h.Tasks.Stopped():
+		return errEnded
+	case h.Pieces.Room() < g.refused:
+		return pieces.ErrFull
+	}
+	return nil
+}
+
+// pieceIn returns what a member has answered to FetchPiece, without its id. It leaves checking the sums to the store.
+func pieceIn(reply *wire.Reply, err error) (pieces.Piece, error) {
 	switch {
 	case reply != nil && reply.Status == wire.Absent:
-		return errAbsent
+		return pieces.Piece{}, errAbsent
 	case err != nil:
-		return err
+		return pieces.Piece{}, err
 	case reply.Key == nil:
-		return errors.New("a piece came without its key")
+		return pieces.Piece{}, errors.New("a piece came without its key")
 	}
-	size := int64(len(reply.Payload))
-	err = h.store(pieces.Piece{ID: id, Key: *reply.Key, Sums: reply.Sums, Data: reply.Payload})
+	return pieces.Piece{Key: *reply.Key, Sums: reply.Sums, Data: reply.Payload}, nil
+}
+
+// storeFetched returns nil once the piece is synced here or is dead.
+func (h *Holder) storeFetched(g *group, id record.BlobID, p pieces.Piece) error {
+	assert.That(g.needs.Has(id.Kind()), "repair has made a piece of kind %d, which no slot calls for", id.Kind())
+	p.ID = id
+	err := h.store(p)
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	size := int64(len(p.Data))
 	switch {
 	case err == nil:
-		s.group.refused = 0
+		g.refused = 0
 		h.fetchedPieces.Add(1)
 		h.fetchedBytes.Add(size)
 	case errors.Is(err, pieces.ErrFull):
-		s.group.refused = size
+		g.refused = size
 	case errors.Is(err, errDropped):
 		return nil
 	}
@@ -154,7 +188,7 @@ func (h *Holder) copyPiece(s *source, epoch config.Epoch, id record.BlobID) erro
 }
 
 // copiesElsewhere estimates how many copies the pieces have that this holder lacks: one for each member that
-// answers, and that has at least half as many pieces as the fullest.
+// answers, and that has at least half as many copies as the fullest.
 func (g *group) copiesElsewhere() (copies int) {
 	most := int64(1)
 	for _, s := range g.sources {

@@ -2,11 +2,14 @@ package holder
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -15,8 +18,9 @@ const (
 	compareTimeout = 2 * time.Second
 	firstRetry     = 50 * time.Millisecond
 	lastRetry      = time.Second
-	// writerLead is how long a writer has to deliver its third copy before the holder fetches one from another member.
-	writerLead = 500 * time.Millisecond
+	// writerLead is how long a writer has to deliver its third copy, or a coder its shard, before the holder gets one elsewhere.
+	writerLead    = 500 * time.Millisecond
+	lookUpsAtOnce = 32
 )
 
 // source is another member of a group, whose arrivals this holder follows. Holder.mu guards it.
@@ -33,10 +37,10 @@ type source struct {
 	//	needed <= asked, and read <= asked
 	asked, needed, read uint64
 
-	// held is how many pieces the member had at its last answer, and 0 while it does not answer.
-	held    int64
-	missing int64
-	err     error // of the last attempt
+	// held is how many copies the member had at its last answer, and shards how many of one number. They are 0 while it does not answer.
+	held, shards int64
+	missing      int64
+	err          error // of the last attempt
 
 	running, ended bool
 	wake           env.Signal // ends the pause after a failure
@@ -61,7 +65,7 @@ func (h *Holder) need(s *source) {
 // comparison is one page of a member's arrivals, and the fetches that it calls for.
 type comparison struct {
 	source *source
-	epoch  config.Epoch
+	config *config.Group // the answers count under its epoch
 	after  record.Position
 	asked  uint64
 	// finished says that the holder had finished the epoch, so what it lacks is probably still on its way from a writer.
@@ -90,13 +94,14 @@ func (h *Holder) nextComparison(s *source) (_ comparison, ok bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s.running = !s.ended && s.read < s.asked && !h.Tasks.Stopped()
-	epoch := s.group.config.Epoch
-	return comparison{source: s, epoch: epoch, after: s.cursor, asked: s.asked, finished: s.group.finished == epoch}, s.running
+	assert.That(s.needed <= s.asked && s.read <= s.asked, "%d reads were asked for, %d are needed and %d done", s.asked, s.needed, s.read)
+	c := s.group.config
+	return comparison{source: s, config: c, after: s.cursor, asked: s.asked, finished: s.group.finished == c.Epoch}, s.running
 }
 
 // askArrivals returns nil unless the member has answered under the comparison's epoch.
 func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
-	question := &wire.Compare{Group: c.source.group.id, Epoch: c.epoch, After: c.after}
+	question := &wire.Compare{Group: c.source.group.id, Epoch: c.config.Epoch, After: c.after}
 	reply, err := h.Peers.Call(c.source.member, wire.Request{Compare: question}, compareTimeout)
 	if err != nil {
 		return nil, err
@@ -107,41 +112,90 @@ func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
 	return reply.Arrivals, nil
 }
 
-// makePieces returns nil once every piece of the page is synced here, or is dead, or is no longer at the member.
+// makePieces returns nil once the cursor may pass the page.
 func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
-	lacking, err := h.lacking(page.Blobs)
+	g := c.source.group
+	lacking, err := h.lacking(g, g.mayNeed(page.Blobs))
 	ripe := page.Next.Epoch == c.source.ripe.Epoch && page.Next.Seq <= c.source.ripe.Seq
 	if err == nil && len(lacking) > 0 && c.finished && !ripe {
 		h.Tasks.Sleep(writerLead)
 		c.source.ripe = page.Head
-		lacking, err = h.lacking(lacking)
+		lacking, err = h.lacking(g, lacking)
 	}
 	if err != nil {
 		return err
 	}
-	h.mu.Lock()
-	c.source.held, c.source.missing = page.Pieces, int64(len(lacking))
-	h.mu.Unlock()
-	return h.fetchAll(c, lacking)
+	h.locked(func() {
+		c.source.held, c.source.shards, c.source.missing = page.Pieces, page.Shards, int64(len(lacking))
+	})
+	copies, others, err := h.sortOut(g, lacking)
+	if err == nil {
+		err = h.fetchAll(c, copies)
+	}
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	return h.rebuildShown(c, others)
 }
 
-// lacking returns the blobs that this server neither has nor knows to be dead.
-func (h *Holder) lacking(ids []record.BlobID) (lacking []record.BlobID, _ error) {
-	for _, id := range pace.Paced(h.Peers.Pacer, pace.Chore, ids) {
-		lacks, err := h.lacks(id)
+// mayNeed returns the pieces that some pieces at a member may call for here: a copy for a copy, and its shards for any shard.
+func (g *group) mayNeed(shown []record.BlobID) (ids []record.BlobID) {
+	for _, id := range shown {
+		if id.IsShard() {
+			ids = piecesOf(ids, id.Blob(), g.needs.Shards())
+		} else if g.needs.Has(record.Copy) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// sortOut picks the copies that need no other member's answer: this holder lacks its shard of them too, so they are not coded.
+func (h *Holder) sortOut(g *group, lacking []record.BlobID) (copies, others []record.BlobID, _ error) {
+	if g.needs.Shards() == 0 {
+		return lacking, nil, nil
+	}
+	found, err := h.lookUp(g.id, ownShards(g, lacking))
+	for i, shard := range found {
+		if id := lacking[i]; id.IsShard() || shard.Held() {
+			others = append(others, id)
+		} else {
+			copies = append(copies, id)
+		}
+	}
+	return copies, others, err
+}
+
+// ownShards returns one of this holder's shards for each piece.
+func ownShards(g *group, ids []record.BlobID) (shards []record.BlobID) {
+	kind := slices.Collect(g.needs.Shards().All())[0]
+	for _, id := range ids {
+		shards = append(shards, id.Piece(kind))
+	}
+	return shards
+}
+
+// lacking returns the pieces that this server neither has nor knows to be dead.
+func (h *Holder) lacking(g *group, ids []record.BlobID) (lacking []record.BlobID, _ error) {
+	found, err := h.lookUp(g.id, ids)
+	for i, piece := range found {
+		if !piece.Held() && !h.wasDropped(ids[i]) {
+			lacking = append(lacking, ids[i])
+		}
+	}
+	return lacking, err
+}
+
+// lookUp asks the store about pieces of a group, a few at a time, since that takes the processor from requests.
+func (h *Holder) lookUp(g record.GroupID, ids []record.BlobID) (found []pieces.Holding, _ error) {
+	for _, some := range pace.Paced(h.Peers.Pacer, pace.Chore, slices.Collect(slices.Chunk(ids, lookUpsAtOnce))) {
+		more, err := h.Pieces.LookUp(g, some)
 		if err != nil {
 			return nil, err
 		}
-		if lacks {
-			lacking = append(lacking, id)
-		}
+		found = append(found, more...)
 	}
-	return lacking, nil
-}
-
-func (h *Holder) lacks(id record.BlobID) (bool, error) {
-	held, err := h.Pieces.Has(id)
-	return !held && !h.wasDropped(id), err
+	return found, nil
 }
 
 func (h *Holder) endComparison(c comparison, page *wire.Arrivals, err error) {
@@ -150,7 +204,7 @@ func (h *Holder) endComparison(c comparison, page *wire.Arrivals, err error) {
 	s := c.source
 	s.err = err
 	if page == nil {
-		s.held = 0
+		s.held, s.shards = 0, 0
 	}
 	if err != nil {
 		return

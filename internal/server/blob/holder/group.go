@@ -8,13 +8,16 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 )
 
-// group is this server's membership of a group, on one disk. If it drops the group or loses the disk, the value is
-// thrown away with its cursors, so tasks that still have it change nothing that counts. Holder.mu guards it.
+// group is this server's membership of a group, on one disk. If it drops the group, loses the disk or needs other kinds
+// of piece, the value is thrown away with its cursors, so tasks that still have it change nothing that counts. Holder.mu guards it.
 type group struct {
 	id     record.GroupID
 	config *config.Group
+	// needs are the kinds of piece that its slots in the latest epoch call for. The cursors hold only for these.
+	needs record.PieceKinds
 	// sources are the other members that are not given up. It has none unless this server is a holder, and is not silent.
 	sources []*source
 	// finished is the last epoch that it has finished.
@@ -32,7 +35,10 @@ type group struct {
 	// refused is the size of the last piece for which the disk had no room.
 	refused int64
 
-	reported wire.GroupProgress
+	coder coder
+
+	reported       wire.GroupProgress
+	reportedOldest time.Time
 }
 
 func (g *group) end() {
@@ -87,12 +93,12 @@ func (h *Holder) reconcile() {
 		if !c.HasMember(h.Peers.Self) {
 			continue
 		}
-		g, silent := h.group(c.ID), h.isSilent(c)
-		if g != nil && g.silent != silent {
+		g, silent, needs := h.group(c.ID), h.isSilent(c), kindsFor(c, c.SlotsOf(h.Peers.Self))
+		if g != nil && (g.silent != silent || g.needs != needs) {
 			g.end()
 		}
 		if g == nil || g.ended {
-			g = &group{id: c.ID, silent: silent, savedAt: h.Runtime.Elapsed()}
+			g = &group{id: c.ID, needs: needs, silent: silent, savedAt: h.Runtime.Elapsed()}
 		}
 		h.configure(g, c)
 		groups = append(groups, g)
@@ -105,7 +111,7 @@ func (h *Holder) isMember(cfg *config.Config, id record.GroupID) bool {
 	return c != nil && c.HasMember(h.Peers.Self)
 }
 
-// dropSurplus is rule B9(b). The store hides a group at once, so the check and the drop are one step under mu.
+// dropSurplus is rule B9(b) for whole groups. The store hides a group at once, so the check and the drop are one step under mu.
 func (h *Holder) dropSurplus(cfg *config.Config) {
 	for _, g := range h.groups {
 		if !g.ended && !h.isMember(cfg, g.id) {
@@ -135,7 +141,7 @@ func (h *Holder) whySurplus(cfg *config.Config, id record.GroupID) (reason strin
 		return "its holders have completed an epoch in which this server has no slot"
 	}
 	if info, err := h.Pieces.Group(id); err != nil || info.Pieces > 0 {
-		return "" // see offerSalvaged
+		return "" // see shedSurplus
 	}
 	return "the group was salvaged, and its holders now have all that this server had"
 }
@@ -146,18 +152,20 @@ func (h *Holder) configure(g *group, c *config.Group) {
 	if before == c {
 		return
 	}
+	assert.That(before == nil || before.Epoch <= c.Epoch && before.Complete <= c.Complete, "group %d has gone back to an older epoch", c.ID)
 	g.config = c
+	var stored cursors
+	if before == nil && h.stock.Losses[g.id] == nil { // after a loss, stored cursors may have passed what is gone
+		stored = h.storedCursors(g)
+		g.coder.cursor = stored[coderEntry]
+	}
 	follows := func(member config.ServerID) bool {
 		return !g.silent && c.HasHolder(h.Peers.Self) && member != h.Peers.Self && c.HasMember(member) && !slices.Contains(c.GivenUp, member)
 	}
 	g.keepSources(follows)
 	for _, member := range c.Members() {
 		if follows(member) && g.source(member) == nil {
-			s := &source{group: g, member: member, wake: h.Runtime.NewSignal()}
-			if before == nil && h.stock.Losses[g.id] == nil { // after a loss, stored cursors may have passed what is gone
-				s.cursor = h.storedCursor(g.id, member)
-			}
-			g.sources = append(g.sources, s)
+			g.sources = append(g.sources, &source{group: g, member: member, cursor: stored[uint64(member)], wake: h.Runtime.NewSignal()})
 		}
 	}
 	for _, s := range g.sources {
@@ -179,6 +187,7 @@ func (h *Holder) checkFinished(g *group) {
 	if info, err := h.Pieces.Group(g.id); err != nil || info.Lost > 0 {
 		return
 	}
+	assert.That(g.finished < g.config.Epoch, "epoch %d is finished after epoch %d", g.config.Epoch, g.finished)
 	g.finished = g.config.Epoch
 	h.healIfAlone(g.config)
 	h.Progressed()

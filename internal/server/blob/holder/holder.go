@@ -1,10 +1,13 @@
 // Package holder is a server's part in the groups that keep blobs. It stores, serves and drops pieces (rules B1, B3
-// and B4), fetches those that it lacks (B6), finishes epochs (B7), and drops groups that no longer need it (B9).
-// It tells the controller of every disk that it loses, and of every one that comes back (D2 to D4).
+// and B4), gets those that it lacks (B6), finishes epochs (B7), turns old copies into shards (B8), and drops what it no
+// longer needs (B9). It tells the controller of every disk that it loses, and of every one that comes back (D2 to D4).
 //
 // Each holder follows the order in which pieces arrived at every other member, with a cursor. One invariant makes that
-// a comparison: a piece that a member had at the cursor, and still has, is synced here, or is dead, or is in the piece
-// store's list of lost pieces. docs/internals/bytes.md has the design.
+// a comparison. Take a piece that a member had at the cursor, and still has. Each piece that it may call for here is synced,
+// or is dead, or is in the piece store's list of lost pieces, or was not called for by the answers of all the members.
+//
+// A copy of a blob that cannot be coded yet is simply fetched (fetch.go). Any other piece takes the joined answers of
+// the members (shown.go, rebuild.go). docs/internals/bytes.md has the design.
 package holder
 
 import (
@@ -17,6 +20,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/store/pieces"
@@ -58,18 +62,21 @@ type Holder struct {
 	Options
 	wake env.Signal
 
-	fetchedPieces, fetchedBytes atomic.Int64
+	codecs stripe.Codecs
+
+	fetchedPieces, fetchedBytes, codedBlobs, codedBytes atomic.Int64
 
 	// mu puts dropping a group in one order with the answers that depend on the config.
 	mu sync.Mutex
 	// applied is the config that groups reflects.
 	applied *config.Config
 	groups  []*group // those of which this server is a member, in order of id
-	// storing and fetching have a latch for each piece that is on its way. It opens when the attempt ends.
+	// storing and fetching have a latch for each blob of which a piece is on its way. It opens when the attempt ends.
 	storing, fetching map[record.BlobID]*env.Latch
+	rebuilding        map[record.GroupID]*env.Latch
 	dropped           recentDrops
 	stock             stock
-	offering          bool // offerSalvaged has a task running
+	shedding          bool // shedSurplus has a task running
 	audiences         []*audience
 	reports           uint64
 }
@@ -81,10 +88,11 @@ func Open(o Options) (*Holder, error) {
 	h := &Holder{
 		Options: o, wake: o.Tasks.NewSignal(),
 		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
-		dropped: recentDrops{limit: int(o.Memory / memoryPerDrop)},
+		rebuilding: map[record.GroupID]*env.Latch{},
+		dropped:    recentDrops{limit: int(o.Memory / memoryPerDrop)},
 	}
 	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
-	return h, h.loadInventory()
+	return h, errors.Join(stripe.SelfTest(), h.loadInventory())
 }
 
 // Start begins the background work, which ends with Options.Tasks.
@@ -112,6 +120,12 @@ func (h *Holder) run() {
 	}
 }
 
+func (h *Holder) locked(f func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f()
+}
+
 func (h *Holder) checkDisks() {
 	var failures []error
 	for _, d := range h.Pieces.Disks() {
@@ -136,6 +150,12 @@ func (h *Holder) Handle(req *wire.Request) *wire.Reply {
 		return h.compare(req.Compare)
 	case req.FetchPiece != nil:
 		return h.fetchPiece(req.FetchPiece)
+	case req.Show != nil:
+		return h.show(req.Show)
+	case req.PutShard != nil:
+		return h.putShard(req.PutShard, req.Payload)
+	case req.Coded != nil:
+		return h.dropCoded(req.Coded)
 	case req.Arrived != nil:
 		return h.arrived(req.From.Server, req.Arrived)
 	case req.HasPieces != nil:

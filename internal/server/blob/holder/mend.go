@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,12 +11,11 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// mend replaces the group's pieces that the store has found damaged. The cursors have passed them, so they are asked
-// for by id. The store lists them, through restarts, until they are replaced or no member has them.
+// mend gets the pieces that the store lists as lost: those that it has found damaged, and those that a comparison had to leave open.
+// The cursors have passed them, so they are asked for by id. The store lists them, through restarts, until they are here,
+// or the answers of all the members do not call for them.
 func (h *Holder) mend(g *group) {
-	h.mu.Lock()
-	m := &mending{Holder: h, group: g, epoch: g.config.Epoch, sources: slices.Clone(g.sources)}
-	h.mu.Unlock()
+	m := h.beginMending(g)
 	err := m.run()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -23,14 +23,20 @@ func (h *Holder) mend(g *group) {
 	h.checkFinished(g)
 }
 
-// mending is one pass over a group's lost pieces.
+// mending is one pass over some pieces of a group.
 type mending struct {
 	*Holder
-	group *group
-	epoch config.Epoch
+	group  *group
+	config *config.Group
 	// sources loses each member that fails, so that a dead one costs one timeout. failure is the last such error.
 	sources []*source
 	failure error
+}
+
+func (h *Holder) beginMending(g *group) *mending {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return &mending{Holder: h, group: g, config: g.config, sources: slices.Clone(g.sources)}
 }
 
 func (m *mending) run() error {
@@ -39,9 +45,9 @@ func (m *mending) run() error {
 		if err != nil || len(lost) == 0 {
 			return err
 		}
-		nowhere := slices.DeleteFunc(slices.Clone(lost), m.replace)
-		if len(nowhere) > 0 && m.failure == nil {
-			if err := m.forget(nowhere); err != nil {
+		needless, nowhere := m.replace(lost)
+		if len(needless)+len(nowhere) > 0 && m.failure == nil {
+			if err := m.forget(needless, nowhere); err != nil {
 				return err
 			}
 		}
@@ -50,13 +56,40 @@ func (m *mending) run() error {
 	return nil
 }
 
-// replace reports whether the piece needs no more work. If not, and no source has failed, all have said that they lack it.
-func (m *mending) replace(id record.BlobID) bool {
+// replace gets some pieces. Unless a member has failed, it returns the others: those that this holder does not need,
+// and those whose blob cannot be had.
+func (m *mending) replace(ids []record.BlobID) (needless, nowhere []record.BlobID) {
+	var needed []record.BlobID
+	for _, id := range ids {
+		if m.group.needs.Has(id.Kind()) && !m.wasDropped(id) {
+			needed = append(needed, id)
+		} else {
+			needless = append(needless, id)
+		}
+	}
+	if !m.config.IsWide() {
+		return needless, slices.DeleteFunc(needed, m.fetchCopy)
+	}
+	r, err := m.rebuild(m.group, m.config, needed)
+	m.failure = cmp.Or(err, m.failure)
+	for _, id := range r.uncalled {
+		m.failure = cmp.Or(r.unheard, m.failure)
+		if slices.ContainsFunc(r.blobs, func(s shown) bool { return s.blob == id.Blob() && s.enough() }) {
+			needless = append(needless, id)
+		} else {
+			nowhere = append(nowhere, id)
+		}
+	}
+	return needless, nowhere
+}
+
+// fetchCopy reports whether the copy needs no more work. If not, and no source has failed, all have said that they lack it.
+func (m *mending) fetchCopy(id record.BlobID) bool {
 	for _, s := range slices.Clone(m.sources) {
-		rival, err := m.fetch(s, m.epoch, id)
+		rival, err := m.fetch(s, m.config.Epoch, id)
 		for rival != nil {
 			rival.Wait(m.Runtime, env.Forever)
-			rival, err = m.fetch(s, m.epoch, id)
+			rival, err = m.fetch(s, m.config.Epoch, id)
 		}
 		if err == nil {
 			return true
@@ -70,32 +103,40 @@ func (m *mending) replace(id record.BlobID) bool {
 }
 
 // forget takes pieces off the store's list. Should one turn up at a member, it arrives there after the cursor.
-func (m *mending) forget(ids []record.BlobID) error {
+func (m *mending) forget(needless, nowhere []record.BlobID) error {
 	// The disk may still have the cursor of a member that is no longer followed, and so was not asked.
 	if err := m.save(m.group); err != nil {
 		return err
 	}
-	for _, id := range ids {
-		m.Log.Warn("no other member has a piece that was damaged here: it was being written at a crash, or deleted, or is lost",
+	for _, id := range nowhere {
+		m.Log.Warn("the other members cannot supply a piece that was damaged here: it was being written at a crash, or deleted, or is lost",
 			"blob", fmt.Sprintf("%x", id[:]))
-		if err := m.forgetOne(id); err != nil {
+	}
+	for i, id := range slices.Concat(needless, nowhere) {
+		if err := m.forgetOne(id, i >= len(needless)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// forgetOne must not drop a copy that has been stored since the piece was listed.
-func (m *mending) forgetOne(id record.BlobID) error {
-	end := m.lockPiece(id)
-	defer end()
+// forgetOne must not drop a piece that has been stored since it was listed, or that a later epoch has listed again.
+func (m *mending) forgetOne(id record.BlobID, nowhere bool) error {
+	defer lock(m.Holder, m.storing, id.Blob())()
 	held, err := m.Pieces.Has(id)
 	if err != nil || held {
 		return err
 	}
 	m.mu.Lock()
-	m.needAllAgain(m.group)
-	m.group.unmended = true
+	if m.group.ended || m.group.config.Epoch != m.config.Epoch {
+		m.mu.Unlock()
+		return errOldEpoch
+	}
+	if nowhere {
+		m.needAllAgain(m.group)
+		m.group.unmended = true
+	}
+	forgotten := m.Pieces.Drop(id)
 	m.mu.Unlock()
-	return m.Pieces.Drop(id).Wait()
+	return forgotten.Wait()
 }

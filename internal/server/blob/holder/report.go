@@ -1,7 +1,11 @@
 package holder
 
 import (
+	"time"
+
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/pieces"
 )
 
 // noticeable is the part of itself by which a count must change to be reported again.
@@ -16,9 +20,10 @@ func (h *Holder) Progress(all bool) (news []wire.GroupProgress) {
 	for _, g := range h.groups {
 		now, was := h.progress(g), g.reported
 		if all || was.Group == 0 || now.Finished != was.Finished || now.Lost != was.Lost ||
-			differs(now.Pieces, was.Pieces) || differs(now.Bytes, was.Bytes) || differs(now.Missing, was.Missing) {
+			differs(now.Pieces, was.Pieces) || differs(now.Bytes, was.Bytes) || differs(now.Missing, was.Missing) ||
+			differs(now.Shards, was.Shards) || g.oldestHasGone(now.OldestCopy) {
 			now.Serial = h.reports
-			g.reported = now
+			g.reported, g.reportedOldest = now, g.coder.oldest
 			news = append(news, now)
 		}
 	}
@@ -27,10 +32,17 @@ func (h *Holder) Progress(all bool) (news []wire.GroupProgress) {
 
 func differs(a, b int64) bool { return max(a-b, b-a) > min(a, b)/noticeable }
 
+// oldestHasGone reports whether the oldest copy that waits to be coded is noticeably another than the one last reported.
+func (g *group) oldestHasGone(age time.Duration) bool {
+	return g.coder.oldest.Sub(g.reportedOldest).Abs() > age/noticeable
+}
+
 // progress needs mu.
 func (h *Holder) progress(g *group) wire.GroupProgress {
 	info, _ := h.Pieces.Group(g.id) // a failed disk holds nothing
-	p := wire.GroupProgress{Group: g.id, Finished: g.finished, Pieces: info.Pieces, Bytes: info.Bytes}
+	p := wire.GroupProgress{
+		Group: g.id, Finished: g.finished, Pieces: info.Pieces, Bytes: info.Bytes, Shards: info.Shards.Pieces, ShardBytes: info.Shards.Bytes,
+	}
 	if l := h.stock.Losses[g.id]; l != nil {
 		p.Lost = l.Epoch
 	}
@@ -39,10 +51,27 @@ func (h *Holder) progress(g *group) wire.GroupProgress {
 		p.Missing = max(p.Missing, info.Lost, s.missing)
 		// A comparison knows only its own page. While that lacks something, the totals say more.
 		if s.missing > 0 {
-			p.Missing = max(p.Missing, s.held-info.Pieces)
+			p.Missing = max(p.Missing, s.surplusOver(&info))
 		}
 	}
+	if !g.coder.oldest.IsZero() {
+		p.OldestCopy = max(h.age(g.coder.oldest), 1)
+		overdue := max(p.OldestCopy-h.applied.Settings.CodingAge(), 0)
+		p.DueBytes = int64(float64(p.Bytes-p.ShardBytes) * float64(overdue) / float64(p.OldestCopy))
+	}
 	return p
+}
+
+// surplusOver estimates how many pieces this holder lacks, by how many more the member has.
+func (s *source) surplusOver(own *pieces.GroupInfo) (n int64) {
+	for kind := range s.group.needs.All() {
+		theirs := s.shards
+		if kind == record.Copy {
+			theirs = s.held
+		}
+		n += max(theirs-own.Count(kind), 0)
+	}
+	return n
 }
 
 // Stats are totals over a server's groups.
@@ -52,18 +81,26 @@ type Stats struct {
 	Unfinished int64
 	// FetchedPieces and FetchedBytes are what repair has stored since the start.
 	FetchedPieces, FetchedBytes int64
+	// ShardBytes is the part of Bytes that is in shards, and DueBytes about how much is in copies older than code-after.
+	ShardBytes, DueBytes int64
+	// CodedBlobs and CodedBytes are what this server has coded since the start.
+	CodedBlobs, CodedBytes int64
 }
 
 // Stats does not block.
 func (h *Holder) Stats() Stats {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	total := Stats{FetchedPieces: h.fetchedPieces.Load(), FetchedBytes: h.fetchedBytes.Load()}
+	total := Stats{
+		FetchedPieces: h.fetchedPieces.Load(), FetchedBytes: h.fetchedBytes.Load(), CodedBlobs: h.codedBlobs.Load(), CodedBytes: h.codedBytes.Load(),
+	}
 	for _, g := range h.groups {
 		p := h.progress(g)
 		total.Pieces += p.Pieces
 		total.Bytes += p.Bytes
 		total.Missing += p.Missing
+		total.ShardBytes += p.ShardBytes
+		total.DueBytes += p.DueBytes
 		if g.config.HasHolder(h.Peers.Self) && g.finished != g.config.Epoch {
 			total.Unfinished++
 		}
