@@ -45,6 +45,8 @@ type call struct {
 	content history.Value
 	size    int64
 	source  io.Reader // of a copy
+	// began is the step at which the first attempt at the write began. A later attempt may acknowledge what that one stored.
+	began int
 	// writers are the coordinators that were given the write, and origins the versions that they have sent it under.
 	writers   []*node
 	origins   []record.Version

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 
 	"baton.example/baton/internal/check/history"
@@ -92,12 +93,13 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 	c.writers = append(c.writers, n)
 	s.serve(n, c, func(co *object.Service) error {
 		s.Logf("%s: %v", n.name, writeText{c})
-		bucket, began := s.bucketID(c.key), s.Steps()
+		bucket := s.bucketID(c.key)
+		c.began = cmp.Or(c.began, s.Steps())
 		version, err := co.Write(w)
 		s.Logf("%s: %v: version %v, error %v", n.name, writeText{c}, versionText(version), err)
 		switch {
 		case err == nil:
-			s.checkSynced(c, bucket, version, began)
+			s.checkSynced(c, bucket, version, c.began)
 			s.acknowledged(c.key, bucket, version)
 			s.countWrite(c)
 			s.reachIf(replacedUnseen, version.IsZero())
