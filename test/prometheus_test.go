@@ -86,9 +86,10 @@ func TestPrometheusAnswersTheDashboardAndKnowsEveryDocumentedMetric(t *testing.T
 	if len(queries) < 20 {
 		t.Errorf("the dashboard has only the queries %q", queries)
 	}
+	histograms := strings.NewReplacer("_s3_wait_seconds ", "_s3_wait_seconds_count", "_sync_seconds ", "_sync_seconds_count")
 	selector, manual := regexp.MustCompile(`baton_\w+(\{[^}]*=[^}]*\})?`), read("../docs/operate/monitoring.md")
 	for _, query := range append(queries, selector.FindAllString(read("../deploy/alerts.yml")+manual, -1)...) {
-		c.eventually(func() error { return answers(strings.Replace(query+" ", "_wait_seconds ", "_wait_seconds_count", 1)) })
+		c.eventually(func() error { return answers(histograms.Replace(query + " ")) })
 	}
 
 	for _, p := range slices.Concat(c.Servers, c.Controls) {

@@ -27,7 +27,7 @@ func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.
 	if err := self.Check(folders); err != nil {
 		return nil, err
 	}
-	st, err := host.OpenStore(rt, f.dirs[0], f.plan, log)
+	st, err := host.OpenStore(rt, f.dirs[0], f.plan, f.synced[f.dirs[0]], log)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func peekFolder(path string) identity.Folder {
 func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *server.Erasure, st *records.Store) (*pieces.Store, error) {
 	return pieces.Open(pieces.Options{
 		Runtime: rt, Log: log, EraseWithin: erasure.Within, KeepFree: func() int64 { return roomForRecords(st) },
-		Disks:  pieces.Directories{Paths: f.dirs, IndexCache: f.plan.PieceIndexCache}.Disks(),
+		Disks:  pieces.Directories{Paths: f.dirs, IndexCache: f.plan.PieceIndexCache, Synced: f.synced}.Disks(),
 		Tuning: pieces.Tuning{QueueBytes: max(f.plan.PieceQueue/int64(len(f.dirs)), 4*record.MaxBlobSize)},
 	})
 }

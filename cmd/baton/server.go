@@ -46,6 +46,7 @@ type serverFlags struct {
 	tls                           tlsFlags
 	connections                   host.ConnectionLimits
 	watchdog                      *disk.Watchdog
+	synced                        map[string]func(took time.Duration) // by directory
 	cacheGiven                    bool
 }
 
@@ -157,6 +158,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer network.Close()
 	self := identity.Self{Name: f.name, Secret: key.Digest()}
 	self.Ask(rt, network, f.controls)
+	f.synced = watch.Syncs(f.dirs)
 	st, err := f.openRecords(rt, self, log)
 	if err != nil {
 		return err
@@ -199,6 +201,8 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer exitSoon(log)
 	watch.WatchConfig(node.Objects().Config)
 	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)
+	watch.WatchPeers(func() []monitor.Calls { return callsToPeers(node) })
+	watch.WatchBackground(node.Objects().Peers.Pacer.Waiting)
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)

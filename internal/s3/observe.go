@@ -45,6 +45,7 @@ type Answer struct {
 	Kind           Kind
 	Status         int
 	Wait           time.Duration // from the request's header to the response's
+	Queued         time.Duration // the part of that spent waiting for a turn
 	Received, Sent int64         // bytes of the bodies
 }
 
@@ -110,6 +111,8 @@ func (q *request) end() {
 		t.Status, t.Wait = http.StatusInternalServerError, time.Since(t.began) // it has panicked
 	}
 	if q.Observe != nil {
+		t.watch.settle(t.Wait)
+		t.Queued = time.Duration(t.watch.spent[stepQueue].Load())
 		q.Observe(t.Answer)
 	}
 	q.logTrouble()

@@ -23,6 +23,7 @@ type Requests struct {
 	byStatus       [s3.Kinds][600]atomic.Pointer[prometheus.Counter] // the children of total, once they have been used
 	waits          [s3.Kinds]prometheus.Histogram
 	received, sent prometheus.Counter
+	queued         atomic.Int64 // a time.Duration
 	failed         atomic.Uint64
 
 	mu      sync.Mutex
@@ -50,6 +51,9 @@ func (m *Monitor) Requests() *Requests {
 		last:     totals{at: time.Now()},
 	}
 	m.registry.MustRegister(r.total, r.received, r.sent)
+	m.registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "baton_s3_queued_seconds_total", Help: "The time that S3 requests have waited for a turn."},
+		func() float64 { return time.Duration(r.queued.Load()).Seconds() }))
 	bounds := make([]float64, len(r.last.waits)-1)
 	for class := range bounds {
 		bounds[class] = wire.WaitBound(class).Seconds()
@@ -82,6 +86,7 @@ func (r *Requests) counter(kind s3.Kind, status int) prometheus.Counter {
 func (r *Requests) Observe(a s3.Answer) {
 	r.counter(a.Kind, a.Status).Inc()
 	r.waits[a.Kind].Observe(a.Wait.Seconds())
+	r.queued.Add(int64(a.Queued))
 	if a.Received > 0 {
 		r.received.Add(float64(a.Received))
 	}

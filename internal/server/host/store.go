@@ -5,6 +5,7 @@ package host
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
@@ -12,8 +13,8 @@ import (
 )
 
 // OpenStore treats a damaged log or index as a lost disk: the server starts empty, and fails the disk check.
-func OpenStore(rt env.Runtime, dir string, plan memory.Plan, log *slog.Logger) (*records.Store, error) {
-	tuning := records.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue}
+func OpenStore(rt env.Runtime, dir string, plan memory.Plan, synced func(took time.Duration), log *slog.Logger) (*records.Store, error) {
+	tuning := records.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue, Synced: synced}
 	st, err := records.OpenDir(rt, dir, log, tuning)
 	if !errors.Is(err, records.ErrCorrupt) {
 		return st, err

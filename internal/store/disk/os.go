@@ -22,10 +22,14 @@ type osDir struct {
 	dir     *os.File
 	device  uint64
 	isBtrfs bool
+	synced  func(took time.Duration)
 }
 
 // OpenDir creates a directory if need be, and locks it against other processes until Close.
-func OpenDir(path string) (FS, error) {
+func OpenDir(path string) (FS, error) { return OpenTimedDir(path, nil) }
+
+// OpenTimedDir is OpenDir, and tells synced how long each sync of a file has taken, unless that is nil.
+func OpenTimedDir(path string, synced func(took time.Duration)) (FS, error) {
 	if err := makeDir(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
@@ -41,7 +45,7 @@ func OpenDir(path string) (FS, error) {
 	if err := call("stat", dir, func(fd int) error { return cmp.Or(unix.Fstat(fd, &s), unix.Fstatfs(fd, &of)) }); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
-	return osDir{dir, s.Dev, of.Type == unix.BTRFS_SUPER_MAGIC}, nil
+	return osDir{dir, s.Dev, of.Type == unix.BTRFS_SUPER_MAGIC, synced}, nil
 }
 
 // makeDir is os.MkdirAll with every new name synced.
@@ -84,7 +88,7 @@ func (d osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, quotaAsFull(err)
 	}
-	return osFile{f, d.isBtrfs}, nil
+	return osFile{f, d.isBtrfs, d.synced}, nil
 }
 
 func (d osDir) Space() (free, total int64, err error) {
@@ -104,6 +108,7 @@ func (d osDir) Device() uint64 { return d.device }
 type osFile struct {
 	*os.File
 	onBtrfs bool
+	synced  func(took time.Duration)
 }
 
 func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
@@ -207,6 +212,9 @@ func (f osFile) ReadAt(b []byte, off int64) (int, error) {
 }
 
 func (f osFile) Sync() error {
+	if f.synced != nil {
+		defer func(began time.Time) { f.synced(time.Since(began)) }(time.Now())
+	}
 	done, err := inject.Sync(f.Name())
 	defer done()
 	if err != nil {

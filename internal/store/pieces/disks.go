@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,6 +63,8 @@ type Directories struct {
 	Paths []string
 	// IndexCache is shared out among the disks: 128 MiB if it is zero.
 	IndexCache int64
+	// Synced has, for any of the paths, what is to be told how long each sync there has taken.
+	Synced map[string]func(took time.Duration)
 }
 
 // Dirs returns Directories' Disks, with the defaults.
@@ -91,7 +94,7 @@ func (d *realDisk) openFiles() (_ disk.FS, err error) {
 	if err := d.known().checkPresent(d.dir, d.dir == d.all.Paths[0]); err != nil {
 		return nil, err
 	}
-	if d.files, err = disk.OpenDir(filepath.Join(d.dir, piecesDir)); err != nil {
+	if d.files, err = disk.OpenTimedDir(filepath.Join(d.dir, piecesDir), d.all.Synced[d.dir]); err != nil {
 		return nil, err
 	}
 	if err := d.rememberMounts(); err != nil {

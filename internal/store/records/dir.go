@@ -29,7 +29,7 @@ func OpenDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Stor
 }
 
 func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit func(error)) (*Store, error) {
-	files, err := disk.OpenDir(filepath.Join(dir, storeDir))
+	files, err := disk.OpenTimedDir(filepath.Join(dir, storeDir), tuning.Synced)
 	if err != nil {
 		return nil, err
 	}

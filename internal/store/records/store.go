@@ -69,6 +69,8 @@ type Tuning struct {
 	// LaneQueue bounds the file bytes that a lane holds in memory. Other writes are small, and bounded by the
 	// tasks that wait for them.
 	LaneQueue int64
+	// Synced, if set, is told how long each sync of the logs has taken on a real disk.
+	Synced func(took time.Duration)
 }
 
 func (t Tuning) withDefaults(capacity int64) Tuning {

@@ -1,0 +1,38 @@
+package peers
+
+import "time"
+
+// Summary is how all servers, this one included, answer one errand.
+type Summary struct {
+	Kind    string
+	Failing int
+	Slowest string // a server's name, or empty before the first call
+	Wait    time.Duration
+}
+
+// Summaries covers the errands that clients wait for. Unlike Health it probes nobody.
+func (p *Peers) Summaries() (all []Summary) {
+	now, cfg := p.Runtime.Elapsed(), p.Newest.Current()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for e := ReadingRecords; e <= WritingBytes; e++ {
+		s := Summary{Kind: e.String()}
+		for id, k := range p.known {
+			c, server := &k.calls[e], cfg.Server(id)
+			if server == nil {
+				continue
+			}
+			// A server that has left is called no more, so its last failure would stand for good.
+			if c.failing(now) && server.Leaves == 0 {
+				s.Failing++
+			}
+			if wait := c.wait(now); wait > s.Wait {
+				s.Slowest, s.Wait = server.Name, wait
+			}
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+func (c *calls) failing(now time.Duration) bool { return c.failed || c.silentFor(now) > hungAfter }

@@ -1,0 +1,35 @@
+package test
+
+import (
+	"fmt"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"baton.example/baton/internal/ops/local"
+)
+
+func (c *cluster) awaitMetric(process, pattern string) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if _, page := fetch(c.Process(process).Monitor + "/metrics"); !regexp.MustCompile("(?m)^" + pattern).MatchString(page) {
+			return fmt.Errorf("%s has no metric like %s", process, pattern)
+		}
+		return nil
+	})
+}
+
+func TestMetricsShowSyncsQueuesAndAPeerThatHangs(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	defer c.startLoad().running.Stop()
+	c.awaitMetric("s1", `baton_dir_sync_seconds_count{dir="`+regexp.QuoteMeta(c.Process("s1").Dir)+`"} [1-9]`)
+	c.awaitMetric("s1", `baton_s3_queued_seconds_total (0\.|[1-9])`)
+	c.awaitMetric("s1", `baton_background_waiting{class="repair"}`)
+	c.awaitMetric("s1", `baton_peers_failing{call="writing records"} 0`)
+	must(t, c.Pause("s3"))
+	c.awaitMetric("s1", `baton_peer_slowest_wait_seconds{call="writing records",peer="s3"} (0\.[5-9]|[1-9][.\d]*$)`)
+	c.awaitMetric("s1", `baton_peers_failing{call="writing records"} 1`)
+	must(t, syscall.Kill(c.PID("s3"), syscall.SIGCONT))
+	c.awaitMetric("s1", `baton_peers_failing{call="writing records"} 0`)
+}
