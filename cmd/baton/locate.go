@@ -33,8 +33,15 @@ func showLocation(w io.Writer, l *admin.Location) {
 		fmt.Fprintf(w, "Deleted:\ttombstone on %s\n", strings.Join(l.Record, " "))
 		showRemains(w, l)
 	} else {
-		fmt.Fprintf(w, "Size:\t%d bytes\nRecord on:\t%s\nBytes on:\t%s\nFewest copies:\t%d\n",
-			l.Size, strings.Join(l.Record, " "), strings.Join(l.Bytes, " "), l.Copies)
+		fmt.Fprintf(w, "Size:\t%d bytes\nRecord on:\t%s\nBytes on:\t%s\n", l.Size, strings.Join(l.Record, " "), strings.Join(l.Bytes, " "))
+		switch {
+		case !slices.ContainsFunc(l.Blobs, hasShards):
+			fmt.Fprintf(w, "Fewest copies:\t%d\n", l.Copies)
+		case l.Spare < 0:
+			fmt.Fprintln(w, "Can lose:\tnothing: these servers cannot supply all its bytes")
+		default:
+			fmt.Fprintf(w, "Can lose:\t%s\n", plural(l.Spare, "server"))
+		}
 	}
 	if len(l.Unreachable) > 0 {
 		fmt.Fprintf(w, "No answer from:\t%s\n", strings.Join(l.Unreachable, " "))
@@ -55,19 +62,41 @@ func showRemains(w io.Writer, l *admin.Location) {
 	}
 }
 
-// showBlobs puts those with the fewest copies first.
+func hasShards(b admin.BlobLocation) bool { return len(b.Shards) > 0 }
+
+// piecesText names the servers with copies, and then those with shards, each after its shard's number.
+func piecesText(b admin.BlobLocation) string {
+	words := slices.Clone(b.Copies)
+	if hasShards(b) {
+		words = append(words, "in "+b.Code+":")
+	}
+	for _, s := range b.Shards {
+		words = append(words, fmt.Sprintf("%d=%s", s.Number, s.Server))
+	}
+	return cmp.Or(strings.Join(words, " "), "none")
+}
+
+// showBlobs puts those that can lose the fewest servers first.
 func showBlobs(w io.Writer, blobs []admin.BlobLocation) {
 	blobs = slices.Clone(blobs)
-	slices.SortStableFunc(blobs, func(a, b admin.BlobLocation) int { return cmp.Compare(len(a.Copies), len(b.Copies)) })
-	fmt.Fprintln(w, "\nOFFSET\tSIZE\tGROUP\tCOPIES ON")
+	slices.SortStableFunc(blobs, func(a, b admin.BlobLocation) int {
+		return cmp.Or(cmp.Compare(a.Spare, b.Spare), cmp.Compare(len(a.Copies), len(b.Copies)))
+	})
+	coded, heading := slices.ContainsFunc(blobs, hasShards), "COPIES ON"
+	if coded {
+		heading = "COPIES AND SHARDS ON"
+	}
+	fmt.Fprintln(w, "\nOFFSET\tSIZE\tGROUP\t"+heading)
 	for _, b := range blobs[:min(len(blobs), mostBlobsShown)] {
 		group := "-"
 		if b.Group != 0 {
 			group = fmt.Sprint(b.Group)
 		}
-		fmt.Fprintf(w, "%d\t%d\t%s\t%s\n", b.Offset, b.Size, group, cmp.Or(strings.Join(b.Copies, " "), "none"))
+		fmt.Fprintf(w, "%d\t%d\t%s\t%s\n", b.Offset, b.Size, group, piecesText(b))
 	}
-	if len(blobs) > mostBlobsShown {
+	if len(blobs) > mostBlobsShown && coded {
+		fmt.Fprintf(w, "and %d more that are no weaker, which --json lists\n", len(blobs)-mostBlobsShown)
+	} else if len(blobs) > mostBlobsShown {
 		fmt.Fprintf(w, "and %d more with at least %d copies, which --json lists\n", len(blobs)-mostBlobsShown, len(blobs[mostBlobsShown].Copies))
 	}
 }

@@ -174,3 +174,17 @@ func TestAFileIsNotLostWhileAnEpochIsIncomplete(t *testing.T) {
 	s.runGet(s.outsider(), c, func(bool) {})
 	s.awaitOK("a get", c)
 }
+
+// As above, but the server that has left does not answer the census.
+func TestAFileIsNotLostWhileAFormerHolderIsSilent(t *testing.T) {
+	s, file, holders := newAuditScript(t)
+	s.takeAway(file, holders[:2]...)
+	s.block(func(p *world.Packet) bool { return p.Request.FetchPiece != nil })
+	s.drain(holders[2], 0)
+	s.until("moving the slot", func() bool { return !s.config.Group(file.Blobs[0].ID.Group()).HasHolder(holders[2].id) })
+	s.wait(time.Second)
+	s.block(func(p *world.Packet) bool { return p.Request.Census != nil && p.To == holders[2].name })
+	if found := s.audit(); found.Unreachable != 1 {
+		t.Fatalf("the audit found %+v", found)
+	}
+}

@@ -20,7 +20,7 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(piecesMutants(), identityMutants(), auditMutants(), holderMutants(), reclaimMutants(), format1Mutants(), []scriptedMutant{
+	return slices.Concat(piecesMutants(), identityMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
@@ -52,7 +52,7 @@ func scriptedMutants() []scriptedMutant {
 		{"mix-epochs", "server/blob", "TestAcknowledgementsDoNotAddUpAcrossEpochs", "counts as durable", one("server/blob/stage.go",
 			"s.enter(present)", "s.group = present\ns.sendMissing()")},
 		{"read-unchecked", "server/blob", "TestAReadTakesOnlyBytesWithTheWritersChecksum", "read 100000 bytes",
-			one("server/blob/fetch.go", "blocks.Check(e.Blob.ID); err != nil", "error(nil); err != nil")},
+			one("server/blob/read.go", "blocks.Check(blob.Piece(c.kind)); err != nil", "error(nil); err != nil")},
 		{"closed-era-kept", "server/blob", "TestBlobsThatASweepMayTakeAreStoredAgain", "a blob of era",
 			one("server/blob/upload.go", "b.ID.Era() < open", "b.ID.Era() < 0")},
 

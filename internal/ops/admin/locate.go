@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -29,8 +31,11 @@ type Location struct {
 	Record      []string `json:"record"`
 	Bytes       []string `json:"bytes"`
 	Unreachable []string `json:"unreachable"`
-	// Copies is the fewest that any of its bytes has on the servers that answered.
+	// Copies is the fewest that any of its bytes has on the servers that answered. Coded bytes have none.
 	Copies int `json:"copies"`
+	// Spare is how many more of those servers can be lost, whichever they are, without any of its bytes.
+	// It is -1 if some cannot be had from them now.
+	Spare int `json:"spare"`
 	// Blobs cover the file, in order. For a deleted file they are those that were found, with no offset or size.
 	Blobs []BlobLocation `json:"blobs"`
 	// ErasedBy is when a deleted file's bytes are due to be on no disk.
@@ -44,7 +49,11 @@ func (l *Location) MarshalJSON() ([]byte, error) {
 	shown := struct {
 		*fields
 		Copies *int `json:"copies,omitempty"`
-	}{(*fields)(l), &l.Copies}
+		Spare  *int `json:"spare,omitempty"`
+	}{(*fields)(l), &l.Copies, &l.Spare}
+	if l.Deleted {
+		shown.Spare = nil
+	}
 	if l.Deleted && l.Copies == 0 {
 		shown.Copies = nil
 	}
@@ -59,6 +68,36 @@ type BlobLocation struct {
 	Offset int64          `json:"offset"`
 	Size   int64          `json:"size"`
 	Copies []string       `json:"copies"`
+	// Code, such as "5+4", is given if any Shards were found. Those are in order of number.
+	Code   string          `json:"code,omitempty"`
+	Shards []ShardLocation `json:"shards,omitempty"`
+	// Spare is as in a Location.
+	Spare int `json:"-"`
+}
+
+// ShardLocation says that a server holds a shard.
+type ShardLocation struct {
+	Number int    `json:"number"`
+	Server string `json:"server"`
+}
+
+// countSpare takes the servers with the most shards away first. It counts a shard at only one of its servers,
+// and copies apart from shards, so it errs low while pieces are moving.
+func (b *BlobLocation) countSpare(code config.Code) {
+	held, left := map[string]int{}, 0
+	for i, s := range b.Shards {
+		if i == 0 || s.Number != b.Shards[i-1].Number {
+			held[s.Server]++
+			left++
+		}
+	}
+	b.Spare = -1
+	for _, most := range slices.Backward(slices.Sorted(maps.Values(held))) {
+		if left >= code.K {
+			b.Spare, left = b.Spare+1, left-most
+		}
+	}
+	b.Spare = max(b.Spare, len(b.Copies)-1)
 }
 
 // locator asks every server, whatever the config says it should hold. One that fails to answer is not asked again.
@@ -66,6 +105,8 @@ type locator struct {
 	*Client
 	*Location
 	servers []api.Server
+	// codes has those of the wide groups, as the servers have told them.
+	codes map[record.GroupID]config.Code
 }
 
 // Locate reads a key's winning version, and then asks every server what it holds of it.
@@ -89,7 +130,7 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 	if winner.Version.IsZero() {
 		return nil, fmt.Errorf("bucket %q has no key %q", bucket, name)
 	}
-	l := &locator{Client: c, servers: status.Servers, Location: &Location{
+	l := &locator{Client: c, servers: status.Servers, codes: map[record.GroupID]config.Code{}, Location: &Location{
 		Bucket: bucket, Key: name, Version: winner.Version.String(), Deleted: !winner.Live, Size: winner.Size,
 		Bytes: []string{}, Unreachable: []string{}, Blobs: []BlobLocation{},
 	}}
@@ -205,7 +246,7 @@ func (l *locator) findBlobs(parts []record.Entry) {
 			add(BlobLocation{ID: fmt.Sprintf("%x", b.ID[:]), Group: b.ID.Group(), Size: b.Size, Copies: []string{}})
 		}
 	}
-	l.findCopies(ids, places)
+	l.findPieces(ids, places)
 }
 
 // findReplaced finds the blobs that a deleted file had, by the notes that its owners keep until those are dropped.
@@ -220,18 +261,39 @@ func (l *locator) findReplaced(k record.Key) {
 			}
 		}
 	})
-	l.findCopies(ids, places)
-	l.Blobs = slices.DeleteFunc(l.Blobs, func(b BlobLocation) bool { return len(b.Copies) == 0 })
+	l.findPieces(ids, places)
+	l.Blobs = slices.DeleteFunc(l.Blobs, func(b BlobLocation) bool { return len(b.Copies)+len(b.Shards) == 0 })
 }
 
-// findCopies takes the place of each blob in Blobs.
-func (l *locator) findCopies(ids []record.BlobID, places map[record.BlobID]int) {
+// findPieces takes the place of each blob in Blobs. It asks for the shards after the copies, so it misses no blob that is being coded.
+func (l *locator) findPieces(ids []record.BlobID, places map[record.BlobID]int) {
+	l.askForPieces(ids, func(id record.BlobID, server string) {
+		b := &l.Blobs[places[id]]
+		b.Copies = append(b.Copies, server)
+	})
+	var shards []record.BlobID
+	for _, id := range ids {
+		code := l.codes[id.Group()]
+		for number := range code.K + code.M {
+			shards = append(shards, id.Shard(number))
+		}
+	}
+	l.askForPieces(shards, func(id record.BlobID, server string) {
+		b := &l.Blobs[places[id.Blob()]]
+		b.Code, b.Shards = l.codes[id.Group()].String(), append(b.Shards, ShardLocation{id.Kind().Number(), server})
+		slices.SortStableFunc(b.Shards, func(x, y ShardLocation) int { return x.Number - y.Number })
+	})
+}
+
+func (l *locator) askForPieces(ids []record.BlobID, found func(id record.BlobID, server string)) {
 	for page := range slices.Chunk(ids, blobsPerQuestion) {
 		l.ask(wire.Request{HasPieces: &wire.HasPieces{Blobs: page}}, func(server string, reply *wire.Reply) {
+			for _, c := range reply.Codes {
+				l.codes[c.Group] = c.Code
+			}
 			for i, has := range reply.Has {
-				b := &l.Blobs[places[page[i]]]
 				if has {
-					b.Copies = append(b.Copies, server)
+					found(page[i], server)
 				}
 			}
 		})
@@ -240,12 +302,18 @@ func (l *locator) findCopies(ids []record.BlobID, places map[record.BlobID]int) 
 
 func (l *locator) sumUp(servers []api.Server) {
 	holds := map[string]bool{}
-	for i, b := range l.Blobs {
-		if i == 0 || len(b.Copies) < l.Copies {
-			l.Copies = len(b.Copies)
+	for i := range l.Blobs {
+		b := &l.Blobs[i]
+		b.countSpare(l.codes[b.Group])
+		if i == 0 {
+			l.Copies, l.Spare = len(b.Copies), b.Spare
 		}
+		l.Copies, l.Spare = min(l.Copies, len(b.Copies)), min(l.Spare, b.Spare)
 		for _, server := range b.Copies {
 			holds[server] = true
+		}
+		for _, shard := range b.Shards {
+			holds[shard.Server] = true
 		}
 	}
 	for _, s := range servers {

@@ -3105,6 +3105,79 @@ func (z *GetCopy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GroupCode) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	// string "Code"
+	o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+	o, err = z.Code.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Code")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupCode) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			bts, err = z.Group.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Code":
+			bts, err = z.Code.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupCode) Msgsize() (s int) {
+	s = 1 + 6 + z.Group.Msgsize() + 5 + z.Code.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GroupLag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -5462,8 +5535,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -5561,25 +5634,29 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Shown == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Lags == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Disk == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5886,38 +5963,60 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "Shown"
-			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
-			for za0007 := range z.Shown {
-				o, err = z.Shown[za0007].MarshalMsg(o)
+			// string "Codes"
+			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
+			for za0007 := range z.Codes {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.Codes[za0007].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0007)
+					err = msgp.WrapError(err, "Codes", za0007, "Group")
+					return
+				}
+				// string "Code"
+				o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+				o, err = z.Codes[za0007].Code.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Codes", za0007, "Code")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "Lags"
-			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0008 := range z.Lags {
-				o, err = z.Lags[za0008].MarshalMsg(o)
+			// string "Shown"
+			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
+			for za0008 := range z.Shown {
+				o, err = z.Shown[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0008)
+					err = msgp.WrapError(err, "Shown", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "Presence"
-			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
-			for za0009 := range z.Presence {
-				o = msgp.AppendUint8(o, uint8(z.Presence[za0009]))
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
+			for za0009 := range z.Lags {
+				o, err = z.Lags[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0009)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+			// string "Presence"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
+			for za0010 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0010]))
+			}
+		}
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -5930,7 +6029,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -6516,77 +6615,133 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Shown":
+		case "Codes":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Shown")
+				err = msgp.WrapError(err, "Codes")
 				return
 			}
 			if zb0015 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shown) >= int(zb0015) {
-				z.Shown = (z.Shown)[:zb0015]
+			if cap(z.Codes) >= int(zb0015) {
+				z.Codes = (z.Codes)[:zb0015]
 			} else {
-				z.Shown = make([]record.PieceKinds, zb0015)
+				z.Codes = make([]GroupCode, zb0015)
 			}
-			for za0007 := range z.Shown {
-				bts, err = z.Shown[za0007].UnmarshalMsg(bts)
+			for za0007 := range z.Codes {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0007)
+					err = msgp.WrapError(err, "Codes", za0007)
 					return
 				}
-			}
-		case "Lags":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lags")
-				return
-			}
-			if zb0016 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Lags) >= int(zb0016) {
-				z.Lags = (z.Lags)[:zb0016]
-			} else {
-				z.Lags = make([]GroupLag, zb0016)
-			}
-			for za0008 := range z.Lags {
-				bts, err = z.Lags[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0008)
+				if zb0016 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
 					return
 				}
+				for zb0016 > 0 {
+					zb0016--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Codes", za0007)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.Codes[za0007].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Codes", za0007, "Group")
+							return
+						}
+					case "Code":
+						bts, err = z.Codes[za0007].Code.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Codes", za0007, "Code")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Codes", za0007)
+							return
+						}
+					}
+				}
 			}
-		case "Presence":
+		case "Shown":
 			var zb0017 uint32
 			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Presence")
+				err = msgp.WrapError(err, "Shown")
 				return
 			}
 			if zb0017 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Presence) >= int(zb0017) {
-				z.Presence = (z.Presence)[:zb0017]
+			if cap(z.Shown) >= int(zb0017) {
+				z.Shown = (z.Shown)[:zb0017]
 			} else {
-				z.Presence = make([]Presence, zb0017)
+				z.Shown = make([]record.PieceKinds, zb0017)
 			}
-			for za0009 := range z.Presence {
+			for za0008 := range z.Shown {
+				bts, err = z.Shown[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shown", za0008)
+					return
+				}
+			}
+		case "Lags":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+			if zb0018 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lags) >= int(zb0018) {
+				z.Lags = (z.Lags)[:zb0018]
+			} else {
+				z.Lags = make([]GroupLag, zb0018)
+			}
+			for za0009 := range z.Lags {
+				bts, err = z.Lags[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0009)
+					return
+				}
+			}
+		case "Presence":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presence")
+				return
+			}
+			if zb0019 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Presence) >= int(zb0019) {
+				z.Presence = (z.Presence)[:zb0019]
+			} else {
+				z.Presence = make([]Presence, zb0019)
+			}
+			for za0010 := range z.Presence {
 				{
-					var zb0018 uint8
-					zb0018, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0020 uint8
+					zb0020, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Presence", za0009)
+						err = msgp.WrapError(err, "Presence", za0010)
 						return
 					}
-					z.Presence[za0009] = Presence(zb0018)
+					z.Presence[za0010] = Presence(zb0020)
 				}
 			}
 		case "Audit":
@@ -6726,12 +6881,16 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Key.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Shown {
-		s += z.Shown[za0007].Msgsize()
+	for za0007 := range z.Codes {
+		s += 1 + 6 + z.Codes[za0007].Group.Msgsize() + 5 + z.Codes[za0007].Code.Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0008 := range z.Shown {
+		s += z.Shown[za0008].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0008 := range z.Lags {
-		s += z.Lags[za0008].Msgsize()
+	for za0009 := range z.Lags {
+		s += z.Lags[za0009].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
 	if z.Audit == nil {

@@ -31,3 +31,9 @@ type Coded struct {
 	Epoch config.Epoch
 	Blobs []record.BlobID
 }
+
+// GroupCode is a wide group's code.
+type GroupCode struct {
+	Group record.GroupID
+	Code  config.Code
+}

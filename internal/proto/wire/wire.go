@@ -174,6 +174,7 @@ type Reply struct {
 	Arrivals *Arrivals           `msg:",omitempty"`
 	Key      *record.Key         `msg:",omitempty"` // of a fetched piece
 	Has      []bool              `msg:",omitempty"`
+	Codes    []GroupCode         `msg:",omitempty"` // of the wide groups that a HasPieces asks about
 	Shown    []record.PieceKinds `msg:",omitempty"`
 	Lags     []GroupLag          `msg:",omitempty"`
 	Presence []Presence          `msg:",omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
 )
@@ -36,6 +37,8 @@ type Options struct {
 type Client struct {
 	Options
 	cache   *cache
+	codecs  stripe.Codecs
+	ages    codingAges
 	room    roomWatch
 	choices atomic.Pointer[choices]
 	// usualWait is a moving average of the nanoseconds until a blob is durable. One slow holder does not move it.

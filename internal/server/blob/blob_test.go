@@ -36,6 +36,7 @@ type rig struct {
 	world   *world.World
 	process *world.Process
 	servers map[config.ServerID]*fakeHolder
+	asked   []record.PieceKind // by reads
 }
 
 func newRig(t *testing.T, groups ...[]config.ServerID) *rig {
@@ -72,6 +73,9 @@ func (r *rig) Send(_ string, req *wire.Request, timeout time.Duration, done func
 	if req.PutCopy != nil {
 		h.puts++
 	}
+	if req.GetCopy != nil {
+		r.asked = append(r.asked, req.GetCopy.Blob.Kind())
+	}
 	r.process.Go(func() {
 		if h.dead {
 			env.Sleep(r.process, timeout)
@@ -98,7 +102,20 @@ func (r *rig) answer(h *fakeHolder, req *wire.Request) *wire.Reply {
 		if !held {
 			return &wire.Reply{Status: wire.Absent}
 		}
-		reply.Sums, reply.Payload = put.PutCopy.Sums, put.Payload
+		first, end := int(req.GetCopy.From/record.BlockSize), record.BlockCount(int(req.GetCopy.To))
+		reply.Sums, reply.Payload = put.PutCopy.Sums[first:end], put.Payload[first*record.BlockSize:min(end*record.BlockSize, len(put.Payload))]
+	case req.FetchPiece != nil:
+		reply.Key = &h.copies[req.FetchPiece.Blob].PutCopy.Key
+	case req.PutShard != nil:
+		h.copies[req.PutShard.Shard] = wire.Request{PutCopy: &wire.PutCopy{Key: req.PutShard.Key, Sums: req.PutShard.Sums}, Payload: req.Payload}
+	case req.Census != nil:
+		for _, id := range req.Census.Blobs {
+			presence := wire.Lacking
+			if _, held := h.copies[id]; held {
+				presence = wire.Present
+			}
+			reply.Presence = append(reply.Presence, presence)
+		}
 	case h.refusal != wire.OK:
 		reply.Status = h.refusal
 	case req.PutCopy.Epoch != r.Feed.Current().Group(req.PutCopy.Blob.Group()).Epoch:

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -29,16 +30,38 @@ const (
 // Count is what a census has found of one blob.
 type Count struct {
 	Copies int
-	// Lacking are the holders that should have a copy, and say that they do not.
-	Lacking []config.ServerID
-	// Nowhere says that every holder lacks the blob, under an epoch that is complete.
+	// Shards are the numbers of the shards that some member has. They are not looked for once there are three copies.
+	Shards config.Slots
+	// Nowhere says that every holder has answered under an epoch that is complete, and that the blob cannot be had.
 	Nowhere bool
-	// epoch is zero for bytes that are in no group.
+
+	// lacking are the pieces that their holders say they do not have. unsure says that some holder has not said.
+	lacking []place
+	unsure  bool
+	// code is zero for a blob that is never coded, and epoch for bytes that are in no group.
+	code  config.Code
 	epoch config.Epoch
 }
 
-// Short reports whether the blob has fewer copies than it should on the servers that answered.
-func (c Count) Short() bool { return c.Copies < config.Copies }
+// Readable reports whether the servers that answered have a copy, or k different shards.
+func (c Count) Readable() bool {
+	return c.Copies > 0 || !c.code.IsZero() && c.Shards.Count() >= c.code.K
+}
+
+// Short reports whether the servers that answered have neither all the copies nor all the shards.
+func (c Count) Short() bool {
+	return c.Copies < config.Copies && (c.code.IsZero() || c.Shards.Count() < c.code.Width())
+}
+
+// missing returns the pieces that the blob should have, and whose holders say that they do not (rule B6).
+func (c Count) missing() []place {
+	return slices.DeleteFunc(slices.Clone(c.lacking), func(p place) bool {
+		return !c.Short() || p.kind == record.Copy && c.Copies == 0 || p.kind != record.Copy && c.Shards == 0
+	})
+}
+
+// Mendable reports whether the blob is short of a piece that a holder which is up could make.
+func (c Count) Mendable() bool { return c.Readable() && len(c.missing()) > 0 }
 
 // Census asks the members of groups which blobs they have. It is for one task, and changes nothing but damaged pieces.
 type Census struct {
@@ -67,7 +90,7 @@ func (c *Census) Take(extents []Extent) []Count {
 	return counts
 }
 
-// Lost reports which blobs no holder has under a complete epoch that is still the latest. That is the first half of
+// Lost reports which blobs the holders cannot supply under a complete epoch that is still the latest. That is the first half of
 // rule D6: such a blob is lost if its record, read afterwards, still names it. latest must ask the controller.
 //
 // A writer may have staged the blob under an epoch that neither this server nor the old holders have heard of.
@@ -117,62 +140,103 @@ func (c *Census) takeBatch(extents []Extent, counts []Count) {
 // question is one member's part in a census.
 type question struct {
 	wire.Census
-	places []int // of its blobs among the extents
+	counts []*Count // one for each piece
 }
 
-// ask fills in the counts, with one message to each member. It returns the newest config that any of them has.
+// ask fills in the counts. It returns the newest config that any member has.
+//
+// The answers are no snapshot, and a blob may be coded between two of them. Its copies go only once all its shards are there,
+// so whoever finds the copies gone, and asks for the shards after that, finds them.
 func (c *Census) ask(cfg *config.Config, extents []Extent, counts []Count) (newest config.Version) {
-	questions := map[config.ServerID]*question{}
 	for i, e := range extents {
-		g := cfg.Group(e.Blob.ID.Group())
-		switch {
+		switch g := cfg.Group(e.Blob.ID.Group()); {
 		case e.Count != nil:
 			counts[i] = e.Count(c)
 		case g == nil:
 			counts[i] = Count{Nowhere: cfg.GroupDeleted(e.Blob.ID.Group())}
+		case c.codecOf(g, e.Blob) != nil:
+			counts[i] = Count{epoch: g.Epoch, code: g.Code}
 		default:
 			counts[i] = Count{epoch: g.Epoch}
-			for _, id := range g.Members() {
-				if questions[id] == nil {
-					questions[id] = &question{Census: wire.Census{Read: c.Read}}
-				}
-				q := questions[id]
-				q.Blobs, q.Epochs, q.places = append(q.Blobs, e.Blob.ID), append(q.Epochs, g.Epoch), append(q.places, i)
-			}
 		}
 	}
-	perBlob := lookUpTime
-	if c.Read {
-		perBlob = readTime
-	}
-	servers := slices.Sorted(maps.Keys(questions))
-	most := 0
-	for _, q := range questions {
-		most = max(most, len(q.Blobs))
-	}
-	replies := c.Gather(servers, censusTimeout+time.Duration(most)*perBlob, func(id config.ServerID) wire.Request {
-		return wire.Request{Census: &questions[id].Census}
-	})
-	for i, reply := range replies {
-		q := questions[servers[i]]
-		if reply == nil || len(reply.Presence) != len(q.places) {
-			continue
-		}
-		newest = max(newest, reply.From.Config)
-		for j, place := range q.places {
-			counts[place].add(cfg.Group(q.Blobs[j].Group()), servers[i], reply.Presence[j])
+	newest = c.askFor(cfg, extents, counts, copyOf)
+	newest = max(newest, c.askFor(cfg, extents, counts, shardsOf))
+	for i := range counts {
+		if count := &counts[i]; count.epoch != 0 {
+			count.Nowhere = cfg.Group(extents[i].Blob.ID.Group()).IsComplete() && !count.unsure && !count.Readable()
 		}
 	}
 	return newest
 }
 
-func (c *Count) add(g *config.Group, member config.ServerID, presence wire.Presence) {
+// copyOf and shardsOf return what to ask the holder of some slots about.
+func copyOf(_ *Count, slots config.Slots) (kinds record.PieceKinds) {
+	if slots.HasCopy() {
+		kinds = record.Copy.Set()
+	}
+	return kinds
+}
+
+func shardsOf(count *Count, slots config.Slots) (kinds record.PieceKinds) {
+	if !count.code.IsZero() && count.Copies < config.Copies {
+		for slot := range slots.All() {
+			kinds |= record.ShardKind(slot).Set()
+		}
+	}
+	return kinds
+}
+
+// askFor adds some kinds of piece to the counts, with one message to each member.
+func (c *Census) askFor(cfg *config.Config, extents []Extent, counts []Count, kinds func(*Count, config.Slots) record.PieceKinds) (newest config.Version) {
+	questions, most := map[config.ServerID]*question{}, 0
+	for i, e := range extents {
+		if counts[i].epoch == 0 {
+			continue
+		}
+		g := cfg.Group(e.Blob.ID.Group())
+		for _, id := range g.Members() {
+			for kind := range kinds(&counts[i], g.SlotsHeld(id)).All() {
+				q := cmp.Or(questions[id], &question{Census: wire.Census{Read: c.Read}})
+				q.Blobs, q.Epochs, q.counts = append(q.Blobs, e.Blob.ID.Piece(kind)), append(q.Epochs, g.Epoch), append(q.counts, &counts[i])
+				questions[id], most = q, max(most, len(q.Blobs))
+			}
+		}
+	}
+	perPiece := lookUpTime
+	if c.Read {
+		perPiece = readTime
+	}
+	servers := slices.Sorted(maps.Keys(questions))
+	replies := c.Gather(servers, censusTimeout+time.Duration(most)*perPiece, func(id config.ServerID) wire.Request {
+		return wire.Request{Census: &questions[id].Census}
+	})
+	for i, reply := range replies {
+		q := questions[servers[i]]
+		presence := make([]wire.Presence, len(q.Blobs)) // all Unsure
+		if reply != nil && len(reply.Presence) == len(q.Blobs) {
+			newest, presence = max(newest, reply.From.Config), reply.Presence
+		}
+		for j, id := range q.Blobs {
+			q.counts[j].add(cfg.Group(id.Group()), place{id.Kind(), servers[i]}, presence[j])
+		}
+	}
+	return newest
+}
+
+func (c *Count) add(g *config.Group, p place, presence wire.Presence) {
+	slots := g.SlotsOf(p.member)
 	switch {
-	case presence == wire.Present:
+	case presence == wire.Present && p.kind == record.Copy:
 		c.Copies++
-	case presence == wire.Lacking && g.HasHolder(member):
-		c.Lacking = append(c.Lacking, member)
-		c.Nowhere = g.IsComplete() && len(c.Lacking) == len(g.Holders)
+	case presence == wire.Present:
+		c.Shards |= 1 << p.kind.Number()
+	case p.kind == record.Copy && !slots.HasCopy(), p.kind != record.Copy && !slots.Has(p.kind.Number()):
+		// A former holder owes nothing.
+	case presence == wire.Lacking:
+		c.lacking = append(c.lacking, p)
+	default:
+		c.unsure = true
 	}
 }
 
@@ -194,15 +258,15 @@ func (c *Census) Gather(servers []config.ServerID, timeout time.Duration, reques
 	return replies
 }
 
-// Mend has each holder fetch the blobs that it was found to lack. A holder that cannot is left alone from then on.
+// Mend has each holder get the pieces that it was found to lack. A holder that cannot is left alone from then on.
 func (c *Census) Mend(extents []Extent, counts []Count) {
 	lacking := map[config.ServerID][]record.BlobID{}
 	for i, count := range counts {
-		if count.Copies == 0 {
+		if !count.Readable() {
 			continue
 		}
-		for _, id := range count.Lacking {
-			lacking[id] = append(lacking[id], extents[i].Blob.ID)
+		for _, p := range count.missing() {
+			lacking[p.member] = append(lacking[p.member], extents[i].Blob.ID.Piece(p.kind))
 		}
 	}
 	env.Each(c.Runtime, slices.Sorted(maps.Keys(lacking)), len(lacking), func(id config.ServerID) {

@@ -5,7 +5,6 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
 )
 
@@ -13,6 +12,8 @@ import (
 type Extent struct {
 	Blob     record.Blob
 	From, To int64
+	// Written is about when the blob was, or zero. It is only a hint to whether it has been coded.
+	Written config.Time
 	// Cache says that the blob is worth keeping in memory.
 	Cache bool
 	// Fetch and Count are set for bytes that are in no group. The one starts to read them, and the other finds their copies.
@@ -30,7 +31,7 @@ const cachedFileBytes = 4 * record.MaxBlobSize
 func AppendExtents(extents []Extent, r *record.Record, offset, length int64) []Extent {
 	for _, b := range r.Blobs {
 		if n := min(length, b.Size-offset); n > 0 {
-			extents = append(extents, Extent{Blob: b, From: offset, To: offset + n, Cache: r.Size <= cachedFileBytes})
+			extents = append(extents, Extent{Blob: b, From: offset, To: offset + n, Written: config.Time(r.Origin.Date()), Cache: r.Size <= cachedFileBytes})
 			length -= n
 		}
 		offset = max(offset-b.Size, 0)
@@ -57,29 +58,5 @@ func (c *Client) fetch(e Extent) Pending {
 			return nil, fmt.Errorf("%w: group %d is not known yet", peers.ErrNoHolder, e.Blob.ID.Group())
 		}
 	}
-	get := wire.Request{GetCopy: &wire.GetCopy{Blob: e.Blob.ID, From: e.From, To: e.To}}
-	race := c.Peers.Race(get, g.Members(), config.Owners(g.Holders[:config.Copies]))
-	return func() (data []byte, err error) {
-		err = race.Wait(func(reply *wire.Reply) (err error) {
-			data, err = e.checked(reply)
-			return err
-		})
-		if err == nil {
-			c.cache.put(e, data)
-		}
-		return data, err
-	}
-}
-
-// checked returns the extent's bytes out of a holder's answer, if they have the checksums that the blob's writer made.
-func (e Extent) checked(reply *wire.Reply) ([]byte, error) {
-	blocks := record.Blocks{Size: int(e.Blob.Size), First: int(e.From / record.BlockSize), Sums: reply.Sums, Data: reply.Payload}
-	if err := blocks.Check(e.Blob.ID); err != nil {
-		return nil, err
-	}
-	data, ok := blocks.Slice(int(e.From), int(e.To-e.From))
-	if !ok {
-		return nil, fmt.Errorf("%d bytes came, which do not reach byte %d", len(reply.Payload), e.To)
-	}
-	return data, nil
+	return c.beginReading(cfg, g, e).wait
 }

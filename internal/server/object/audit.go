@@ -162,7 +162,7 @@ func (a *auditPage) count(files []*auditedFile) {
 	}
 }
 
-// findNowhere asks a second time about the blobs that had no copy. One may have moved between two members' answers.
+// findNowhere asks a second time about the blobs that could not be had. One may have moved between two members' answers.
 func (a *auditPage) findNowhere(files []*auditedFile) error {
 	var suspects []blob.Extent
 	var of []*auditedFile
@@ -188,9 +188,9 @@ func (a *auditPage) judge(f *auditedFile) error {
 		}
 		return err
 	}
-	unreachable := slices.ContainsFunc(f.counts, hasNoCopy)
+	unreachable := slices.ContainsFunc(f.counts, unreadable)
 	// The blobs of a file that has just been replaced are being dropped. A server that is down needs no such second look.
-	if unreachable || slices.ContainsFunc(f.counts, func(c blob.Count) bool { return c.Short() && len(c.Lacking) > 0 }) {
+	if unreachable || slices.ContainsFunc(f.counts, blob.Count.Mendable) {
 		if same, err := a.unchanged(&f.Entry); !same {
 			return err
 		}

@@ -63,7 +63,7 @@ func (s *Service) mark(file *record.Entry, lost bool) error {
 // askOnce looks for the bytes of a file that is marked as lost, before any is sent. They may have come back with a disk.
 func (s *Service) askOnce(file *record.Entry, extents []blob.Extent, wholeFile bool) error {
 	counts := (&blob.Census{Client: s.blobs}).Take(extents)
-	if slices.ContainsFunc(counts, hasNoCopy) {
+	if slices.ContainsFunc(counts, unreadable) {
 		if same, _ := s.unchanged(file); same {
 			return ErrLost
 		}
@@ -73,4 +73,4 @@ func (s *Service) askOnce(file *record.Entry, extents []blob.Extent, wholeFile b
 	return nil
 }
 
-func hasNoCopy(c blob.Count) bool { return c.Copies == 0 }
+func unreadable(c blob.Count) bool { return !c.Readable() }

@@ -11,7 +11,8 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-const fetchTimeout = 2 * time.Second
+// FetchTimeout is how long one server has to supply some bytes.
+const FetchTimeout = 2 * time.Second
 
 // ErrNoHolder means that no server handed the bytes over. That does not prove that none has them.
 var ErrNoHolder = errors.New("no server supplied the bytes")
@@ -40,16 +41,25 @@ func (r *Race) askNext() {
 	if len(r.unasked) == 0 {
 		return
 	}
-	p, to, began := r.peers, r.unasked[0], r.peers.Runtime.Elapsed()
+	to := r.unasked[0]
 	r.unasked = r.unasked[1:]
 	r.waiting++
-	p.Send(to, r.request, fetchTimeout, func(reply *wire.Reply, err error) {
+	r.peers.Fetch(to, r.request, r.box.Put)
+}
+
+// Fetch sends a request for bytes, and learns from its answer how long such requests take.
+func (p *Peers) Fetch(to config.ServerID, request wire.Request, done func(Answer)) {
+	began := p.Runtime.Elapsed()
+	p.Send(to, request, FetchTimeout, func(reply *wire.Reply, err error) {
 		if err == nil && reply.Status == wire.OK {
 			p.fetches.observe(p.Runtime.Elapsed() - began)
 		}
-		r.box.Put(Answer{to, reply, err})
+		done(Answer{to, reply, err})
 	})
 }
+
+// FetchHedge is how long a server gets to supply some bytes before another is asked too.
+func (p *Peers) FetchHedge() time.Duration { return p.fetches.after() }
 
 // Wait returns once take has accepted an answer. It asks one more server whenever one fails or is slow.
 func (r *Race) Wait(take func(*wire.Reply) error) error {
@@ -57,7 +67,7 @@ func (r *Race) Wait(take func(*wire.Reply) error) error {
 	for r.waiting > 0 {
 		patience := r.peers.fetches.after()
 		if len(r.unasked) == 0 {
-			patience = fetchTimeout
+			patience = FetchTimeout
 		}
 		a, answered := r.box.Take(patience)
 		if answered {

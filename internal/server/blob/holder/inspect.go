@@ -18,12 +18,16 @@ const (
 
 func (h *Holder) hasPieces(q *wire.HasPieces) *wire.Reply {
 	reply := &wire.Reply{Has: make([]bool, len(q.Blobs))}
+	cfg, told := h.Peers.Feed.Current(), map[record.GroupID]bool{}
 	for i, id := range q.Blobs {
 		held, err := h.Pieces.Has(id)
 		if err != nil && !errors.Is(err, pieces.ErrDiskFailed) {
 			return replyTo(err)
 		}
 		reply.Has[i] = held
+		if g := cfg.Group(id.Group()); g != nil && g.IsWide() && !told[g.ID] {
+			told[g.ID], reply.Codes = true, append(reply.Codes, wire.GroupCode{Group: g.ID, Code: g.Code})
+		}
 	}
 	return reply
 }

@@ -1,0 +1,48 @@
+package blob
+
+import (
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+// codingAges guesses whether a blob is coded, which no record says. A wrong guess costs a round trip, and nothing else.
+//
+// A group's blobs are coded oldest first, so one age divides them. That is code-after unless reads have shown otherwise:
+// coding may have a backlog, or be held up, or have run under another setting.
+type codingAges struct {
+	mu      sync.Mutex
+	learned map[record.GroupID]time.Duration
+}
+
+func (a *codingAges) likelyCoded(cfg *config.Config, g *config.Group, age time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if from, known := a.learned[g.ID]; known {
+		return age >= from
+	}
+	return age >= cfg.Settings.CodingAge()
+}
+
+// learn follows a wrong guess. A copy's age is given a margin, or the next read of the same blob would guess wrong again.
+func (a *codingAges) learn(g record.GroupID, age time.Duration, coded bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !coded {
+		age += age / 4
+	}
+	if a.learned == nil {
+		a.learned = map[record.GroupID]time.Duration{}
+	}
+	a.learned[g] = age
+}
+
+// age is zero for an extent that has no date.
+func (c *Client) age(e Extent) time.Duration {
+	if e.Written == 0 {
+		return 0
+	}
+	return time.Duration(max(c.Peers.Now()-e.Written, 0))
+}

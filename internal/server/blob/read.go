@@ -1,0 +1,306 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/stripe"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
+)
+
+// reading gets an extent from the members of its group (rule B3). There are three ways to it, and the first to succeed ends it:
+//
+//   - a range of one copy;
+//   - ranges of the data shards that the extent lies in, which need no decoding;
+//   - any k whole shards, which are decoded and held against the checksums of the blob's writer.
+//
+// It begins with one way. A call that fails or is slow is replaced by another, and is still heard if it answers after all.
+type reading struct {
+	*Client
+	Extent
+	group *config.Group
+	// codec is nil if the blob can have no shards.
+	codec *stripe.Codec
+
+	// tryCopy and tryShards say which calls are to be kept under way. likelyCoded is the guess that it began with.
+	tryCopy, tryShards, likelyCoded bool
+	// unasked are the places where a copy or a whole shard may be, the best first.
+	unasked []place
+	calls   []*call
+	answers *env.Mailbox[*call]
+
+	// shards has the whole shards by number. enough is how many to get, which is more than k if those do not decode.
+	shards [][]byte
+	has    record.PieceKinds
+	enough int
+	// partsLeft is how many ranges of data shards have yet to be copied into joined.
+	joined    []byte
+	partsLeft int
+
+	// unsure says that some call has ended with neither a piece nor the answer that there is none.
+	unsure  bool
+	problem error
+}
+
+// place is a piece, and a member that may have it.
+type place struct {
+	kind   record.PieceKind
+	member config.ServerID
+}
+
+// call asks for the bytes [from, to) of a piece of size bytes.
+type call struct {
+	place
+	from, to, size int
+	sent           time.Duration
+	late           bool
+	// answer is written before the call is put in the mailbox.
+	answer peers.Answer
+}
+
+// isPart reports whether the call is for a range of a data shard. A whole one includes its trailer.
+func (c *call) isPart() bool { return c.kind != record.Copy && c.to < c.size }
+
+// beginReading sends the first calls.
+func (c *Client) beginReading(cfg *config.Config, g *config.Group, e Extent) *reading {
+	r := &reading{Client: c, Extent: e, group: g, codec: c.codecOf(g, e.Blob), answers: env.NewMailbox[*call](c.Runtime), problem: wire.ErrTimeout}
+	if r.codec != nil {
+		r.likelyCoded, r.enough = c.ages.likelyCoded(cfg, g, c.age(e)), r.codec.K
+	}
+	r.listPlaces()
+	r.tryCopy = !r.likelyCoded
+	r.tryShards = r.likelyCoded && !r.askForParts()
+	r.ask()
+	return r
+}
+
+// codecOf returns nil for a blob that is never coded.
+func (c *Client) codecOf(g *config.Group, b record.Blob) *stripe.Codec {
+	if !g.IsWide() {
+		return nil
+	}
+	if codec := c.codecs.For(g.Code); codec.Gains(int(b.Size)) {
+		return codec
+	}
+	return nil
+}
+
+// listPlaces puts the members that are quick first. Among equals it prefers those that need no decoding and are sure to have their piece.
+func (r *reading) listPlaces() {
+	g, members := r.group, r.group.Members()
+	preferred := g.Holders[:config.Copies]
+	if r.likelyCoded {
+		preferred = slices.Clone(g.Holders[:g.Code.K])
+		for _, past := range g.Past {
+			preferred = slices.DeleteFunc(preferred, func(id config.ServerID) bool { return id == g.Holders[past.Slot] })
+		}
+	}
+	r.Peers.RankFor(peers.ReadingBytes, members, preferred)
+	for _, member := range members {
+		slots := g.SlotsHeld(member)
+		if slots.HasCopy() {
+			r.unasked = append(r.unasked, place{record.Copy, member})
+		}
+		if r.codec != nil {
+			for slot := range slots.All() {
+				r.unasked = append(r.unasked, place{record.ShardKind(slot), member})
+			}
+		}
+	}
+}
+
+// askForParts asks for the extent's ranges of the data shards, unless the whole blob is the better read.
+func (r *reading) askForParts() bool {
+	length, from, to := r.codec.ShardLen(int(r.Blob.Size)), int(r.From), int(r.To)
+	first, last := from/length, (to-1)/length
+	if last-first+1 == r.codec.K || r.cache.wantsWhole(r.Extent) || slices.ContainsFunc(r.group.Holders[first:last+1], r.isSlow) {
+		return false
+	}
+	r.joined, r.partsLeft = make([]byte, to-from), last-first+1
+	for slot := first; slot <= last; slot++ {
+		start := slot * length
+		r.send(place{record.ShardKind(slot), r.group.Holders[slot]}, max(from-start, 0), min(to-start, length))
+	}
+	return true
+}
+
+func (r *reading) isSlow(member config.ServerID) bool {
+	health := r.Peers.Health(member, peers.ReadingBytes)
+	return health.Failing || health.Wait > r.Peers.FetchHedge()
+}
+
+// ask keeps one copy on its way, and enough shards, as far as each is being tried. Calls that are late do not count.
+// If that leaves nothing to wait for, it tries both.
+func (r *reading) ask() {
+	expected, timely := r.has, false
+	for _, c := range r.calls {
+		timely = timely || !c.late
+		if !c.late && !c.isPart() {
+			expected |= c.kind.Set()
+		}
+	}
+	r.unasked = slices.DeleteFunc(r.unasked, func(p place) bool {
+		switch {
+		case expected.Has(p.kind):
+			return false
+		case p.kind == record.Copy && r.tryCopy:
+			r.send(p, int(r.From), int(r.To))
+		case p.kind != record.Copy && r.tryShards && expected.Shards().Count() < r.enough:
+			r.send(p, 0, r.codec.PieceSize(int(r.Blob.Size)))
+		default:
+			return false
+		}
+		expected, timely = expected|p.kind.Set(), true
+		return true
+	})
+	if !timely && (!r.tryCopy || !r.tryShards) {
+		r.tryCopy, r.tryShards = true, true
+		r.ask()
+	}
+}
+
+func (r *reading) send(p place, from, to int) {
+	c := &call{place: p, from: from, to: to, size: int(r.Blob.Size), sent: r.Runtime.Elapsed()}
+	if p.kind != record.Copy {
+		c.size = r.codec.PieceSize(c.size)
+	}
+	r.calls = append(r.calls, c)
+	answers, get := r.answers, &wire.GetCopy{Blob: r.Blob.ID.Piece(p.kind), From: int64(from), To: int64(to)}
+	r.Peers.Fetch(p.member, wire.Request{GetCopy: get}, func(a peers.Answer) {
+		c.answer = a
+		answers.Put(c)
+	})
+}
+
+// wait returns the extent's bytes.
+func (r *reading) wait() ([]byte, error) {
+	for len(r.calls) > 0 {
+		// Calls are in the order in which they were sent. One to this server has no timeout of its own.
+		until := r.calls[len(r.calls)-1].sent + peers.FetchTimeout
+		next := slices.IndexFunc(r.calls, func(c *call) bool { return !c.late })
+		if next >= 0 {
+			until = r.calls[next].sent + r.Peers.FetchHedge()
+		}
+		c, answered := r.answers.Take(until - r.Runtime.Elapsed())
+		switch {
+		case answered:
+			if data := r.take(c); data != nil {
+				return data, nil
+			}
+		case next < 0:
+			return nil, fmt.Errorf("%w: %w", peers.ErrNoHolder, wire.ErrTimeout)
+		default:
+			r.calls[next].late = true
+			r.doWithout(r.calls[next].member)
+		}
+		r.ask()
+	}
+	if !r.unsure {
+		return nil, peers.ErrAbsent
+	}
+	return nil, fmt.Errorf("%w: %w", peers.ErrNoHolder, r.problem)
+}
+
+// doWithout follows a call that is late or has failed. That member is asked last from now on, and ranges of shards will not do.
+func (r *reading) doWithout(member config.ServerID) {
+	others := slices.DeleteFunc(slices.Clone(r.unasked), func(p place) bool { return p.member == member })
+	r.unasked = append(others, slices.DeleteFunc(r.unasked, func(p place) bool { return p.member != member })...)
+	r.tryShards = r.tryShards || r.likelyCoded
+}
+
+// take returns the extent's bytes if an answer completes them.
+func (r *reading) take(c *call) []byte {
+	r.calls = slices.DeleteFunc(r.calls, func(other *call) bool { return other == c })
+	data, err := c.checked(r.Blob.ID)
+	if err != nil {
+		absent := c.answer.Err == nil && c.answer.Reply.Status == wire.Absent
+		r.problem, r.unsure = err, r.unsure || !absent
+		if absent {
+			r.tryCopy, r.tryShards = true, true // the guess may be wrong
+		} else {
+			r.doWithout(c.member)
+		}
+		return nil
+	}
+	switch {
+	case c.kind == record.Copy:
+		r.cache.put(r.Extent, data)
+	case c.isPart():
+		copy(r.joined[c.kind.Number()*r.codec.ShardLen(int(r.Blob.Size))+c.from-int(r.From):], data)
+		r.partsLeft--
+		if r.partsLeft > 0 {
+			return nil
+		}
+		data = r.joined
+	default:
+		data = r.takeShard(c.kind, data)
+	}
+	if coded := c.kind != record.Copy; data != nil && coded != r.likelyCoded {
+		r.ages.learn(r.group.ID, r.age(r.Extent), coded)
+	}
+	return data
+}
+
+// takeShard returns the extent's bytes once the shards decode to what the blob's writer uploaded.
+func (r *reading) takeShard(kind record.PieceKind, shard []byte) []byte {
+	if r.shards == nil {
+		r.shards = make([][]byte, r.codec.Width())
+	}
+	r.shards[kind.Number()], r.has = shard, r.has|kind.Set()
+	if r.has.Count() < r.enough {
+		return nil
+	}
+	whole, sums, err := r.codec.Decode(r.Blob.ID, r.shards)
+	if err == nil && int64(len(whole)) != r.Blob.Size {
+		err = errors.New("the shards are those of a blob of another size")
+	}
+	if err != nil {
+		r.problem, r.unsure, r.enough = err, true, r.has.Count()+1
+		return nil
+	}
+	if r.enough > r.codec.K {
+		r.Runtime.Go(func() { r.replaceWrongShards(sums, whole) })
+	}
+	r.cache.put(r.Extent, whole)
+	return whole[r.From:r.To]
+}
+
+// replaceWrongShards is for shards that have sound checksums and do not decode. A holder finds any other damage by itself.
+// If this fails, the next read tries again.
+func (r *reading) replaceWrongShards(sums record.Sums, whole []byte) {
+	right, err := r.codec.Encode(r.Blob.ID, sums, whole)
+	for slot, shard := range r.shards {
+		if err != nil || shard == nil || slices.Equal(shard, right[slot].Data) {
+			continue
+		}
+		holder, id := r.group.Holders[slot], r.Blob.ID.Shard(slot)
+		wrong, err := r.Peers.Call(holder, wire.Request{FetchPiece: &wire.FetchPiece{Blob: id, Epoch: r.group.Epoch}}, peers.FetchTimeout)
+		if err == nil && wrong.Key != nil {
+			put := &wire.PutShard{Shard: id, Epoch: r.group.Epoch, Key: *wrong.Key, Sums: right[slot].Sums}
+			_, _ = r.Peers.Call(holder, wire.Request{PutShard: put, Payload: right[slot].Data}, peers.FetchTimeout)
+		}
+	}
+}
+
+// checked returns the bytes that were asked for, if they have the checksums that the piece was made with.
+func (c *call) checked(blob record.BlobID) ([]byte, error) {
+	if err := c.answer.Problem(); err != nil {
+		return nil, err
+	}
+	reply := c.answer.Reply
+	blocks := record.Blocks{Size: c.size, First: c.from / record.BlockSize, Sums: reply.Sums, Data: reply.Payload}
+	if err := blocks.Check(blob.Piece(c.kind)); err != nil {
+		return nil, err
+	}
+	data, ok := blocks.Slice(c.from, c.to-c.from)
+	if !ok {
+		return nil, fmt.Errorf("%d bytes came, which do not reach byte %d", len(reply.Payload), c.to)
+	}
+	return data, nil
+}
