@@ -26,6 +26,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [How a holder learns what it lacks](comparing-pieces.md)
 - [Freeing blobs: notes for the common case, and a sweep behind them](releasing-and-sweeping.md)
 - [Sweeping a disk that comes back, and a simpler release](sweeping-again.md)
+- [Every verdict on a blob in one file](one-file-of-verdicts.md)
 - [No write is refused while garbage waits](garbage-and-room.md)
 - [Finding lost files, and remembering them](finding-lost-files.md)
 - [Fan-out or a chain, and how much to keep in a record](chain-and-inline-limit.md)
