@@ -62,7 +62,7 @@ func (h *Holder) rebuildShown(c comparison, ids []record.BlobID) error {
 	switch {
 	case err != nil || r.unheard == nil || len(r.uncalled) == 0:
 		return err
-	case r.slots.Count() < c.config.Code.K:
+	case (r.slots &^ c.config.SlotsOf(h.Peers.Self)).Count() < c.config.Code.K:
 		return r.unheard // no blob can be rebuilt until more members are back
 	}
 	// The member that is away may have what these need. They must not hold up the pieces after them, so mend takes them over.

@@ -43,6 +43,8 @@ type rig struct {
 	config  *config.Config
 	servers []*server
 	memory  int64
+	// size is how many servers it starts.
+	size int
 
 	// controlling is false while the controller is away.
 	controlling bool
@@ -125,13 +127,13 @@ func seededRig(t *testing.T, seed uint64, tune ...func(*rig)) *rig {
 	t.Cleanup(w.Close)
 	r := &rig{
 		World: w, t: t, net: world.NewNetwork(w), outside: w.NewProcess("outside"),
-		config: &config.Config{}, controlling: true, blocks: map[int]requests{},
+		config: &config.Config{}, controlling: true, blocks: map[int]requests{}, size: 9,
 	}
 	for _, f := range tune {
 		f(r)
 	}
 	r.net.Meddle = r.meddle
-	for i := range 9 {
+	for i := range r.size {
 		s := &server{id: config.ServerID(i + 1), name: fmt.Sprint("s", i+1)}
 		r.servers = append(r.servers, s)
 		r.wipe(s)
@@ -242,7 +244,7 @@ func (r *rig) control() {
 		case slices.ContainsFunc(g.Members(), lost):
 			loser := g.Members()[slices.IndexFunc(g.Members(), lost)]
 			r.change(config.Delta{LostDisks: []config.GroupMember{{Group: g.ID, Server: loser}}})
-		case !g.IsComplete() && !slices.ContainsFunc(g.Holders, unfinished) && (len(g.Faults()) < 2 || g.Waived):
+		case !g.IsComplete() && !slices.ContainsFunc(g.Holders, unfinished) && (g.Survives(g.Faults()) || g.Waived):
 			r.change(config.Delta{CompleteGroups: []config.GroupEpoch{{Group: g.ID, Epoch: g.Epoch}}})
 		case healed >= 0:
 			r.change(config.Delta{HealMembers: []config.GroupMember{{Group: g.ID, Server: g.Wiped[healed]}}})
