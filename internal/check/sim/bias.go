@@ -170,11 +170,13 @@ func (s *sim) steerRequest(p *world.Packet) {
 	case req.PutCopy != nil:
 		put := req.PutCopy
 		if g := s.config.Group(put.Blob.Group()); g != nil {
-			s.confine(p, spreadID{from: p.From, epoch: put.Epoch, blob: put.Blob}, config.Owners(g.Holders), 0)
+			s.confine(p, spreadID{from: p.From, epoch: put.Epoch, blob: put.Blob}, g.CopyHolders(), 0)
 		}
 		if who := (asker{p.From, put.Key}); s.starved[who] == 0 && s.Chance(s.pDoze/2) {
 			s.starved[who] = s.Elapsed() + s.Between(0, s.long)
 		}
+	case req.PutShard != nil, req.Coded != nil:
+		s.raceCoder(p)
 	case req.Query != nil && s.Elapsed() < s.starved[asker{p.From, req.Query.Key}]:
 		p.Reset = true
 	case req.Query != nil, req.List != nil, req.Scan != nil && req.Scan.Pull:

@@ -107,6 +107,7 @@ func (s *sim) appended(encoded []byte) {
 	}
 	s.reachIf(slotMoved, len(d.MoveSlots) > 0)
 	s.followFaults(before, &d)
+	s.followWideGroups(&d)
 	for _, v := range d.Vouch {
 		s.vouched(v)
 	}

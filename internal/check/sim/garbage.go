@@ -67,7 +67,9 @@ func (s *sim) noGarbage() error {
 		n.process.Do(time.Minute, func() {
 			garbage = nil
 			for id := range blobsOf(st) {
-				if !named[id] {
+				if g := s.config.Group(id.Group()); named[id.Blob()] && g != nil && !slotsCallFor(g, g.SlotsHeld(n.id), id.Kind()) && g.IsWide() {
+					garbage = errors.Join(garbage, fmt.Errorf("it keeps %s, which none of its slots calls for", blobText(id)))
+				} else if !named[id.Blob()] {
 					garbage = errors.Join(garbage, fmt.Errorf("it keeps blob %s, which no record names", blobText(id)))
 				}
 			}

@@ -186,6 +186,10 @@ func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destro
 			fail(Value, fmt.Sprintf("a read could bring back %v from %s", versionText(h.Version), h.name))
 		case !h.copies.survive(destroyed):
 			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", versionText(h.Version), h.name))
+		case destroyed == nil && s.degraded() == nil && !s.salvaged:
+			if problem := s.weakStripe(h.copies); problem != "" {
+				fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and %s", versionText(h.Version), h.name, problem))
+			}
 		}
 	}
 }

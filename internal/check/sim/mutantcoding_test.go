@@ -36,7 +36,7 @@ func codingMutants() []scriptedMutant {
 			one("proto/stripe/stripe.go", "if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {", "if false {")},
 
 		{"no-surplus", dir, "TestOneCoderCodesEachOldBlobOnce", tidy, in("code.go", "h.Pieces.Drop(q.Blobs...).Wait()", "nil")},
-		{"only-the-coder-drops", dir, "TestTheCopyOfACodedBlobDoesNotSpread", tidy, in("code.go", "return err == nil && found[0].Held()", "return false && err == nil && found[0].Held()")},
+		{"only-the-coder-drops", dir, "TestADeadCopyHoldsUpNoSurplusBehindIt", tidy, in("code.go", "return err == nil && found[0].Held()", "return false && err == nil && found[0].Held()")},
 		{"surplus-is-dead", dir, "TestAHolderThatDroppedItsCopyMendsItsShard", whole,
 			in("code.go", "return replyTo(h.Pieces.Drop(q.Blobs...).Wait())",
 				"h.locked(func() { for _, id := range q.Blobs { h.dropped.add(id) } })\nreturn replyTo(h.Pieces.Drop(q.Blobs...).Wait())")},

@@ -79,14 +79,53 @@ func (s *sim) hasPiece(n *node, id record.BlobID) bool {
 	return n.frozenPieces[id]
 }
 
-// copies are, for each blob of a file, the servers that a read could get it from.
-type copies [][]*node
+// stock is where a read could get one blob of a file from, or the record of one of its parts.
+type stock struct {
+	whole []*node
+	// shards has the servers with each shard, if the blob's group is wide.
+	shards [][]*node
+	group  *config.Group
+}
 
-// survive reports whether every blob is on some server other than one.
+// copies has a stock for each.
+type copies []stock
+
+// survive reports whether every blob can be had without one server.
 func (c copies) survive(destroyed *node) bool {
-	return !slices.ContainsFunc(c, func(holders []*node) bool {
-		return !slices.ContainsFunc(holders, func(n *node) bool { return n != destroyed })
+	left := func(servers []*node) bool {
+		return slices.ContainsFunc(servers, func(n *node) bool { return n != destroyed })
+	}
+	return !slices.ContainsFunc(c, func(b stock) bool {
+		shards := 0
+		for _, servers := range b.shards {
+			if left(servers) {
+				shards++
+			}
+		}
+		return !left(b.whole) && (b.shards == nil || shards < b.group.Code.K)
 	})
+}
+
+// stockOf looks for a blob's copy on every server that must keep it, and for a shard on those whose slots call for it.
+func (s *sim) stockOf(id record.BlobID) stock {
+	b := stock{group: s.config.Group(id.Group())}
+	if b.group != nil && b.group.IsWide() {
+		b.shards = make([][]*node, len(b.group.Holders))
+	}
+	for _, n := range s.nodes {
+		if !s.mustKeep(n, id) || s.clearedToStop(n) {
+			continue
+		}
+		if s.hasPiece(n, id) {
+			b.whole = append(b.whole, n)
+		}
+		for number := range b.shards {
+			if (b.group.Salvaged || b.group.SlotsHeld(n.id).Has(number)) && s.hasPiece(n, id.Shard(number)) {
+				b.shards[number] = append(b.shards[number], n)
+			}
+		}
+	}
+	return b
 }
 
 // membersOf returns the servers that a read would ask for a blob. A deleted group has none.
@@ -107,20 +146,14 @@ func (s *sim) mustKeep(n *node, id record.BlobID) bool {
 func (s *sim) copiesOf(k record.Key, file *record.Record) (c copies) {
 	for at, part := range s.partsOf(k, file) {
 		if part == nil {
-			c = append(c, nil)
+			c = append(c, stock{})
 			continue
 		}
 		if at != k {
-			c = append(c, s.ownersWith(at, part))
+			c = append(c, stock{whole: s.ownersWith(at, part)})
 		}
 		for _, b := range part.Blobs {
-			var holders []*node
-			for _, n := range s.nodes {
-				if s.mustKeep(n, b.ID) && !s.clearedToStop(n) && s.hasPiece(n, b.ID) {
-					holders = append(holders, n)
-				}
-			}
-			c = append(c, holders)
+			c = append(c, s.stockOf(b.ID))
 		}
 	}
 	return c
@@ -195,7 +228,8 @@ func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 	}
 }
 
-// threePieces returns nil if every holder can read each of a file's blobs. That is also how a store finds rot, if its scrubber has not yet.
+// threePieces returns nil if each of a file's blobs is in three copies, or else coded, and every holder can read its piece.
+// That is also how a store finds rot, if its scrubber has not yet.
 func (s *sim) threePieces(k record.Key, file *record.Record) error {
 	content, offset := s.contentOf(s.valueOf(file)), int64(0)
 	for at, part := range s.partsOf(k, file) {
@@ -207,7 +241,14 @@ func (s *sim) threePieces(k record.Key, file *record.Record) error {
 			if g == nil {
 				return fmt.Errorf("the group of blob %v has been deleted", blobText(b.ID))
 			}
-			for _, id := range g.Holders {
+			if g.IsWide() && (s.isCodable(g, b) || !s.hasPiece(s.node(g.Holders[0]), b.ID)) {
+				if err := s.wholeStripe(g, b, content, offset); err != nil {
+					return err
+				}
+				offset += b.Size
+				continue
+			}
+			for _, id := range g.CopyHolders() {
 				n, ok := s.node(id), false
 				if st := n.pieces; st != nil {
 					n.process.Do(time.Minute, func() { ok = readable(st, b, content, offset) })
@@ -223,5 +264,9 @@ func (s *sim) threePieces(k record.Key, file *record.Record) error {
 }
 
 func blobText(id record.BlobID) string {
-	return fmt.Sprintf("g%d.e%d.%x", id.Group(), id.Era(), id[8:10])
+	text := fmt.Sprintf("g%d.e%d.%x", id.Group(), id.Era(), id[8:10])
+	if id.IsShard() {
+		text += fmt.Sprint("#", id.Kind().Number())
+	}
+	return text
 }

@@ -52,6 +52,7 @@ type profile struct {
 	pStraggle, pLone, pPartial, pNoRepair, pNoFetch float64
 	pSlowScan, pSlowConfig, pLoneCrash              float64
 	pLagAtFix, pLagAtFloor                          float64
+	pCoderRaced                                     float64
 	pSilent                                         float64 // that a message is lost without the caller being told
 
 	// Faults.

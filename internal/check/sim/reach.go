@@ -208,6 +208,7 @@ func (s *sim) observe(p *world.Packet) {
 
 func (s *sim) observeReply(from *node, p *world.Packet) {
 	req, reply := p.Request, p.Reply
+	s.observeCoding(p)
 	switch {
 	case reply.Status == wire.Redirect && req.PutCopy != nil:
 		s.reach(copyRedirected)

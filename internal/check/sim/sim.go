@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/stripe"
 )
 
 // Result is what one seed did.
@@ -63,6 +64,7 @@ type sim struct {
 	// changed is set when a disk or the config has changed since the invariants were last checked.
 	changed bool
 	reached Reached
+	codecs  stripe.Codecs
 }
 
 // errKnownLimit ends a run that has met two faults on one route. It is not a failure.

@@ -61,7 +61,7 @@ func describeHoldings(held []holding) (text string) {
 		text += fmt.Sprintf("    %s has %v", h.name, recordText{&h.Record})
 		for _, holders := range h.copies {
 			text += ", a blob on"
-			for _, n := range holders {
+			for _, n := range holders.whole {
 				text += " " + n.name
 			}
 		}
@@ -167,6 +167,10 @@ func describeRequest(req *wire.Request) (text string) {
 		text = fmt.Sprintf("claim %+v", *req.Claim)
 	case req.PutCopy != nil:
 		text = fmt.Sprintf("put blob %s under epoch %d", blobText(req.PutCopy.Blob), req.PutCopy.Epoch)
+	case req.PutShard != nil:
+		text = fmt.Sprintf("put %s under epoch %d", blobText(req.PutShard.Shard), req.PutShard.Epoch)
+	case req.Coded != nil:
+		text = fmt.Sprintf("%d blobs from %s on are coded under epoch %d", len(req.Coded.Blobs), blobText(req.Coded.Blobs[0]), req.Coded.Epoch)
 	case req.GetCopy != nil:
 		text = "get blob " + blobText(req.GetCopy.Blob)
 	case req.Drop != nil:

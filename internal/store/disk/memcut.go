@@ -13,3 +13,8 @@ func (m *Mem) CutShort(name string) bool {
 	n.forgetFalseHoles()
 	return true
 }
+
+// Empty deletes all that this folder has. No process may have the disk.
+func (m *Mem) Empty() {
+	m.locked(func() { m.names, m.syncedNames, m.index = map[string]*inode{}, map[string]*inode{}, newMemIndexState() })
+}

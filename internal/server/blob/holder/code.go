@@ -22,11 +22,11 @@ import (
 // It goes through its copies in their order of arrival, and sends the shards of each that is older than code-after.
 // A holder's answer shows that it has synced the very shard that the coder has decoded. Once all have, the three copies go.
 //
-// The other two go through their copies in the same way, and wait at each until it has gone. If they have long had its shard
-// as well, the coder's word was lost or the copy came late, and they do the whole job again.
+// The other two go through their copies in the same way, and wait at each until it has gone. If it stays, the coder's word
+// was lost, or the copy came late, or the coder has none. They then do the whole job themselves.
 
 const (
-	// codersLead is how long the other holders of a copy leave it to the coder, once they have its shard.
+	// codersLead is how long the other holders of a copy leave it to the coder, once they have its shard or it is next in line.
 	codersLead = 10 * time.Second
 	// codersPause follows a failure.
 	codersPause = 4 * time.Second
@@ -42,6 +42,9 @@ type coder struct {
 	cursor record.Position
 	// oldest is when the copy at the cursor was stored, or zero if there is none.
 	oldest time.Time
+	// next is the last copy that was first in line and ready to be coded, and nextSince since when.
+	next      record.BlobID
+	nextSince time.Duration
 	// head and pieces are what the group had when the last pass began.
 	head   record.Position
 	pieces int64
@@ -115,10 +118,9 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 		if !found[i].Held() || !codec.Gains(found[i].Size) {
 			continue
 		}
-		if len(jobs) == 0 {
-			h.locked(func() { g.coder.oldest = found[i].Stored })
-		}
-		if !may || !h.isDue(found[i].Stored) || !h.isMineToCode(c, id) {
+		ready := may && h.isDue(found[i].Stored)
+		overlooked := len(jobs) == 0 && h.noteFirstInLine(g, id, found[i].Stored, ready) >= codersLead
+		if !ready || !overlooked && !h.isMineToCode(c, id) {
 			return slices.Index(page.IDs, id), nil
 		}
 		jobs = append(jobs, job{id, found[i].Size})
@@ -135,6 +137,21 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 		return 0, nil
 	}
 	return min(2*limit, h.Page), nil
+}
+
+// noteFirstInLine returns how long the copy at the cursor has been ready to be coded.
+func (h *Holder) noteFirstInLine(g *group, blob record.BlobID, stored time.Time, ready bool) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	k, now := &g.coder, h.Runtime.Elapsed()
+	k.oldest = stored
+	if !ready {
+		blob = record.BlobID{}
+	}
+	if k.next != blob {
+		k.next, k.nextSince = blob, now
+	}
+	return now - k.nextSince
 }
 
 // isMineToCode reports whether this server is the group's coder, or has had a shard beside its copy for a while.

@@ -463,6 +463,17 @@ func TestTheCopyOfACodedBlobDoesNotSpread(t *testing.T) {
 	r.checkTidy(true)
 }
 
+// The coder has heard that the first blob is dead, and will never code it.
+func TestADeadCopyHoldsUpNoSurplusBehindIt(t *testing.T) {
+	r := newWideRig(t, 3, 3)
+	r.release(r.save(1), r.servers[1:]...)
+	r.save(2 * smallPage)
+	r.block(to(r.holder(0), codedWords))
+	r.codeAfter(time.Second)
+	r.wait(ample)
+	r.checkTidy(true)
+}
+
 func TestAHolderDoesNotFetchBackTheCopyThatItDropped(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	lift := r.block(announcements)

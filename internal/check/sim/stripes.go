@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+// weakStripe says what is wrong with a blob that has no copy left, in a cluster with no fault. Each of its shards must exist,
+// and once the group is complete be with the holder of its slot. It then outlives the holders of any m slots.
+func (s *sim) weakStripe(c copies) (problem string) {
+	for _, b := range c {
+		if len(b.whole) > 0 {
+			continue
+		}
+		s.reachIf(stripeCheckedWide, b.group != nil && len(b.group.Past) > 0)
+		for number, servers := range b.shards {
+			if len(servers) == 0 || b.group.IsComplete() && !slices.Contains(servers, s.node(b.group.Holders[number])) {
+				return fmt.Sprintf("a blob has no copy, and lacks shard %d in %+v", number, *b.group)
+			}
+		}
+	}
+	return ""
+}
+
+// isCodable reports whether a blob must be coded in the end.
+func (s *sim) isCodable(g *config.Group, b record.Blob) bool {
+	return s.config.Codes(g) && s.codecs.For(g.Code).Gains(int(b.Size))
+}
+
+// wholeStripe returns nil if each holder reads the right shard of a blob that starts at an offset in a put's content.
+// None may keep a copy, unless coding has stopped in the group.
+func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, offset int64) error {
+	data := content(value, offset, int(b.Size))
+	want, err := s.codecs.For(g.Code).Encode(b.ID, record.SumBlob(b.ID, data), data)
+	if err != nil {
+		return err
+	}
+	for slot, id := range g.Holders {
+		n := s.node(id)
+		var got []byte
+		if st := n.pieces; st != nil {
+			n.process.Do(time.Minute, func() {
+				p, _ := st.Get(b.ID.Shard(slot)) // a failure gives no bytes
+				got = p.Data
+			})
+		}
+		switch {
+		case !bytes.Equal(got, want[slot].Data):
+			return fmt.Errorf("%s cannot read %s of %+v", n.name, blobText(b.ID.Shard(slot)), *g)
+		case s.config.Codes(g) && s.hasPiece(n, b.ID):
+			return fmt.Errorf("%s keeps a copy of %s, which is coded", n.name, blobText(b.ID))
+		}
+	}
+	return nil
+}
+
+func slotsCallFor(g *config.Group, slots config.Slots, kind record.PieceKind) bool {
+	if kind == record.Copy {
+		return slots.HasCopy()
+	}
+	return g.IsWide() && slots.Has(kind.Number())
+}
