@@ -45,7 +45,7 @@ func startCommand() *cobra.Command {
 		if err := os.Symlink("cluster.json", filepath.Join(dir, "peer.json")); err != nil {
 			return err
 		}
-		up := baton(ctx, "up", "--servers", "6", "--dir", dir, "--port", port)
+		up := baton(ctx, "up", "--dir", dir, "--port", port)
 		up.Args = append(up.Args, strings.Fields(os.Getenv("BATON_UP"))...)
 		up.Stdout, up.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
 		if *cold {

@@ -44,6 +44,8 @@ func benchCommand() *cobra.Command {
 	f := cmd.Flags()
 	o.targetFlags(f)
 	f.Float64Var(&o.Pace.Rate, "rate", 0, "open loop: requests a second")
+	f.Float64Var(&o.Pace.FallsTo, "falls-to", 0, "open loop: the rate from --falls-after on")
+	f.DurationVar(&o.Pace.FallsAfter, "falls-after", 0, "open loop: the time into the load at which the rate falls")
 	f.IntVar(&o.Pace.Workers, "workers", 128, "closed loop: the number of clients")
 	f.IntVar(&o.Pace.Connections, "connections", 4096, "open loop: the most requests in flight")
 	f.BoolVar(&o.Pace.Overload, "overload", false, "give each call one attempt, and count SlowDown apart instead of as a failure")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,8 +42,9 @@ func overloadCommand(r *runner) *cobra.Command {
 		"twice":   func(t *trial, c *cluster) error { return t.twice(c, 4096) },
 		"crowd":   func(t *trial, c *cluster) error { return t.twice(c, 16384) },
 		"hot":     (*trial).hotKey,
-		"clients": func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256") },
-		"flood":   func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2)) },
+		"clients": func(t *trial, c *cluster) error { return t.noisy(c, "256 noisy clients", "--workers=256", 1) },
+		"flood":   func(t *trial, c *cluster) error { return t.noisy(c, "A flood of twice the peak", t.rate(2), 1) },
+		"floods":  func(t *trial, c *cluster) error { return t.noisy(c, "That flood in four buckets", t.rate(2), 4) },
 	}
 	cmd := &cobra.Command{
 		Use: "overload STORE...", Short: "Twice the peak load, a noisy bucket, and a hot key", Long: storesHelp, Args: cobra.MinimumNArgs(1),
@@ -51,7 +53,7 @@ func overloadCommand(r *runner) *cobra.Command {
 			for _, name := range o.scenarios {
 				steps = append(steps, scenarios[name])
 				if scenarios[name] == nil {
-					return fmt.Errorf("--scenarios takes twice, crowd, clients, flood and hot, not %q", name)
+					return fmt.Errorf("--scenarios takes twice, crowd, clients, flood, floods and hot, not %q", name)
 				}
 			}
 			defer func() { o.print(o.size, o.stores, func(name string) string { return flaws(o.runs[name]...) }) }()
@@ -69,7 +71,7 @@ func overloadCommand(r *runner) *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&o.size, "size", "4KiB", "the size of files")
 	f.DurationVar(&o.duration, "duration", 10*time.Second, "how long each load runs")
-	f.StringSliceVar(&o.scenarios, "scenarios", []string{"twice", "crowd", "clients", "flood", "hot"}, "what to run once the peak is known")
+	f.StringSliceVar(&o.scenarios, "scenarios", []string{"twice", "crowd", "clients", "flood", "floods", "hot"}, "what to run once the peak is known")
 	return cmd
 }
 
@@ -78,7 +80,11 @@ func (t *trial) rate(shareOfPeak float64) string {
 }
 
 func (t *trial) arguments(d time.Duration, more ...string) []string {
-	return slices.Concat(peersWorkload(t.size, "0.22"), []string{"--overload", fmt.Sprint("--duration=", d)}, more)
+	usual := slices.DeleteFunc(peersWorkload(t.size, "0.22"), func(flag string) bool {
+		name, _, _ := strings.Cut(flag, "=")
+		return slices.ContainsFunc(more, func(other string) bool { return strings.HasPrefix(other, name+"=") })
+	})
+	return slices.Concat(usual, []string{"--overload", fmt.Sprint("--duration=", d)}, more)
 }
 
 func (t *trial) load(c *cluster, label string, args []string) (report, error) {
@@ -106,33 +112,40 @@ func (t *trial) findPeak(c *cluster) error {
 	return nil
 }
 
-// twice runs for twice as long as the other loads, since a queue that has stopped growing is shed only after 8 s.
+// twice offers twice the peak for twice as long as the other loads run, and then half the peak.
 func (t *trial) twice(c *cluster, connections int) error {
-	r, err := t.checked(c, fmt.Sprint("twice", connections), t.arguments(2*t.duration, t.rate(2), fmt.Sprint("--connections=", connections)))
+	const settle, after = 3, 5 // seconds from the fall
+	span := 2 * t.duration
+	r, err := t.checked(c, fmt.Sprint("twice", connections), t.arguments(span+after*time.Second, t.rate(2), fmt.Sprint("--connections=", connections),
+		fmt.Sprint("--falls-after=", span), fmt.Sprintf("--falls-to=%.0f", t.peak/2), fmt.Sprint("--split=", span)))
 	if err != nil {
 		return err
 	}
 	name := fmt.Sprintf("Twice the peak, up to %d connections: ", connections)
-	t.note(name+"goodput, % of the peak", 100*r.Rate/t.peak)
-	t.note(name+"calls not sent, %", 100*float64(r.Unsent)/(4*t.duration.Seconds()*t.peak))
-	t.note(name+"p99 wait when served, ms", r.Waits.P99)
+	t.note(name+"goodput, % of the peak", 100*float64(r.Before.Count-r.Before.Failed)/span.Seconds()/t.peak)
+	t.note(name+"writes, % of those served", 100*float64(r.ByKind["put"].Count)/float64(r.Waits.Count))
+	t.note(name+"calls not sent, %", 100*float64(r.Unsent)/(2*span.Seconds()*t.peak))
+	t.note(name+"p99 wait when served, ms", r.Before.P99)
+	if settled := int(span.Seconds()) + settle; settled < len(r.BySecond) {
+		t.note(name+"p99 wait 3 s after a fall to half, ms", r.BySecond[settled].P99)
+	}
 	t.note(name+"median wait for SlowDown, ms", r.ByKind["shed"].P50)
 	t.note(name+"p99 wait for SlowDown, ms", r.ByKind["shed"].P99)
 	t.note(name+"most memory of one server, MB", float64(r.ServerMemory)/1e6)
 	return nil
 }
 
-// noisy runs 8 quiet buckets at a tenth of the peak, and halfway through adds another bucket's load.
-func (t *trial) noisy(c *cluster, name, pace string) error {
+// noisy runs 8 quiet buckets at a tenth of the peak, and halfway through adds the load of further buckets.
+func (t *trial) noisy(c *cluster, name, pace string, buckets int) error {
 	begin := time.Now().Add(preparation).Truncate(time.Second)
 	at := func(after time.Duration) string { return "--start-at=" + begin.Add(after).Format(time.RFC3339) }
 	var noisy report
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		noisy, err = t.load(c, "noisy"+pace, t.arguments(t.duration, pace, at(t.duration), "--bucket-prefix=noisy", "--buckets=1"))
+		noisy, err = t.load(c, fmt.Sprint("noisy", buckets, pace), t.arguments(t.duration, pace, at(t.duration), "--bucket-prefix=noisy", fmt.Sprint("--buckets=", buckets), fmt.Sprint("--keys=", 250/buckets)))
 		return err
 	})
-	quiet, err := t.checked(c, "quiet"+pace, t.arguments(2*t.duration, t.rate(0.1), at(0), fmt.Sprint("--split=", t.duration)))
+	quiet, err := t.checked(c, fmt.Sprint("quiet", buckets, pace), t.arguments(2*t.duration, t.rate(0.1), at(0), fmt.Sprint("--split=", t.duration)))
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return err
 	}

@@ -34,12 +34,18 @@ type Pace struct {
 	Overload bool
 	// Connections bounds the requests of an open loop that are in flight. Zero means 4,096.
 	Connections int
+	// From FallsAfter on, the rate of an open loop is FallsTo, unless that is zero.
+	FallsAfter time.Duration
+	FallsTo    float64
 }
 
 // Validate names a setting that is out of range.
 func (p Pace) Validate() error {
 	if p.Connections < 0 {
 		return errors.New("the number of connections cannot be negative")
+	}
+	if p.FallsTo != 0 && (p.FallsTo < 1 || p.FallsTo > p.Rate) {
+		return errors.New("a load can fall only to a rate from 1 to its own")
 	}
 	if p.Rate >= 1 && p.Rate <= 1e7 || p.Rate == 0 && p.Workers > 0 && p.Workers <= maxInFlight {
 		return nil
@@ -120,6 +126,9 @@ func (l *Load) dispatch(rate float64) {
 	defer close(work)
 	rng, workers := l.bench.newCaller(l.ctx, &l.counters).rng, 0
 	for due := time.Duration(0); ; {
+		if l.pace.FallsTo > 0 && due >= l.pace.FallsAfter {
+			rate = l.pace.FallsTo
+		}
 		due += time.Duration(rng.ExpFloat64() / rate * float64(time.Second))
 		time.Sleep(due - l.now())
 		if due >= time.Duration(l.stopAt.Load()) || l.ctx.Err() != nil {

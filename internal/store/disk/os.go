@@ -112,6 +112,7 @@ type osFile struct {
 }
 
 func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
+	inject.Write(buffers)
 	for len(buffers) > 0 {
 		var n int
 		err := call("write", f.File, func(fd int) (err error) {

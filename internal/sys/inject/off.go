@@ -16,5 +16,8 @@ func Conn(c net.Conn) net.Conn { return c }
 // Sync precedes a sync of the file at a path, and done follows it.
 func Sync(string) (done func(), _ error) { return func() {}, nil }
 
+// Write precedes a write of the buffers to a file.
+func Write([][]byte) {}
+
 // Device stands for work that takes a healthy device the given time.
 func Device(time.Duration) {}

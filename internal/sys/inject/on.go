@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,11 +19,19 @@ const Enabled = true
 
 const slowdown = 100
 
-type faults struct{ slow, frozen, failed, cut atomic.Bool }
+type faults struct {
+	slow, frozen, failed, cut atomic.Bool
+
+	diskRate float64 // bytes a second, or zero
+	mu       sync.Mutex
+	diskIdle time.Time // when the capped disk will have written all that it was given
+}
 
 // process is global because signals are.
 var process = sync.OnceValue(func() *faults {
 	f, signals := &faults{}, make(chan os.Signal, 4)
+	megabytes, _ := strconv.ParseFloat(os.Getenv(DiskRate), 64) // unset is no cap
+	f.diskRate = megabytes * 1e6
 	signal.Notify(signals, SlowDisk, FrozenDisk, FailedDisk, Cut)
 	bySignal := map[os.Signal]*atomic.Bool{SlowDisk: &f.slow, FrozenDisk: &f.frozen, FailedDisk: &f.failed, Cut: &f.cut}
 	go func() {
@@ -70,6 +79,24 @@ func Sync(path string) (done func(), err error) {
 	}
 	began := time.Now()
 	return func() { Device(time.Since(began)) }, err
+}
+
+// Write precedes a write of the buffers to a file. A capped disk serves writes in order, and saves up 10 ms of idleness at most.
+func Write(buffers [][]byte) {
+	f := process()
+	if f.diskRate <= 0 {
+		return
+	}
+	f.mu.Lock()
+	if earliest := time.Now().Add(-10 * time.Millisecond); f.diskIdle.Before(earliest) {
+		f.diskIdle = earliest
+	}
+	for _, b := range buffers {
+		f.diskIdle = f.diskIdle.Add(time.Duration(float64(len(b)) / f.diskRate * float64(time.Second)))
+	}
+	until := f.diskIdle
+	f.mu.Unlock()
+	time.Sleep(time.Until(until))
 }
 
 // Device stands for work that takes a healthy device the given time.

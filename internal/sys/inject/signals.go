@@ -15,3 +15,6 @@ const (
 
 // OnlyDir names the environment variable that, if set, keeps the faults of syncs to one directory.
 const OnlyDir = "INJECT_ONLY_DIR"
+
+// DiskRate names the environment variable that, if set, caps the MB a second that each process writes to its files.
+const DiskRate = "INJECT_DISK_MB_S"
