@@ -210,18 +210,27 @@ func readable(st *pieces.Store, b record.Blob, content history.Value, offset int
 func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 	var offset int64
 	for _, b := range r.Blobs {
-		found, excused := 0, 0
+		found, excused, g := 0, 0, s.config.Group(b.ID.Group())
+		var shards config.Slots
 		for _, id := range s.membersOf(b.ID) {
 			n := s.node(id)
 			ok := false
-			s.inSyncedPieces(n, func(st *pieces.Store) { ok = readable(st, b, c.content, offset) })
+			s.inSyncedPieces(n, func(st *pieces.Store) {
+				ok = readable(st, b, c.content, offset)
+				shards |= shardsIn(st, g, b.ID)
+			})
+			lost := n.rotten || max(n.lostStep, n.pieceLoss.step) > began || n.pieceLoss.process == n.process
 			if ok {
 				found++
-			} else if n.rotten || max(n.lostStep, n.pieceLoss.step) > began || n.pieceLoss.process == n.process {
+			} else if lost {
 				excused = 1
 			}
+			if lost {
+				shards |= g.SlotsHeld(id)
+			}
 		}
-		if found+excused < config.Quorum {
+		coded := g != nil && g.IsWide() && shards.Count() == len(g.Holders) // a slow writer's record can come after that
+		if found+excused < config.Quorum && !coded {
 			s.failf(Synced, "%v was acknowledged with blob %v synced on %d servers", writeText{c}, blobText(b.ID), found)
 		}
 		offset += b.Size

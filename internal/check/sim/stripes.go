@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/pieces"
 )
 
 // weakStripe says what is wrong with a blob that has no copy left, in a cluster with no fault. Each of its shards must exist,
@@ -58,6 +59,16 @@ func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, o
 		}
 	}
 	return nil
+}
+
+// shardsIn returns the shards of a blob that a store can read. It may block.
+func shardsIn(st *pieces.Store, g *config.Group, blob record.BlobID) (shards config.Slots) {
+	for slot := range g.Code.K + g.Code.M {
+		if _, err := st.Get(blob.Shard(slot)); err == nil {
+			shards |= 1 << slot
+		}
+	}
+	return shards
 }
 
 func slotsCallFor(g *config.Group, slots config.Slots, kind record.PieceKind) bool {
