@@ -84,6 +84,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Listing: one request for each server, and hidden tombstones](listing-past-routes-and-tombstones.md)
 - [Deleting a bucket while the control plane stops](deleting-a-bucket.md)
 - [Access keys](access-keys.md)
+- [Named credentials, export and backups](named-credentials.md)
+- [Rotating the secret](rotating-the-secret.md)
 - [Quotas](quotas.md)
 - [Claims: one winner for the last of a quota](claims-on-a-quota.md)
 - [The routing client](routing-client.md)

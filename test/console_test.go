@@ -3,34 +3,22 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // markup would run, or at least make an element, if it were ever taken as HTML.
 const markup = `<img src=x onerror="window.ran=1">`
-
-func (c *cluster) startConsole() *os.Process {
-	cmd := exec.Command(binary, "console", "--cluster", c.File, "--listen", strings.TrimPrefix(c.Console, "http://"))
-	cmd.Stderr = c.t.Output()
-	must(c.t, cmd.Start())
-	c.t.Cleanup(func() { must(c.t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())) })
-	c.awaitStatus(c.Console, http.StatusOK)
-	return cmd.Process
-}
 
 func (b tab) signIn(name, password string) {
 	b.t.Helper()
@@ -140,4 +128,13 @@ func TestConsole(t *testing.T) {
 	if status != http.StatusUnauthorized {
 		t.Errorf("after signing out, the token gets %d", status)
 	}
+
+	b.signIn("not her name", c.holder("ana", "operate").Token)
+	b.scheduleMove("1", "1h", "This moves 1 route")
+	b.see("[data-plan=p3]", "1 route")
+	if last := ask[[]api.Change](c, "changes", "--last", "1")[0]; last.By != "ana" {
+		t.Errorf("the order of a credential was recorded as %+v", last)
+	}
+	ask[api.Credential](c, "credential", "revoke", "ana")
+	b.do(chromedp.WaitVisible(chromedp.CSS("#sign-in")))
 }

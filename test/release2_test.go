@@ -51,9 +51,12 @@ func TestRollingUpgradeFromFormat2(t *testing.T) {
 				slices.Reverse(order)
 			}
 			last := len(order) - 1
+			keys := []keyPair{ask[keyPair](c, "key", "create", "before", "--read", l.hot)}
 			c.switchTo(binary, order[:last]...)
 			c.awaitFloorRise(l.hot)
 			same(t, "the format while one process is older", c.status().Format, 2)
+			keys = append(keys, ask[keyPair](c, "key", "create", "during", "--read", l.hot))
+			c.expectRefusal("secret rotate", "once every process has been upgraded")
 			c.switchTo(binary, order[last])
 			c.eventually(func() error {
 				if level := c.status().Format; level != format.Newest {
@@ -61,6 +64,9 @@ func TestRollingUpgradeFromFormat2(t *testing.T) {
 				}
 				return nil
 			})
+			for _, key := range keys {
+				must(t, c.as(key).user("s2").expect(l.hot, "absent", nil))
+			}
 			c.prints("drain s1 --in 0s", "may be destroyed")
 			l.verify(singleFaultLimit)
 			scripted[api.Audited](c, "audit --read")

@@ -82,6 +82,12 @@ func (f *controlFlags) run(ctx context.Context) error {
 		}
 		return nil
 	})
+	watch.WatchBusiest(func() []api.BusyBucket {
+		if member := serving.Load(); member != nil {
+			return member.Busiest()
+		}
+		return nil
+	})
 	rt := env.Real(0)
 	f.Log = log
 	network := rpc.NewClient(f.Secret.TLS())

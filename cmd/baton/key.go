@@ -28,6 +28,7 @@ func createKeyCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&order.Read, "read", nil, "`buckets` whose files it may read and list")
 	cmd.Flags().StringSliceVar(&order.Write, "write", nil, "`buckets` whose files it may also write and delete")
 	cmd.Flags().BoolVar(&order.Admin, "admin", false, "it may do all that S3 offers, with every bucket")
+	cmd.Flags().BoolVar(&order.ReadAll, "read-all", false, "it may read and list every bucket, present or future, as a backup does")
 	return operateOn(cmd, func(c *connection, args []string) (*admin.NewKey, error) {
 		order.Name = args[0]
 		return c.teams().CreateKey(order)

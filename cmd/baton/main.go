@@ -56,11 +56,11 @@ func rootCommand() *cobra.Command {
 		}
 	}
 	group("Try it:", demoCommand(), upCommand(), benchCommand())
-	group("Run a cluster:", initCommand(), controlCommand(), serverCommand())
+	group("Run a cluster:", initCommand(), controlCommand(), serverCommand(), credentialCommand(), secretCommand())
 	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
 		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand())
-	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand())
+	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())
 	root.AddCommand(versionCommand())
 	completeNames(root)
 	takeTypedValues(root)

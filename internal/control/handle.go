@@ -107,6 +107,20 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return order(t, from, payload, (*orders.Draft).RevokeKey)
 	case api.CommandQuota:
 		return order(t, from, payload, (*orders.Draft).SetQuota)
+	case api.CommandImportKey:
+		return order(t, from, payload, (*orders.Draft).ImportKey)
+	case api.CommandImportBucket:
+		return order(t, from, payload, (*orders.Draft).ImportBucket)
+	case api.CommandCreateCredential:
+		return order(t, from, payload, (*orders.Draft).CreateCredential)
+	case api.CommandRevokeCredential:
+		return order(t, from, payload, (*orders.Draft).RevokeCredential)
+	case api.CommandCredentials:
+		return query(m, payload, orders.ListCredentials)
+	case api.CommandCheckCredential:
+		return query(m, payload, orders.CheckCredential)
+	case api.CommandBuckets:
+		return query(m, payload, orders.ListBuckets)
 	case api.CommandKeys:
 		return query(m, payload, orders.ListKeys)
 	case api.CommandStatus:
@@ -171,6 +185,14 @@ func result[T any](value *T, err error) *wire.Reply {
 func (m *Member) Status() *api.Status {
 	if t := m.controller.Load(); t != nil {
 		return t.Status(m.Config())
+	}
+	return nil
+}
+
+// Busiest is like Status, for the busiest buckets.
+func (m *Member) Busiest() []api.BusyBucket {
+	if t := m.controller.Load(); t != nil {
+		return t.BusiestBuckets(m.Config())
 	}
 	return nil
 }

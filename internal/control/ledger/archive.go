@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +17,7 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // An archive file is a sequence of records, with big-endian numbers:
@@ -40,6 +40,14 @@ var errDamaged = errors.New("it is damaged")
 // clusterID tells one cluster's archive from another's.
 type clusterID [8]byte
 
+// clusterIDs returns the id to write, and then those that the archive may have from before a rotation of the secret.
+func clusterIDs(s secret.Secret) (ids []clusterID) {
+	for _, one := range append([]secret.Secret{s}, s.All()...) {
+		ids = append(ids, clusterID(binary.BigEndian.AppendUint64(nil, one.Digest())))
+	}
+	return ids
+}
+
 // contents is what an archive holds.
 type contents struct {
 	history
@@ -60,12 +68,12 @@ type archive struct {
 }
 
 // openArchive treats a damaged file as a missing one. The config is then recovered from the other members or the servers.
-func openArchive(path string, cluster clusterID, log *slog.Logger, failed func(error)) (*archive, error) {
-	a := &archive{path: path, cluster: cluster, failed: failed}
+func openArchive(path string, ids []clusterID, log *slog.Logger, failed func(error)) (*archive, error) {
+	a := &archive{path: path, cluster: ids[0], failed: failed}
 	var c contents
 	b, err := os.ReadFile(path)
 	if err == nil {
-		c, err = parseArchive(b, cluster)
+		c, err = parseArchive(b, ids...)
 	}
 	if errors.Is(err, errDamaged) {
 		log.Warn("discarding a damaged copy of the config", "file", path)
@@ -76,7 +84,7 @@ func openArchive(path string, cluster clusterID, log *slog.Logger, failed func(e
 	return a, a.rewrite(c) // which drops a torn tail, and keeps older programs out
 }
 
-func parseArchive(b []byte, cluster clusterID) (c contents, err error) {
+func parseArchive(b []byte, ids ...clusterID) (c contents, err error) {
 	header, b, _ := nextRecord(b)
 	if len(header) < 2 || header[0] != headerRecord {
 		return c, errDamaged
@@ -89,7 +97,7 @@ func parseArchive(b []byte, cluster clusterID) (c contents, err error) {
 	switch {
 	case len(header) < 1+headerPrefix:
 		return c, errDamaged
-	case !bytes.Equal(header[2:10], cluster[:]):
+	case !slices.Contains(ids, clusterID(header[2:10])):
 		return c, errors.New("it belongs to a cluster with another secret")
 	}
 	c.Epoch, c.Base = epoch(binary.BigEndian.Uint64(header[10:])), config.Version(binary.BigEndian.Uint64(header[18:]))

@@ -54,7 +54,8 @@ func raftURL(member string) url.URL {
 }
 
 // startEtcd starts a member of an etcd cluster on a fresh directory, under an identity that has never run before.
-func startEtcd(o *Options, t ticket) (*embed.Etcd, error) {
+// keyFile holds the key of its certificate.
+func startEtcd(o *Options, t ticket, keyFile string) (*embed.Etcd, error) {
 	dir := filepath.Join(o.Dir, "etcd")
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
@@ -87,12 +88,11 @@ func startEtcd(o *Options, t ticket) (*embed.Etcd, error) {
 
 	c.TlsMinVersion = string(tlsutil.TLSVersion13)
 	c.PeerTLSInfo = transport.TLSInfo{
-		TrustedCAFile: filepath.Join(dir, "ca.pem"), CertFile: filepath.Join(dir, "peer.pem"), KeyFile: filepath.Join(dir, "key.pem"),
+		TrustedCAFile: filepath.Join(dir, "ca.pem"), CertFile: filepath.Join(dir, "peer.pem"), KeyFile: keyFile,
 		ClientCertAuth: true, ServerName: secret.PeerName, SkipClientSANVerify: true, MinVersion: tls.VersionTLS13,
 	}
-	ca, cert, key := o.Secret.PEM()
-	if err := errors.Join(os.WriteFile(c.PeerTLSInfo.TrustedCAFile, ca, 0o600),
-		os.WriteFile(c.PeerTLSInfo.CertFile, cert, 0o600), os.WriteFile(c.PeerTLSInfo.KeyFile, key, 0o600)); err != nil {
+	ca, cert, _ := o.Secret.PEM()
+	if err := errors.Join(os.WriteFile(c.PeerTLSInfo.TrustedCAFile, ca, 0o600), os.WriteFile(c.PeerTLSInfo.CertFile, cert, 0o600)); err != nil {
 		return nil, err
 	}
 	e, err := embed.StartEtcd(c)

@@ -29,6 +29,7 @@ type member struct {
 	net     wire.Network
 	archive *archive
 	routes  map[string]wire.Handler
+	keyFile string // for etcd
 
 	entering sync.Mutex // held from the end of a wait until session is set or the next wait has begun
 
@@ -60,9 +61,17 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer claim.Close()
 
+	// etcd takes its key only from a file. In the directory, that would make a member of whoever had a copy.
+	_, _, key := o.Secret.PEM()
+	keyFile, removeKey, err := hideInFile(key)
+	if err != nil {
+		return err
+	}
+	defer removeKey()
+
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterID(o.Secret.Key("cluster id")), o.Log, fail)
+	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), o.Log, fail)
 	if err != nil {
 		return err
 	}
@@ -70,7 +79,7 @@ func Run(ctx context.Context, o Options) error {
 	client := rpc.NewClient(o.Secret.TLS())
 	context.AfterFunc(running, client.Close)
 
-	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, routes: map[string]wire.Handler{}}
+	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}}
 	statusCommand().route(m.routes, m.status)
 	fetchCommand().route(m.routes, m.fetch)
 	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
@@ -180,7 +189,7 @@ func (m *member) enter(waiting nonce, t ticket) error {
 	if !ok {
 		return errMovedOn
 	}
-	s, err := startSession(m.ctx, &m.Options, m.archive, t)
+	s, err := startSession(m.ctx, &m.Options, m.archive, t, m.keyFile)
 	if err != nil {
 		m.wait()
 		return err

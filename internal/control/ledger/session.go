@@ -72,11 +72,11 @@ type progress struct {
 	anyReleased bool
 }
 
-func startSession(ctx context.Context, o *Options, a *archive, t ticket) (*session, error) {
+func startSession(ctx context.Context, o *Options, a *archive, t ticket, keyFile string) (*session, error) {
 	if err := a.promise(t.History.Epoch); err != nil {
 		return nil, err
 	}
-	e, err := startEtcd(o, t)
+	e, err := startEtcd(o, t, keyFile)
 	if err != nil {
 		return nil, err
 	}

@@ -18,49 +18,85 @@ const keysPage = 10000
 
 // CreateKey makes an access key. A repeated order returns the same one.
 func (d *Draft) CreateKey(order *api.CreateKey) (*api.Key, error) {
-	if err := order.Check(); err != nil {
-		return nil, err
-	}
-	if k := d.Config.KeyWithToken(order.Token); k != nil {
+	if k := d.keyWithToken(order.Token); k != nil {
 		return new(describeKey(d.Config, k)), nil
 	}
-	if i := slices.IndexFunc(d.Delta.CreateKeys, func(k config.Key) bool { return k.ID.Token == order.Token }); i >= 0 {
-		return new(describeKey(d.Config, &d.Delta.CreateKeys[i])), nil
+	k, err := d.draftKey(order)
+	if err != nil {
+		return nil, err
 	}
-	if d.Config.KeyCount()+len(d.Delta.CreateKeys) >= config.MaxKeys {
-		return nil, fmt.Errorf("the cluster has %d keys, the most that it can have", config.MaxKeys)
+	if d.Config.Format < 3 {
+		k.Secret = 0 // there is only one until then
+	}
+	return new(describeKey(d.Config, &k)), d.addKey(k)
+}
+
+// keyWithToken also finds a key that this draft creates.
+func (d *Draft) keyWithToken(token uint64) *config.Key {
+	if i := slices.IndexFunc(d.Delta.CreateKeys, func(k config.Key) bool { return k.ID.Token == token }); i >= 0 {
+		return &d.Delta.CreateKeys[i]
+	}
+	return d.Config.KeyWithToken(token)
+}
+
+// draftKey returns the key that an order asks for.
+func (d *Draft) draftKey(order *api.CreateKey) (config.Key, error) {
+	k := config.Key{
+		ID:   config.KeyID{Born: d.Config.Version + 1, Token: order.Token},
+		Name: order.Name, Created: d.Now, Admin: order.Admin, ReadsAll: order.ReadAll, Secret: order.Secret,
+	}
+	if err := order.Check(); err != nil {
+		return k, err
 	}
 	rights := map[record.BucketID]config.Right{}
 	for right, names := range [][]string{config.Read: order.Read, config.Write: order.Write} {
 		for _, name := range names {
 			b, err := core.BucketNamed(d.Config, name)
 			if err != nil {
-				return nil, err
+				return k, err
 			}
 			rights[b.ID] = config.Right(right)
 		}
 	}
-	k := config.Key{ID: config.KeyID{Born: d.Config.Version + 1, Token: order.Token}, Name: order.Name, Created: d.Now, Admin: order.Admin}
 	for _, id := range slices.Sorted(maps.Keys(rights)) {
 		k.Grants = append(k.Grants, config.Grant{Bucket: id, Right: rights[id]})
 	}
-	d.Delta.CreateKeys = append(d.Delta.CreateKeys, k)
-	return new(describeKey(d.Config, &k)), nil
+	return k, nil
 }
 
-// RevokeKey removes an access key, if it exists.
+func (d *Draft) addKey(k config.Key) error {
+	switch {
+	case d.Config.Format < 3 && (k.ReadsAll || k.Imported || k.Role != config.NoRole):
+		return errors.New("this works once every process has been upgraded, and baton status shows format 3")
+	case d.Config.KeyCount()+len(d.Delta.CreateKeys) >= config.MaxKeys:
+		return fmt.Errorf("the cluster has %d keys, the most that it can have", config.MaxKeys)
+	case d.keyWithToken(k.ID.Token) != nil:
+		return fmt.Errorf("another key has the random part of %s", k.ID)
+	}
+	d.Delta.CreateKeys = append(d.Delta.CreateKeys, k)
+	return nil
+}
+
+func (d *Draft) removeKey(id config.KeyID) {
+	if !slices.Contains(d.Delta.RevokeKeys, id) {
+		d.Delta.RevokeKeys = append(d.Delta.RevokeKeys, id)
+	}
+}
+
+// RevokeKey removes an access key, if it exists. It leaves a credential alone.
 func (d *Draft) RevokeKey(order *api.RevokeKey) (*api.Revoked, error) {
-	if d.Config.Key(order.Key) == nil {
+	if k := d.Config.Key(order.Key); k == nil || k.Role != config.NoRole {
 		return &api.Revoked{Version: d.Config.Version}, nil
 	}
-	if !slices.Contains(d.Delta.RevokeKeys, order.Key) {
-		d.Delta.RevokeKeys = append(d.Delta.RevokeKeys, order.Key)
-	}
+	d.removeKey(order.Key)
 	return &api.Revoked{Version: d.Config.Version + 1}, nil
 }
 
 func describeKey(c *config.Config, k *config.Key) api.Key {
-	key := api.Key{AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Admin: k.Admin, Read: []string{}, Write: []string{}}
+	key := api.Key{
+		AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Secret: k.Secret,
+		Admin: k.Admin, ReadAll: k.ReadsAll, Read: []string{}, Write: []string{},
+	}
 	for _, g := range k.Grants {
 		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {
 			key.Write = append(key.Write, b.Name)
@@ -90,7 +126,7 @@ func ListKeys(c *config.Config, query api.KeysQuery) (_ *api.KeysPage, err error
 			page.Next = k.ID.Token
 			break
 		}
-		if (query.Name == "" || k.Name == query.Name) && (bucket == nil || k.RightOn(bucket) != config.NoRight) {
+		if k.Role == config.NoRole && (query.Name == "" || k.Name == query.Name) && (bucket == nil || k.RightOn(bucket) != config.NoRight) {
 			page.Keys, size = append(page.Keys, describeKey(c, k)), size+1+len(k.Grants)
 		}
 	}

@@ -31,11 +31,12 @@ func (v *View) Overview(c *config.Config) (*api.Overview, error) {
 		return nil, err
 	}
 	o.Traffic, o.Changes = describeTraffic(&all), *changes
-	o.Busiest = v.busiestBuckets(c)
+	o.Busiest = v.BusiestBuckets(c)
 	return o, nil
 }
 
-func (v *View) busiestBuckets(c *config.Config) []api.BusyBucket {
+// BusiestBuckets returns the few whose records are asked for most, the busiest first.
+func (v *View) BusiestBuckets(c *config.Config) []api.BusyBucket {
 	ops := map[record.BucketID]float64{}
 	for r := range c.Routes() {
 		if load := v.Routes.LoadOf(r); load.Ops > 0 {
@@ -45,7 +46,7 @@ func (v *View) busiestBuckets(c *config.Config) []api.BusyBucket {
 	busiest := []api.BusyBucket{}
 	for id, rate := range ops {
 		if rate >= 1 {
-			busiest = append(busiest, api.BusyBucket{Name: c.Bucket(id).Name, Ops: rate})
+			busiest = append(busiest, api.BusyBucket{ID: id, Name: c.Bucket(id).Name, Ops: rate})
 		}
 	}
 	slices.SortFunc(busiest, func(a, b api.BusyBucket) int { return cmp.Or(cmp.Compare(b.Ops, a.Ops), cmp.Compare(a.Name, b.Name)) })

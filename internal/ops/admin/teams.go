@@ -101,7 +101,7 @@ func (t Teams) Import(export *api.Export) error {
 		return err
 	}
 	err := inParallel(export.Keys, func(k api.Key) error {
-		_, err := call[api.Imported](t.Client, api.CommandImportKey, k, patience)
+		_, err := call[struct{}](t.Client, api.CommandImportKey, k, patience)
 		return err
 	})
 	if err != nil {
@@ -168,7 +168,7 @@ func (c *Client) importBucket(b api.Bucket) error {
 		if err != nil || reply.Status != wire.OK && reply.Status != wire.Exists {
 			return fmt.Errorf("creating the bucket %s: %w", b.Bucket, refusal(reply, err))
 		}
-		_, err = call[api.Imported](c, api.CommandImportBucket, b, patience)
+		_, err = call[struct{}](c, api.CommandImportBucket, b, patience)
 		return err
 	}
 }

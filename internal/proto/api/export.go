@@ -7,8 +7,8 @@ import (
 // The commands behind export and import.
 const (
 	CommandBuckets      = "bucket list"   // BucketsQuery to a list of Bucket, which is empty after the last
-	CommandImportBucket = "import bucket" // Bucket to Imported; the bucket must exist
-	CommandImportKey    = "import key"    // ImportKey to Imported
+	CommandImportBucket = "import bucket" // takes a Bucket, which must exist
+	CommandImportKey    = "import key"    // takes an ImportKey
 )
 
 // ExportFormat is the version of an Export.
@@ -65,9 +65,4 @@ func (k *ImportKey) Order() *CreateKey {
 func (k *ImportKey) Arguments() (string, bool) {
 	rights, _ := k.Order().Arguments()
 	return k.AccessKey + " " + rights, true
-}
-
-// Imported names a config that has what was imported.
-type Imported struct {
-	Version config.Version `json:"version"`
 }

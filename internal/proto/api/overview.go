@@ -2,6 +2,8 @@ package api
 
 import (
 	"time"
+
+	"baton.example/baton/internal/proto/record"
 )
 
 // CommandOverview answers with an Overview.
@@ -19,8 +21,9 @@ type Overview struct {
 
 // BusyBucket is one of those whose records are asked for most.
 type BusyBucket struct {
-	Name string  `json:"name"`
-	Ops  float64 `json:"ops"` // queries and commits a second at one owner of each route, added up
+	ID   record.BucketID `json:"bucket_id"`
+	Name string          `json:"name"`
+	Ops  float64         `json:"ops"` // queries and commits a second at one owner of each route, added up
 }
 
 // The causes of a Boundary, beside the kinds of plan.

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
+)
+
+const (
+	acceptPatience = 3 * time.Second
+	rollOut        = "Copy %s to every machine, and restart the servers (with baton redeploy), the control members (one at a time) and the consoles.\n"
+)
+
+func secretCommand() *cobra.Command {
+	return parent("secret", "Replace the cluster's secret and the root credentials", rotateCommand(), retireCommand())
+}
+
+// rotation is how far the replacing of a secret has come.
+type rotation struct {
+	SecretFile string `json:"secret_file"`
+	// Behind are the processes that have yet to be restarted with that file, and Silent those that did not answer.
+	Behind []string `json:"behind"`
+	Silent []string `json:"silent"`
+	// Exposed are the access keys that derive from a retired secret.
+	Exposed []api.Key `json:"exposed_keys,omitempty"`
+}
+
+func rotateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "rotate",
+		Short:   "Add a new secret to the secret file, beside the present one",
+		Long:    "Run again, it adds no other, and names the processes that lack the new one.",
+		Example: "  baton secret rotate",
+		Args:    cobra.NoArgs,
+	}
+	return operateOn(cmd, func(c *connection, _ []string) (*rotation, error) {
+		processes, err := c.processes()
+		if err != nil {
+			return nil, err
+		}
+		if len(c.secret.Active()) == 1 {
+			next, err := c.secret.Extended()
+			if err != nil {
+				return nil, err
+			}
+			if err := c.replaceSecret(next); err != nil {
+				return nil, err
+			}
+		}
+		return c.lackingNewest(processes), nil
+	}, func(w io.Writer, r *rotation) {
+		if r.show(w, "Without the new secret") {
+			fmt.Fprintf(w, rollOut, r.SecretFile)
+		}
+		fmt.Fprintln(w, "Once every process has the new secret, run baton secret retire.")
+	})
+}
+
+func retireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "retire",
+		Short:   "Retire the old secret in the secret file, and put the new root credentials in cluster.json",
+		Long:    "It refuses while a process lacks the new secret. Run again, it names those that still accept the old one.",
+		Example: "  baton secret retire",
+		Args:    cobra.NoArgs,
+	}
+	return operateOn(cmd, func(c *connection, _ []string) (*rotation, error) {
+		processes, err := c.processes()
+		if err != nil {
+			return nil, err
+		}
+		if len(c.secret.All()) == 1 {
+			return nil, errors.New("the cluster has had only one secret: begin with baton secret rotate")
+		}
+		r := c.lackingNewest(processes)
+		if len(r.Behind) > 0 {
+			return nil, fmt.Errorf("%s would be locked out: restart them with the present %s first", strings.Join(r.Behind, ", "), r.SecretFile)
+		}
+		if err := c.replaceSecret(c.secret.Narrowed()); err != nil {
+			return nil, err
+		}
+		for _, old := range c.secret.Retired() {
+			r.Behind = append(r.Behind, accepting(old, processes)...)
+		}
+		r.Behind = slices.Compact(slices.Sorted(slices.Values(r.Behind)))
+		r.Exposed, err = c.withSecret().KeysOfRetiredSecrets()
+		return r, err
+	}, func(w io.Writer, r *rotation) {
+		if r.show(w, "Still accepting a retired secret") {
+			fmt.Fprintf(w, "Give the root's clients the new credentials in cluster.json.\n"+rollOut, r.SecretFile)
+		}
+		if len(r.Exposed) > 0 {
+			fmt.Fprintf(w, "Access keys that derive from a retired secret: %d. They go on working. If it leaked, replace them; --json lists them.\n", len(r.Exposed))
+		}
+	})
+}
+
+// show reports whether any process is behind.
+func (r *rotation) show(w io.Writer, behind string) bool {
+	if len(r.Silent) > 0 {
+		fmt.Fprintf(w, "Not answering, and in need of the file before they return: %s.\n", strings.Join(r.Silent, ", "))
+	}
+	if len(r.Behind) == 0 {
+		fmt.Fprintf(w, "%s: none.\n", behind)
+		return false
+	}
+	fmt.Fprintf(w, "%s: %s.\n", behind, strings.Join(r.Behind, ", "))
+	return true
+}
+
+func (c *connection) replaceSecret(next secret.Secret) error {
+	c.secret = next
+	return local.ReplaceSecret(c.file, next)
+}
+
+// processes returns the control members and the servers of a cluster whose secret can be rotated.
+func (c *connection) processes() ([]local.Process, error) {
+	if err := c.needSecret(); err != nil {
+		return nil, err
+	}
+	status, err := c.operator.Status()
+	if err != nil {
+		return nil, err
+	}
+	if status.Format < 3 {
+		return nil, errors.New("the secret can be rotated once every process has been upgraded")
+	}
+	all := slices.Clone(c.cluster.Controls)
+	for _, s := range status.Servers {
+		if !s.Drained || s.Health != api.Down {
+			all = append(all, local.Process{Name: s.Name, Address: s.Address})
+		}
+	}
+	return all, nil
+}
+
+func (c *connection) lackingNewest(processes []local.Process) *rotation {
+	r := &rotation{SecretFile: c.cluster.SecretFile, Behind: []string{}, Silent: []string{}}
+	ready := accepting(c.secret.Newest(), processes)
+	rest := slices.DeleteFunc(slices.Clone(processes), func(p local.Process) bool { return slices.Contains(ready, p.Name) })
+	running := accepting(c.secret, rest)
+	for _, p := range rest {
+		if slices.Contains(running, p.Name) {
+			r.Behind = append(r.Behind, p.Name)
+		} else {
+			r.Silent = append(r.Silent, p.Name)
+		}
+	}
+	return r
+}
+
+// accepting names the processes that answer a holder of the secret.
+func accepting(s secret.Secret, processes []local.Process) []string {
+	network := rpc.NewClient(s.TLS())
+	defer network.Close()
+	names := make([]string, len(processes))
+	var all sync.WaitGroup
+	for i, p := range processes {
+		all.Go(func() {
+			if _, err := wire.Call(env.Real(0), network, p.Address, &wire.Request{Ping: &wire.Ping{}}, acceptPatience); err == nil {
+				names[i] = p.Name
+			}
+		})
+	}
+	all.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}

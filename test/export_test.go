@@ -1,0 +1,80 @@
+package test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+)
+
+// successor starts a new cluster with this one's secret file.
+func (c *cluster) successor() *cluster {
+	dir := c.t.TempDir()
+	text, err := os.ReadFile(c.SecretFile)
+	must(c.t, err)
+	must(c.t, os.WriteFile(filepath.Join(dir, "secret"), text, 0o600))
+	return startCluster(c.t, local.Options{Servers: 3, Dir: dir})
+}
+
+func TestKeysQuotasAndCORSRulesPassToAnotherCluster(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	root := c.user("s1")
+	for _, bucket := range []string{"gone", "designs", "assets"} {
+		must(t, root.createBucket(bucket))
+	}
+	_, err := root.sdk.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: new("designs"), CORSConfiguration: &types.CORSConfiguration{
+		CORSRules: []types.CORSRule{{AllowedOrigins: []string{"https://app.test"}, AllowedMethods: []string{"PUT"}, MaxAgeSeconds: new(int32(60))}},
+	}})
+	must(t, err)
+	ask[api.Quota](c, "quota", "designs", "--files", "1")
+	ink := ask[keyPair](c, "key", "create", "ink", "--write", "designs,gone", "--read", "assets")
+	ask[keyPair](c, "key", "create", "idle", "--write", "gone")
+	must(t, root.deleteBucket("gone"))
+	for range 200 { // so that the last key is born at a version which the next cluster has not reached
+		_, err := c.operator.SetQuota(api.SetQuota{Bucket: "assets", Files: new(int64(c.status().Version))})
+		must(t, err)
+	}
+	backup := ask[keyPair](c, "key", "create", "backup", "--read-all")
+	exported := string(ask[json.RawMessage](c, "export"))
+	if strings.Contains(exported, ink.SecretKey) || strings.Contains(exported, "idle") || !strings.Contains(exported, `"MaxAgeSeconds":60`) {
+		t.Errorf("the export is %s", exported)
+	}
+	saved := func(text string) string {
+		file := filepath.Join(t.TempDir(), "teams.json")
+		must(t, os.WriteFile(file, []byte(text), 0o600))
+		return "import " + file
+	}
+
+	next := c.successor()
+	for change, problem := range map[[2]string]string{
+		{`"secret_digest":"`, `"secret_digest":"1","name":"`}: "a secret that this cluster lacks",
+		{`"bucket":"designs"`, `"bucket":"Designs"`}:          "name is not valid",
+		{`"bucket":"assets"`, `"bucket":"others"`}:            "a bucket that the export lacks",
+		{"app.test", "app.test/"}:                             "CORS rule 1",
+		{`"format":1`, `"format":2`}:                          "has format 2",
+		{`"max_files"`, `"most_files"`}:                       "not what baton export prints",
+	} {
+		next.expectRefusal(saved(strings.Replace(exported, change[0], change[1], 1)), problem)
+	}
+	same(t, "buckets after the refused imports", next.status().Buckets, 0)
+	for range 2 {
+		same(t, "importing", next.tries(saved("\ufeff"+exported+"\r\n")), "")
+	}
+	same(t, "the next cluster's export", string(ask[json.RawMessage](next, "export")), exported)
+
+	next.kill(next.controls()...)
+	team := next.as(ink).user("s2")
+	must(t, team.put("designs", "logo", []byte("content")))
+	wantCode(t, "a second file", "QuotaExceeded", team.put("designs", "second", nil))
+	wantCode(t, "writing what it may read", "AccessDenied", team.put("assets", "file", nil))
+	must(t, next.as(backup).user("s3").expect("designs", "logo", []byte("content")))
+	wantCode(t, "deleting with the backup's key", "AccessDenied", next.as(backup).user("s3").delete("designs", "logo"))
+}

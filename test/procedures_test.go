@@ -1,0 +1,178 @@
+//go:build awscli
+
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+)
+
+// desk is where an operator runs the commands of docs/operate/backup.md.
+type desk struct {
+	t   *testing.T
+	dir string
+	env []string
+}
+
+func newDesk(t *testing.T) *desk {
+	dir := t.TempDir()
+	return &desk{t, dir, []string{"HOME=" + dir, "PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH"), "AWS_EC2_METADATA_DISABLED=true"}}
+}
+
+func (d *desk) remote(name, endpoint string, key keyPair) {
+	for _, setting := range []string{"TYPE=s3", "PROVIDER=Other", "ENDPOINT=" + endpoint, "ACCESS_KEY_ID=" + key.AccessKey, "SECRET_ACCESS_KEY=" + key.SecretKey} {
+		d.env = append(d.env, "RCLONE_CONFIG_"+strings.ToUpper(name)+"_"+setting)
+	}
+}
+
+func (d *desk) use(c *cluster, server string, key keyPair) {
+	d.remote("baton", c.Process(server).Endpoint, key)
+	d.env = append(d.env, "BATON_CLUSTER="+c.File)
+}
+
+// otherStore serves a directory as an S3 store that is not Baton. Each folder is a bucket.
+func (d *desk) otherStore(name, dir string) {
+	port, release, err := local.FreePorts(1)
+	must(d.t, err)
+	d.t.Cleanup(release)
+	address := fmt.Sprint("127.0.0.1:", port)
+	cmd := exec.CommandContext(d.t.Context(), "rclone", "serve", "s3", "--addr", address, "--auth-key", "access,secret", dir)
+	cmd.Env = d.env
+	must(d.t, cmd.Start())
+	d.t.Cleanup(func() { _ = cmd.Wait() }) // the test's end kills it
+	(&cluster{t: d.t}).awaitStatus("http://"+address, http.StatusBadRequest)
+	d.remote(name, "http://"+address, keyPair{"access", "secret"})
+}
+
+// follow runs the commands under a heading, as they stand there.
+func (d *desk) follow(heading string) {
+	d.t.Helper()
+	d.run(d.commandsUnder(heading))
+}
+
+func (d *desk) commandsUnder(heading string) []string {
+	page, err := os.ReadFile("../docs/operate/backup.md")
+	must(d.t, err)
+	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	commands := regexp.MustCompile(`(?m)^ {4,}(?:rclone|baton) .*$`).FindAllString(section, -1)
+	if len(commands) == 0 {
+		d.t.Fatalf("there is no command under %q", heading)
+	}
+	return commands
+}
+
+func (d *desk) run(commands []string) {
+	d.t.Helper()
+	for _, command := range commands {
+		cmd := exec.CommandContext(d.t.Context(), "sh", "-c", command)
+		cmd.Dir, cmd.Env = d.dir, d.env
+		out, err := cmd.CombinedOutput()
+		d.t.Logf("%s\n%.600s", strings.TrimSpace(command), out)
+		must(d.t, err)
+	}
+}
+
+func (u user) expectAll(t *testing.T, bucket string, files map[string][]byte) {
+	t.Helper()
+	for name, body := range files {
+		must(t, u.expect(bucket, name, body))
+	}
+}
+
+func TestMovingInBackingUpAndRestoring(t *testing.T) {
+	share(t)
+	tree, files := writeTree(t)
+	source := t.TempDir()
+	must(t, os.Rename(tree, filepath.Join(source, "designs")))
+	c, vault, d := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), newDesk(t)
+	d.otherStore("old", source)
+	d.use(c, "s1", ask[keyPair](c, "key", "create", "mover", "--admin"))
+	d.follow("Move in from another S3 store")
+	root := c.user("s1")
+	root.expectAll(t, "designs", files)
+
+	must(t, root.createBucket("empty"))
+	must(t, root.put("designs", "mistake", []byte("deleted later")))
+	_, err := root.sdk.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: new("designs"), Key: new("page"), Body: bytes.NewReader(nil), ContentType: new("text/html"), Metadata: map[string]string{"team": "ink"},
+	})
+	must(t, err)
+	ink := ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	ask[api.Quota](c, "quota", "designs", "--bytes", "1GiB")
+	must(t, vault.user("s1").createBucket("backup"))
+	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
+	d.use(c, "s1", ask[keyPair](c, "key", "create", "backup", "--read-all"))
+	d.follow("Back up")
+	// The same size, and no MD5 to tell it by.
+	const film = "films/final cut.mov"
+	files[film] = content(99, len(files[film]))
+	up, err := root.sendParts("designs", film, files[film])
+	must(t, err)
+	must(t, root.complete(up))
+	must(t, root.delete("designs", "mistake"))
+	d.follow("Back up")
+	kept, err := vault.user("s1").sdk.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new("backup"), Prefix: new("replaced/")})
+	must(t, err)
+	same(t, "replaced and deleted files in the vault", len(kept.Contents), 2)
+
+	next := c.successor()
+	c.Stop()
+	must(t, os.Remove(filepath.Join(d.dir, "teams.json")))
+	d.use(next, "s1", keyPair{next.AccessKey, next.SecretKey})
+	d.follow("Restore")
+	team := next.as(ink).user("s2")
+	files["mistake"] = nil
+	team.expectAll(t, "designs", files)
+	page, err := team.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("designs"), Key: new("page")})
+	must(t, err)
+	same(t, "headers", aws.ToString(page.ContentType)+" "+page.Metadata["team"], "text/html ink")
+	same(t, "the quota", ask[api.Quota](next, "quota", "designs").MaxBytes, 1<<30)
+	same(t, "buckets", next.status().Buckets, 2)
+}
+
+func TestLosingTwoZones(t *testing.T) {
+	share(t)
+	tree, files := writeTree(t)
+	source := t.TempDir()
+	must(t, os.Rename(tree, filepath.Join(source, "designs")))
+	c, vault, d := startCluster(t, local.Options{Servers: 6}), startCluster(t, local.Options{Servers: 3}), newDesk(t)
+	d.otherStore("old", source)
+	d.use(c, "s1", keyPair{c.AccessKey, c.SecretKey})
+	d.follow("Move in from another S3 store")
+	must(t, vault.user("s1").createBucket("backup"))
+	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
+	d.follow("Back up")
+	files["after the backup"] = []byte("a small file is in its record")
+	must(t, c.user("s1").put("designs", "after the backup", files["after the backup"]))
+	c.awaitComplete()
+
+	lost := []string{"s2", "s3", "s5", "s6"}
+	c.kill(append(lost, "c2", "c3")...)
+	c.wipe("c2")
+	c.wipe("c3")
+	c.restart("c2", "c3")
+	d.env = append(d.env, "LOST="+strings.Join(lost, " "))
+	steps := d.commandsUnder("Two zones are lost")
+	d.run(steps[:1])
+	for range 3 {
+		_, err := c.AddServer(t.Context())
+		must(t, err)
+	}
+	d.run(steps[1:])
+	c.awaitComplete()
+	c.user("s4").expectAll(t, "designs", files)
+}

@@ -1,0 +1,130 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
+)
+
+// expectNowhere searches every process's directory and log.
+func (c *cluster) expectNowhere(secrets ...string) {
+	c.t.Helper()
+	for _, p := range slices.Concat(c.Servers, c.Controls) {
+		for _, root := range []string{p.Dir, p.Log} {
+			must(c.t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+				if err != nil || !entry.Type().IsRegular() {
+					return nil // the processes run, so files come and go
+				}
+				held, _ := os.ReadFile(path)
+				for i, s := range secrets {
+					if bytes.Contains(held, []byte(s)) {
+						c.t.Errorf("%s holds secret %d", path, i)
+					}
+				}
+				return nil
+			}))
+		}
+	}
+}
+
+// rollOut restarts every process, as docs/operate/access.md says. All of them read the same secret file.
+func (c *cluster) rollOut() {
+	c.t.Helper()
+	r := &rollout{cluster: c, asks: c.t.TempDir(), next: binary, restarts: map[string]int{}}
+	run := r.run()
+	for range c.Servers {
+		r.upgrade(r.asked())
+	}
+	must(c.t, run.Wait())
+	for _, member := range c.controls() {
+		must(c.t, c.Terminate(member))
+		c.restart(member)
+		c.awaitStatus(c.Process(member).Monitor+"/-/ready", 200)
+	}
+}
+
+// loadAs starts a load on buckets of its own.
+func (c *cluster) loadAs(name string, key keyPair) *load {
+	described := *c.Cluster
+	defer func() { c.AccessKey, c.SecretKey = described.AccessKey, described.SecretKey }()
+	c.AccessKey, c.SecretKey = key.AccessKey, key.SecretKey
+	w := bench.DefaultWorkload()
+	w.Name, w.Buckets, w.Keys, w.Preload, w.Size, w.Puts = name, 4, 30, 10, 20<<10, 0.3
+	return c.startWorkload(w)
+}
+
+type rotation struct {
+	Behind  []string
+	Exposed []api.Key `json:"exposed_keys"`
+}
+
+func TestRotatingTheSecretUnderLoadFailsNoRequest(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 4})
+	old, err := secret.Load(c.SecretFile)
+	must(t, err)
+	oldRoot, oldKey := keyPair{c.AccessKey, c.SecretKey}, ask[keyPair](c, "key", "create", "before", "--admin")
+	ana := c.holder("ana", "watch")
+	teamLoad, rootLoad := c.loadAs("team", oldKey), c.loadAs("old-root", oldRoot)
+
+	c.expectRefusal("secret retire", "begin with")
+	for range 2 {
+		same(t, "processes without the new secret", len(ask[rotation](c, "secret", "rotate").Behind), 7)
+	}
+	c.expectRefusal("secret retire", "c1, c2, c3, s1, s2, s3, s4 would be locked out")
+	c.rollOut()
+	same(t, "processes without the new secret", len(ask[rotation](c, "secret", "rotate").Behind), 0)
+
+	same(t, "processes that accept the old secret", len(ask[rotation](c, "secret", "retire").Behind), 7)
+	var newRoot keyPair
+	described, err := os.ReadFile(c.File)
+	must(t, errors.Join(err, json.Unmarshal(described, &newRoot)))
+	c.AccessKey, c.SecretKey, c.operator = newRoot.AccessKey, newRoot.SecretKey, connect(t, c.Running).operator
+	rootLoad.verifyUnharmed()
+	rootLoad = c.loadAs("new-root", newRoot)
+	newKey := ask[keyPair](c, "key", "create", "after", "--read-all")
+	c.rollOut()
+	rootLoad.verifyUnharmed()
+	teamLoad.verifyUnharmed()
+
+	end := ask[rotation](c, "secret", "retire")
+	if len(end.Behind) > 0 || len(end.Exposed) != 1 || end.Exposed[0].AccessKey != oldKey.AccessKey {
+		t.Errorf("at the end: %+v", end)
+	}
+	bucket := teamLoad.hot
+	must(t, c.as(oldKey).user("s1").put(bucket, "file", []byte("content")))
+	must(t, c.as(newKey).user("s2").expect(bucket, "file", []byte("content")))
+	wantCode(t, "the old root", "InvalidAccessKeyId", c.as(oldRoot).user("s1").delete(bucket, "file"))
+	derived := keyPair{newKey.AccessKey, old.S3SecretKey(newKey.AccessKey)}
+	wantCode(t, "a new key, derived from the old secret", "SignatureDoesNotMatch", c.as(derived).user("s1").delete(bucket, "file"))
+	c.startConsole()
+	same(t, "an old credential", ana.tries("status"), "")
+
+	current, err := secret.Load(c.SecretFile)
+	must(t, err)
+	stale := old.TLS()
+	stale.RootCAs = current.TLS().RootCAs // so that it is the cluster that refuses
+	network := rpc.NewClient(stale)
+	defer network.Close()
+	for _, p := range slices.Concat(c.Servers, c.Controls) {
+		if _, err := wire.Call(env.Real(0), network, p.Address, &wire.Request{Ping: &wire.Ping{}}, patience); err == nil {
+			t.Errorf("%s answers the old secret", p.Name)
+		}
+	}
+	words := slices.DeleteFunc(strings.Fields(string(current.Reveal())), func(word string) bool { return word == "retired" })
+	c.expectNowhere(append(words, "PRIVATE KEY", oldKey.SecretKey, newRoot.SecretKey)...)
+}
