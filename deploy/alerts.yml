@@ -59,7 +59,7 @@ groups:
         expr: max by (job) (baton_cluster_groups_unreadable) > 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} groups have no server up, so their files cannot be read."}
+        annotations: {summary: "{{ $value }} groups have too few servers up, so their files cannot be read."}
 
       - alert: BatonNoWritableGroup
         expr: max by (job) (baton_cluster_groups_writable) == 0 and max by (job) (baton_cluster_groups) > 0
@@ -77,7 +77,19 @@ groups:
         expr: max by (job) (baton_cluster_groups_short) > 0
         for: 30m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} groups have fewer than three copies. baton status says why."}
+        annotations: {summary: "{{ $value }} groups lack a copy or a shard. baton status says why."}
+
+      - alert: BatonNoFailureTolerated
+        expr: min by (job) (baton_cluster_failures_tolerated) < 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "One more lost server would lose files. Stop none, and bring back those that are down."}
+
+      - alert: BatonCodingBehind
+        expr: max by (job) (baton_cluster_coding_overdue_seconds) > 6 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Some files have been due for coding for {{ $value | humanizeDuration }}, and still take three copies' space."}
 
       - alert: BatonDiskFailed
         expr: max by (job, server) (baton_cluster_server_failed_disks) > 0

@@ -99,12 +99,12 @@ func showCancelled(w io.Writer, c *api.Cancelled) {
 
 func waitCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "wait --until settled|complete",
-		Short:   "Wait until no plan is pending and every route has settled, or everything has all its copies",
+		Use:     "wait --until settled|complete|coded",
+		Short:   "Wait until no plan is pending and every route has settled, everything has all its pieces, or all that is due is coded",
 		Example: "  baton wait --until complete --timeout 30m",
 		Args:    cobra.NoArgs,
 	}
-	until := (*api.State)(cmd.Flags().String("until", "", "the `STATE` to wait for: settled or complete"))
+	until := (*api.State)(cmd.Flags().String("until", "", "the `STATE` to wait for: settled, complete or coded"))
 	timeout := cmd.Flags().Duration("timeout", 5*time.Minute, "fail after this long")
 	ask := func(client *admin.Client, _ []string) (*api.Status, error) {
 		if *timeout < 0 {
@@ -113,6 +113,10 @@ func waitCommand() *cobra.Command {
 		return client.Wait(cmd.Context(), *until, *timeout, nil)
 	}
 	return operate(cmd, ask, func(w io.Writer, s *api.Status) {
+		if *until == api.Coded {
+			showStorage(w, s.Storage)
+			return
+		}
 		fmt.Fprintf(w, "Every route is %s (%s).\n", *until, routeCount(s.Routes.Total))
 	})
 }

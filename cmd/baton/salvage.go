@@ -78,6 +78,12 @@ func showLostGroups(w io.Writer, groups []api.LostGroup) {
 		if len(g.Survivors) > 0 {
 			stake = "blobs that had not reached " + strings.Join(g.Survivors, " or ")
 		}
+		switch {
+		case g.ShardsLeft < g.ShardsNeeded && len(g.Survivors) > 0:
+			stake = fmt.Sprintf("every coded blob, with %d of the %d shards that it needs; and other %s", g.ShardsLeft, g.ShardsNeeded, stake)
+		case g.ShardsLeft >= g.ShardsNeeded && g.ShardsNeeded > 0:
+			stake += ", unless coded"
+		}
 		fmt.Fprintf(w, "%d\t%s\t%s\n", g.Group, byteCount(g.Bytes), stake)
 	}
 	fmt.Fprintln(w, "\nA file that has lost a blob is still listed, and reading it fails. If a lost disk turns up later, its blobs are taken back.")

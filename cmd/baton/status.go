@@ -40,8 +40,9 @@ func showStatus(w io.Writer, s *api.Status) {
 		r.Total, r.Complete, r.Settled, r.Open, r.Fixed, r.Planned)
 	g := s.Groups
 	fmt.Fprintf(w, "Groups:\t%d, with %s: %d complete, %d open; %d with a plan pending\n", g.Total, byteCount(g.Bytes), g.Total-g.Incomplete, g.Open, g.Planned)
-	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests; %s short of three, %d with no server up\n",
+	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests; %s short of copies or shards, %d with too few servers up\n",
 		routeCount(r.Short), r.Refusing, plural(g.Short, "group"), g.Unreadable)
+	showStorage(w, s.Storage)
 	if troubles := s.Troubles(); r.Short+s.Awaited.GroupsComplete > 0 && len(troubles) > 0 {
 		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
 	}

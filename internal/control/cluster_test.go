@@ -37,6 +37,7 @@ type cluster struct {
 	working  bool                           // the servers pull and finish whatever they can
 	holders  map[config.ServerID]*holder
 	stored   map[record.GroupID]int64 // the bytes in each group
+	coded    map[record.GroupID]int64 // the part of those that is in shards
 	copied   int64
 	migrated map[config.ServerID]bool
 }
@@ -51,6 +52,7 @@ func withClusterAfter(t *testing.T, deltas [][]byte, servers int, opts Options, 
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, rt: env.Real(0), log: &fakeLog{grown: make(chan struct{})}, silent: map[config.ServerID]bool{}, disks: map[config.ServerID]wire.Usage{}}
 		c.holders, c.stored = map[config.ServerID]*holder{}, map[record.GroupID]int64{}
+		c.coded = map[record.GroupID]int64{}
 		c.log.deltas, c.migrated = deltas, map[config.ServerID]bool{}
 		for i := range 2 {
 			c.ledgers = append(c.ledgers, &fakeLedger{fakeLog: c.log, leads: i == 0})

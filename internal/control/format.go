@@ -26,6 +26,9 @@ func (t *controller) raiseFormat() {
 		return
 	}
 	m.opts.Log.Info("every process speaks a newer format, so the cluster now uses it", "format", next)
+	if err := m.adoptConfig(); err != nil { // the settings that the older format could not hold
+		m.note(err)
+	}
 }
 
 // newClusterID returns the id that the cluster takes as it reaches a level, or zero if it takes none.

@@ -77,6 +77,17 @@ func (h *holder) recordsDisk() wire.Usage {
 	return wire.Usage{Free: first.Room + first.Capacity/20, Reserved: first.Capacity / 32}
 }
 
+// share returns what some slots of a group hold, and the part of that which is in shards.
+func (c *cluster) share(g *config.Group, slots config.Slots) (bytes, shards int64) {
+	if g.IsWide() {
+		shards = c.coded[g.ID] / int64(g.Code.K) * int64(slots.Count())
+	}
+	if slots.HasCopy() {
+		bytes = c.stored[g.ID] - c.coded[g.ID]
+	}
+	return bytes + shards, shards
+}
+
 // addGroups does a server's repair, as far as rule B7 and its disk let it, and adds the news to its report.
 func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire.Report) {
 	c.mu.Lock()
@@ -99,13 +110,18 @@ func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire
 		p := h.groups[g.ID]
 		p.Group = g.ID
 		if g.HasHolder(id) {
-			size := c.stored[g.ID]
+			size, shards := c.share(g, g.SlotsOf(id))
+			kept, _ := c.share(g, g.SlotsHeld(id))
 			if size > p.Bytes && !h.stalled && h.used()+size-p.Bytes <= h.capacity {
 				c.copied += size - p.Bytes
 				p.Bytes = size
 			}
-			p.Bytes = min(p.Bytes, size)
-			p.Pieces, p.Missing = p.Bytes/mib, (size-p.Bytes)/mib
+			p.Bytes = min(p.Bytes, kept)
+			p.Pieces, p.Missing, p.ShardBytes = p.Bytes/mib, max(size-p.Bytes, 0)/mib, min(shards, p.Bytes)
+			p.OldestCopy, p.DueBytes = 0, 0
+			if g.IsWide() && size > shards {
+				p.OldestCopy, p.DueBytes = cfg.Settings.CodingAge(), size-shards
+			}
 			unheard := func(m config.ServerID) bool { return c.silent[m] && !slices.Contains(g.GivenUp, m) }
 			if !h.stalled && p.Missing == 0 && p.Lost < g.Epoch && !slices.ContainsFunc(g.Members(), unheard) {
 				p.Finished = g.Epoch

@@ -217,7 +217,7 @@ func (m *Member) adoptConfig() error {
 		return err
 	}
 	stored := m.Config().Settings
-	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)); wanted != stored {
+	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)).At(max(level, delta.Format)); wanted != stored {
 		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
 	}
 	if delta.Format == 0 && delta.Settings == nil {

@@ -55,18 +55,17 @@ func (m *slotMover) shed(plan *config.Plan, from config.ServerID, bytes int64) i
 	groups := slices.Clone(m.groups)
 	slices.SortStableFunc(groups, func(a, b Group) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	for _, g := range groups {
-		holders := cmp.Or(future[g.ID], g.copyHolders())
-		slot := slices.Index(holders[:], from)
-		if bytes <= 0 || slot < 0 || g.Bytes == 0 {
-			continue
-		}
-		item := groupItem(g, holders)
-		next := holders
-		next[slot] = layout.Emptiest(item, slot)
-		if next[slot] != 0 && m.sets.Clashes(next) <= m.sets.Clashes(holders) {
-			layout.Assign(item, slot, next[slot])
-			noteGroup(plan, g, holders, item.Owners)
-			bytes -= g.On(from).Bytes
+		for row, item := range g.stripe(future) {
+			holders := item.Owners
+			slot := slices.Index(holders[:], from)
+			if bytes <= 0 || slot < 0 || g.rowBytes(row) == 0 {
+				continue
+			}
+			if to := layout.Emptiest(item, slot); to != 0 && m.sets.IsAsSafe(item, slot, to) {
+				layout.Assign(item, slot, to)
+				noteGroup(plan, g, row, holders, item.Owners)
+				bytes -= min(g.On(from).Bytes, g.rowBytes(row))
+			}
 		}
 	}
 	return bytes

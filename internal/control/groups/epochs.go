@@ -26,8 +26,8 @@ func (d *Draft) Review() {
 		}
 		switch g := t.holdings.of(d.Config.Group(id)); {
 		case d.reviewFaults(g):
-		case len(g.Former) > 0 && core.CountFunc(g.Holders, d.Resting) > 1:
-			// Both may be stopped, so the former holders must keep their pieces for now.
+		case g.isMoving() && core.CountFunc(g.Servers(), d.Resting) > 1 && !g.CanSpare(d.AllResting(), g.SlotsOf):
+			// They may all be stopped, so the former holders must keep their pieces for now.
 		case d.mayComplete(g):
 			d.Delta.CompleteGroups = append(d.Delta.CompleteGroups, config.GroupEpoch{Group: id, Epoch: g.Epoch})
 		case len(g.Faults()) == 0: // no report need follow a member's return or a salvage
@@ -40,7 +40,7 @@ func (d *Draft) mayComplete(g Group) bool {
 	return !g.IsComplete() && g.countFinished() == len(g.Holders) && !d.isBlocked(g)
 }
 
-// countFinished counts the holders that have finished the latest epoch.
+// countFinished counts the slots whose holders have finished the latest epoch.
 func (g Group) countFinished() (n int) {
 	for _, id := range g.Holders {
 		if g.On(id).Finished == g.Epoch {

@@ -35,13 +35,13 @@ func (d *Draft) reviewFaults(g Group) bool {
 	return false
 }
 
-// isBlocked reports whether a group has two faults, so that no epoch of it may complete (rule D3).
+// isBlocked reports whether a group has more faults than it survives, so that no epoch of it may complete (rule D3).
 func (d *Draft) isBlocked(g Group) bool {
 	if d.Config.Format < faultsFormat {
 		// Nothing could release a group from the faults in this config. Losses that members report end with the upgrade at the latest.
 		return len(g.GivenUp) == 0 && core.CountFunc(g.Members(), g.reportsLoss) > 1
 	}
-	return len(g.Faults()) > 1 && !g.Waived
+	return !g.Survives(g.Faults()) && !g.Waived
 }
 
 // reportsLoss reports whether a member has said that it lost a disk since the last complete epoch began, and has not healed.
@@ -65,10 +65,15 @@ func (g Group) wipedBut(but config.ServerID) []config.ServerID {
 	return slices.DeleteFunc(g.Members(), func(id config.ServerID) bool { return id == but || !g.isWiped(id) })
 }
 
+// survives reports whether the group can do without the members that pass a test.
+func (g Group) survives(faulty func(config.ServerID) bool) bool {
+	return g.Survives(slices.DeleteFunc(g.Members(), func(id config.ServerID) bool { return !faulty(id) }))
+}
+
 // hasTwoFaults reports whether a group cannot complete until a server or a disk is back, or it is salvaged.
-// A member that is down counts, since the controller may not give up on it beside another fault (rule B7).
+// A member that is down counts, since the controller may not give up on it beside too many other faults (rule B7).
 func (g Group) hasTwoFaults(alive func(config.ServerID) bool) bool {
 	awaited := func(id config.ServerID) bool { return !alive(id) && !slices.Contains(g.GivenUp, id) }
 	faulty := func(id config.ServerID) bool { return !alive(id) || g.isWiped(id) }
-	return core.CountFunc(g.Members(), faulty) > 1 && (!g.Waived || slices.ContainsFunc(g.Members(), awaited))
+	return !g.survives(faulty) && (!g.Waived || slices.ContainsFunc(g.Members(), awaited))
 }

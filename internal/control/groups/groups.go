@@ -14,20 +14,27 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-// Tracker is what a controller knows of the groups. Any task may use its holdings and noSuccessor.
+// Tracker is what a controller knows of the groups. Any task may use the fields before dirty.
 type Tracker struct {
 	term        *core.Term
 	holdings    *holdings
 	noSuccessor atomic.Int64 // how many groups have a slot that no server can take
+	chosen      atomic.Pointer[chosenCode]
+	repair      repairMeter
+	inherited   record.GroupID // the last group of earlier terms
 
 	dirty                 groupSet // those with reports that have yet to be reviewed
 	maintained            time.Duration
 	recentEra, ancientEra eraDelay
 }
 
-// NewTracker returns one that has heard no report.
-func NewTracker(t *core.Term) *Tracker {
-	return &Tracker{term: t, holdings: &holdings{byGroup: map[record.GroupID][]Holding{}, news: groupSet{}}, dirty: groupSet{}}
+// NewTracker returns one that has heard no report, for a term that begins with config c.
+func NewTracker(t *core.Term, c *config.Config) *Tracker {
+	tracker := &Tracker{
+		term: t, holdings: &holdings{byGroup: map[record.GroupID][]Holding{}, news: groupSet{}}, dirty: groupSet{}, inherited: c.LastGroup,
+	}
+	tracker.chosen.Store(new(chooseCode(c, place.NewCopysets(c))))
+	return tracker
 }
 
 // Hear records a server's report. c is no older than the reporter's config.
@@ -57,6 +64,7 @@ type survey struct {
 	groups []Group // in order of id
 	space  []core.Space
 	sets   *place.Copysets // with the disks' sizes in the weights
+	chosenCode
 }
 
 func (d *Draft) newSurvey() *survey {
@@ -65,7 +73,7 @@ func (d *Draft) newSurvey() *survey {
 	for id, s := range space {
 		sizes[id] = float64(s.Capacity)
 	}
-	return &survey{d, d.All(), space, d.Copysets().BySize(sizes)}
+	return &survey{d, d.All(), space, d.Copysets().BySize(sizes), chooseCode(d.Config, d.Copysets())}
 }
 
 // group returns one that the config has.
@@ -93,12 +101,18 @@ func (d *Draft) Maintain() {
 	t.holdings.forgetDeleted(d.Config)
 	groups := d.newSurvey()
 	groups.noteServers()
+	t.chosen.Store(new(groups.chosenCode))
 	if !groups.measured() {
 		return
 	}
-	groups.newSlotMover().moveSlots()
-	if len(d.claimedGroups) == 0 && d.Elapsed-d.Term.ServersChanged >= JoinsSettleAfter {
-		groups.openGroups()
+	slots := groups.newSlotMover()
+	t.repair.note(slots.bytesToRepair(), d.Elapsed)
+	slots.moveSlots()
+	if d.Elapsed-d.Term.ServersChanged >= JoinsSettleAfter {
+		if len(d.claimedGroups) == 0 {
+			groups.openGroups()
+		}
+		slots.widenGroups()
 	}
 	groups.deleteEmptyGroups()
 }

@@ -57,7 +57,7 @@ func TestAnUploadKeepsItsEraOpenForAboutADay(t *testing.T) {
 		t.Fatal(err)
 	}
 	term := &core.Term{Heartbeats: core.NewHeartbeats(env.Real(0))}
-	tracker := NewTracker(term)
+	tracker := NewTracker(term, cfg)
 	for hour := range 48 {
 		// Each hour has one change, in which a window is fixed.
 		from := wire.Sender{Server: 1, Boot: 1, Config: cfg.Version}
@@ -86,7 +86,7 @@ func TestALateReportDoesNotReplaceANewerOne(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h, from := NewTracker(nil).holdings, wire.Sender{Server: 1, Boot: cfg.Server(1).Boot}
+	h, from := NewTracker(nil, new(config.Config)).holdings, wire.Sender{Server: 1, Boot: cfg.Server(1).Boot}
 	h.add(cfg, from, []wire.GroupProgress{{Group: 1, Pieces: 1, Serial: 2}}, 0)
 	h.add(cfg, from, []wire.GroupProgress{{Group: 1, Missing: 1, Serial: 1}}, 0)
 	if got := h.of(cfg.Group(1)).On(1); got.Pieces != 1 || got.Missing != 0 {

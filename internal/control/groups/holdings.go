@@ -20,6 +20,8 @@ type Holding struct {
 	wire.GroupProgress
 	progressed time.Duration // when it last gained a piece, or began to miss one
 	emptied    time.Duration // since when it has shown no piece, if it shows none
+	filled     time.Duration // since when it has shown some, if it does
+	heard      time.Duration
 }
 
 // holdings has what the groups' members have reported in this term.
@@ -48,7 +50,7 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 			continue // its counts would stay until the group next changed
 		}
 		var kept []Holding
-		progressed, emptied := now, now
+		progressed, emptied, filled := now, now, now
 		for _, old := range h.byGroup[g.ID] {
 			if old.server == from.Server {
 				news.Finished = max(news.Finished, old.Finished)
@@ -60,12 +62,14 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 				}
 				if old.Pieces == 0 {
 					emptied = old.emptied
+				} else {
+					filled = old.filled
 				}
 			} else if g.HasMember(old.server) {
 				kept = append(kept, old)
 			}
 		}
-		h.byGroup[g.ID] = append(kept, Holding{from.Server, from.Boot, news, progressed, emptied})
+		h.byGroup[g.ID] = append(kept, Holding{from.Server, from.Boot, news, progressed, emptied, filled, now})
 		h.news[g.ID] = struct{}{}
 	}
 }
@@ -89,7 +93,9 @@ func (h *holdings) forgetDeleted(c *config.Config) {
 type Group struct {
 	*config.Group
 	holdings []Holding
-	Bytes    int64 // the most that any member has, which is what a new holder must fetch
+	// CopyBytes is the most that any member has in copies, and ShardBytes the most that it has in shards for one slot.
+	CopyBytes, ShardBytes int64
+	Bytes                 int64 // their sum, which is what a new holder of one of the first three slots must fetch
 }
 
 func (h *holdings) of(g *config.Group) Group {
@@ -98,9 +104,11 @@ func (h *holdings) of(g *config.Group) Group {
 	seen := Group{Group: g, holdings: h.byGroup[g.ID]}
 	for _, r := range seen.holdings {
 		if g.HasMember(r.server) {
-			seen.Bytes = max(seen.Bytes, r.Bytes)
+			seen.CopyBytes = max(seen.CopyBytes, r.Bytes-r.ShardBytes)
+			seen.ShardBytes = max(seen.ShardBytes, r.ShardBytes/int64(g.SlotsHeld(r.server).Count()))
 		}
 	}
+	seen.Bytes = seen.CopyBytes + seen.ShardBytes
 	return seen
 }
 
@@ -130,6 +138,3 @@ func (g Group) isEmpty() bool {
 		return r.Group == 0 || r.Pieces+r.Missing > 0
 	})
 }
-
-// copyHolders returns the holders of the slots that have whole copies.
-func (g Group) copyHolders() config.Owners { return config.Owners(g.Holders[:config.Copies]) }

@@ -42,15 +42,15 @@ func (d *survey) openGroups() {
 	byTriple := map[config.Owners][]Group{}
 	var spare []Group // empty, and on servers that are no longer a copyset
 	for _, g := range d.groups {
-		holders := place.Sorted(g.copyHolders())
+		holders := place.Sorted(g.CopyHolders())
 		switch {
 		case g.Sealed && g.isEmpty():
 			// It is about to be deleted.
-		case slices.ContainsFunc(g.Holders, d.Leaving):
+		case slices.ContainsFunc(holders[:], d.Leaving) || d.isOutdated(g):
 			d.SetClosed(g, true)
 		case !mix.AllUsable(holders):
 			// Writers pass it over, but for when they have no better one.
-		case !mix.IsCopyset(holders) && d.Term.Triples[holders] == 0 && d.movesForFree(g):
+		case !g.IsWide() && !mix.IsCopyset(holders) && d.Term.Triples[holders] == 0 && d.movesForFree(g):
 			spare = append(spare, g)
 		case !mix.Separated(holders):
 			d.SetClosed(g, true)
@@ -69,7 +69,7 @@ func (d *survey) openGroups() {
 				continue
 			}
 			d.SetClosed(spare[0], false)
-			d.moveGroup(spare[0], change.Servers)
+			d.moveGroup(spare[0], spare[0].withRow(0, change.Servers))
 			spare = spare[1:]
 		}
 	}
@@ -79,11 +79,16 @@ func (d *survey) openGroups() {
 }
 
 // plannedSpace returns, by server id, what its groups would take if each were at its limit.
+// It counts no shards that have yet to be made, since some blobs are never coded. An outdated group grows no more.
 func (d *survey) plannedSpace() []float64 {
 	planned := make([]float64, len(d.space))
 	for _, g := range d.groups {
-		for _, id := range g.Holders {
-			planned[id] += float64(d.sizeLimit(g))
+		for slot, id := range g.Holders {
+			if slot < config.Copies && !d.isOutdated(g) {
+				planned[id] += float64(d.sizeLimit(g))
+			} else {
+				planned[id] += float64(g.rowBytes(slot / config.Copies))
+			}
 		}
 	}
 	return planned
@@ -107,7 +112,7 @@ func (d *survey) usableServers() []bool {
 	}
 	tests := []func(config.ServerID) bool{working, lasting, func(config.ServerID) bool { return true }}
 	if slices.ContainsFunc(d.groups, func(g Group) bool {
-		return !g.Closed && core.CountFunc(g.Holders, working) >= need && (d.sets.SpansZones(g.copyHolders()) || d.isStandIn(g))
+		return !g.Closed && core.CountFunc(g.Holders[:config.Copies], working) >= need && (d.sets.SpansZones(g.CopyHolders()) || d.isStandIn(g))
 	}) {
 		tests = tests[1:]
 	}
@@ -126,7 +131,8 @@ func (d *survey) usableServers() []bool {
 
 // movesForFree reports whether a group is healthy and empty. A blob that arrives meanwhile is repaired like any other.
 func (d *survey) movesForFree(g Group) bool {
-	return g.IsComplete() && !d.isStandIn(g) && d.Health.CountUp(g.copyHolders()) == config.Copies && (d.Config.LastBucket == 0 || g.isEmpty())
+	down := func(id config.ServerID) bool { return d.Health[id] != place.Up }
+	return g.IsComplete() && !d.isStandIn(g) && !slices.ContainsFunc(g.Holders, down) && (d.Config.LastBucket == 0 || g.isEmpty())
 }
 
 // sizeLimit is the size at which a group is closed.
@@ -185,9 +191,9 @@ func (d *Draft) CreateGroup(servers config.Owners) {
 	}
 }
 
-// moveGroup gives a group to other holders. Those that stay keep their slots.
-func (d *Draft) moveGroup(g Group, holders config.Owners) {
-	for slot, id := range place.KeepSlots(g.copyHolders(), holders) {
+// moveGroup gives a group to other holders, slot by slot.
+func (d *Draft) moveGroup(g Group, holders []config.ServerID) {
+	for slot, id := range holders {
 		if id != g.Holders[slot] {
 			d.moveSlot(config.SlotMove{Group: g.ID, Slot: slot, To: id})
 		}

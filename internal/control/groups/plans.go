@@ -11,7 +11,6 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/record"
 )
 
 // afterHandover returns the holders once what is left of a handover has been done.
@@ -19,17 +18,17 @@ func afterHandover(holders config.Owners, h config.GroupHandover) config.Owners 
 	return core.HandBack(holders, config.Handover{From: h.To, To: h.From})
 }
 
-// futureHolders returns the holders that groups will have once the pending plans that start by a time have run.
-func futureHolders(c *config.Config, by config.Time) map[record.GroupID]config.Owners {
-	future := map[record.GroupID]config.Owners{}
+// futureHolders returns the holders that rows will have once the pending plans that start by a time have run.
+func futureHolders(c *config.Config, by config.Time) plannedRows {
+	future := plannedRows{}
 	for plan := range c.Plans() {
 		if !plan.GroupsPending || groupsStart(plan) > by {
 			continue
 		}
 		for _, h := range plan.Groups {
-			holders := cmp.Or(future[h.Group], config.Owners(c.Group(h.Group).Holders))
+			holders := future.holders(c.Group(h.Group), h.Row)
 			if next := afterHandover(holders, h); next != holders {
-				future[h.Group] = next
+				future[rowID{h.Group, h.Row}] = next
 			}
 		}
 	}
@@ -70,10 +69,10 @@ func (m *slotMover) runPlans() groupSet {
 // runHandover reports whether the handover has yet to begin. One that no longer makes sense is passed over.
 func (m *slotMover) runHandover(h config.GroupHandover) (waits bool) {
 	g := m.group(h.Group)
-	old := g.copyHolders()
+	old := g.Row(h.Row)
 	next := afterHandover(old, h)
 	unfit := func(id config.ServerID) bool {
-		return !old.Has(id) && (m.Leaving(id) || m.dead[id] || m.space[id].Known && m.room(id) <= float64(g.Bytes))
+		return !old.Has(id) && (m.Leaving(id) || m.dead[id] || m.space[id].Known && m.room(id) <= float64(g.rowBytes(h.Row)))
 	}
 	if next == old || slices.ContainsFunc(next[:], unfit) || m.sets.Clashes(next) > max(m.sets.Clashes(old), m.sets.Clashes(h.To)) {
 		return false
@@ -83,7 +82,7 @@ func (m *slotMover) runHandover(h config.GroupHandover) (waits bool) {
 	if claimed || slices.ContainsFunc(next[:], absent) || !m.mayMove(g, next[:], MaxPlannedMoves) {
 		return true
 	}
-	m.handOver(g, next)
+	m.handOver(g, g.withRow(h.Row, next))
 	return false
 }
 
@@ -100,13 +99,13 @@ func (d *Draft) planningSlots(plan *config.Plan) (*slotMover, error) {
 	return m, nil
 }
 
-// noteGroup adds to a plan that a group passes from some holders to others.
-func noteGroup(plan *config.Plan, g Group, from, to config.Owners) {
+// noteGroup adds to a plan that a row of a group passes from some holders to others.
+func noteGroup(plan *config.Plan, g Group, row int, from, to config.Owners) {
 	if moved := place.Newcomers(from, to); moved > 0 {
-		plan.Groups = append(plan.Groups, config.GroupHandover{Group: g.ID, From: from, To: to})
+		plan.Groups = append(plan.Groups, config.GroupHandover{Group: g.ID, From: from, To: to, Row: row})
 		plan.GroupsPending = true
 		plan.Slots += moved
-		plan.Bytes += g.Bytes * int64(moved)
+		plan.Bytes += g.rowBytes(row) * int64(moved)
 	}
 }
 
@@ -120,18 +119,19 @@ func (d *Draft) PlanDrain(plan *config.Plan) error {
 	groups := slices.Clone(m.groups)
 	slices.SortStableFunc(groups, func(a, b Group) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	for _, g := range groups {
-		from := cmp.Or(future[g.ID], g.copyHolders())
-		slot := slices.Index(from[:], plan.Server)
-		if slot < 0 {
-			continue
+		for row, item := range g.stripe(future) {
+			from := item.Owners
+			slot := slices.Index(from[:], plan.Server)
+			if slot < 0 {
+				continue
+			}
+			to := layout.Emptiest(item, slot)
+			if to == 0 {
+				return m.noHolder(g, item)
+			}
+			layout.Assign(item, slot, to)
+			noteGroup(plan, g, row, from, item.Owners)
 		}
-		item := groupItem(g, from)
-		to := layout.Emptiest(item, slot)
-		if to == 0 {
-			return m.noHolder(g, item)
-		}
-		layout.Assign(item, slot, to)
-		noteGroup(plan, g, from, item.Owners)
 	}
 	return nil
 }
@@ -143,7 +143,7 @@ func (m *slotMover) noHolder(g Group, item *place.Item) error {
 		return errors.New("too few other servers are up to take its pieces")
 	}
 	return fmt.Errorf("no room for its pieces of group %d: they need %s, and the most that a server has left after the pieces that it is due to get is %s, on %s; "+
-		"delete files or add servers", g.ID, humanize.IBytes(uint64(g.Bytes)), humanize.IBytes(uint64(max(m.layout.Room[id], 0))), m.Config.Server(id).Name)
+		"delete files or add servers", g.ID, humanize.IBytes(uint64(item.Need.Bytes)), humanize.IBytes(uint64(max(m.layout.Room[id], 0))), m.Config.Server(id).Name)
 }
 
 // PlanRebalance adds to a plan the moves that even out the disks. Groups that have plans of their own are left to them.
@@ -159,15 +159,17 @@ func (d *Draft) PlanRebalance(plan *config.Plan) error {
 		}
 	}
 	var groups []Group
-	var items []*place.Item
+	var stripes []place.Stripe
 	for _, g := range m.groups {
-		if _, planned := future[g.ID]; !planned && g.Bytes > 0 && !slices.ContainsFunc(g.Holders, d.Leaving) {
-			groups, items = append(groups, g), append(items, groupItem(g, g.copyHolders()))
+		if !future.changes(g.Group) && g.Bytes > 0 && !slices.ContainsFunc(g.Holders, d.Leaving) {
+			groups, stripes = append(groups, g), append(stripes, g.stripe(nil))
 		}
 	}
-	layout.Balance(slices.Clone(items))
+	layout.Balance(slices.Concat(stripes...))
 	for i, g := range groups {
-		noteGroup(plan, g, g.copyHolders(), place.KeepSlots(g.copyHolders(), items[i].Owners))
+		for row, item := range stripes[i] {
+			noteGroup(plan, g, row, g.Row(row), place.KeepSlots(g.Row(row), item.Owners))
+		}
 	}
 	full := slices.IndexFunc(layout.Servers, func(id config.ServerID) bool { return m.space[id].Full() })
 	if plan.Routes+plan.Slots == 0 && len(future) == 0 && full >= 0 {
@@ -180,17 +182,17 @@ func (d *Draft) PlanRebalance(plan *config.Plan) error {
 // Undo returns the handovers that take back what a plan has done to groups. Nothing goes to a server that is gone.
 func (d *Draft) Undo(plan *config.Plan, gone func(config.ServerID) bool, outcome *config.Cancellation) (back []config.GroupHandover) {
 	for _, h := range plan.Groups {
-		holders := config.Owners(d.Config.Group(h.Group).Holders)
+		holders := d.Config.Group(h.Group).Row(h.Row)
 		if plan.GroupsPending {
 			outcome.SlotsUnplanned += place.Newcomers(holders, afterHandover(holders, h))
 		}
 		for slot, id := range h.From {
-			if gone(id) {
+			if id != 0 && gone(id) {
 				h.From[slot] = h.To[slot]
 			}
 		}
 		if old := core.HandBack(holders, config.Handover{From: h.From, To: h.To}); old != holders {
-			back = append(back, config.GroupHandover{Group: h.Group, From: holders, To: old})
+			back = append(back, config.GroupHandover{Group: h.Group, From: holders, To: old, Row: h.Row})
 			outcome.SlotsHandedBack += place.Newcomers(holders, old)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 const (
@@ -44,10 +45,10 @@ func (d *survey) newSlotMover() *slotMover {
 			continue
 		}
 		// A move that cannot finish must not keep others waiting.
-		counts := len(g.Former) > 0 && g.Bytes > smallGroup && len(m.unheard(g)) == 0 &&
+		counts := g.isMoving() && g.Bytes > smallGroup && len(m.unheard(g)) == 0 &&
 			!slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return d.space[id].Full() })
-		for _, id := range g.Holders {
-			m.lacking[id] += float64(g.Bytes - g.On(id).Bytes)
+		for _, id := range g.Servers() {
+			m.lacking[id] += float64(max(g.bytesFor(id)-g.On(id).Bytes, 0))
 			if counts {
 				m.moving[id]++
 			}
@@ -63,16 +64,18 @@ func (d *survey) unheard(g Group) []config.ServerID {
 	})
 }
 
-// moveSlots restores copies first, then carries out plans, and then spreads small groups over the zones.
+// moveSlots restores copies and shards first, the most endangered before the others. Then it carries out plans,
+// and then spreads groups that have too much in one place.
 func (m *slotMover) moveSlots() {
 	isUp := func(id config.ServerID) bool { return m.Health[id] == place.Up }
 	var short []Group
+	margins := map[record.GroupID]int{}
 	for _, g := range m.groups {
 		if slices.ContainsFunc(g.Former, m.isGone) || slices.ContainsFunc(g.Holders, func(id config.ServerID) bool { return m.needsRepair(g, id) }) {
-			short = append(short, g)
+			short, margins[g.ID] = append(short, g), g.margin(isUp)
 		}
 	}
-	slices.SortStableFunc(short, func(a, b Group) int { return cmp.Compare(a.countWhole(isUp), b.countWhole(isUp)) })
+	slices.SortStableFunc(short, func(a, b Group) int { return cmp.Compare(margins[a.ID], margins[b.ID]) })
 	for _, g := range short {
 		if slices.ContainsFunc(g.Members(), isUp) {
 			m.repair(g)
@@ -86,16 +89,16 @@ func (m *slotMover) moveSlots() {
 		case claimed || isPlanned:
 		case slices.ContainsFunc(g.Holders, m.isDrained):
 			m.evict(g, m.isDrained, MaxPlannedMoves)
-		case g.IsComplete() && g.Bytes <= separateUpTo && !m.sets.SpansZones(g.copyHolders()):
+		case g.IsComplete() && m.isCrowded(g):
 			m.separate(g)
 		}
 	}
 	m.tracker.noSuccessor.Store(int64(len(m.noSuccessor)))
 }
 
-// countWhole counts the members that pass the test, and have about all of the group's bytes.
-func (g Group) countWhole(test func(config.ServerID) bool) int {
-	return core.CountFunc(g.Members(), func(id config.ServerID) bool { return test(id) && g.On(id).Bytes >= g.Bytes*9/10 })
+// isCrowded reports whether a group should be spread without a rebalance. A wide one always is, since it codes nothing until then.
+func (m *slotMover) isCrowded(g Group) bool {
+	return g.IsWide() && !m.sets.IsSpread(g.Holders, g.Code.Rows()) || g.Bytes <= separateUpTo && !m.sets.SpansZones(g.CopyHolders())
 }
 
 func (m *slotMover) isDrained(id config.ServerID) bool { return m.drained[id] }
@@ -124,19 +127,24 @@ func (m *slotMover) needsRepair(g Group, id config.ServerID) bool {
 func (m *slotMover) repair(g Group) {
 	needsRepair := func(id config.ServerID) bool { return m.needsRepair(g, id) }
 	holders := m.evict(g, needsRepair, MaxRepairMoves)
-	if gone := m.toGiveUp(g); gone != 0 && !holders.Has(gone) {
-		m.giveUp(g, gone)
+	for _, gone := range m.toGiveUp(g) {
+		if !slices.Contains(holders, gone) {
+			m.giveUp(g, gone)
+		}
 	}
 }
 
-// toGiveUp returns the member that a group may do without, or 0. Two holders acknowledged each blob, so one of them is
-// still compared with, provided that no other member is given up or has lost its disk.
-func (m *slotMover) toGiveUp(g Group) config.ServerID {
+// toGiveUp returns the members that a group may do without. That is all who are not up, or none:
+// to give up on some would not complete the epoch, and those might be the ones to come back.
+func (m *slotMover) toGiveUp(g Group) []config.ServerID {
 	unheard := m.unheard(g)
-	if len(unheard) != 1 || !m.isGone(unheard[0]) || len(g.GivenUp) > 0 || len(g.wipedBut(unheard[0])) > 0 {
-		return 0
+	faulty := func(id config.ServerID) bool {
+		return slices.Contains(unheard, id) || slices.Contains(g.GivenUp, id) || g.isWiped(id)
 	}
-	return unheard[0]
+	if core.CountFunc(unheard, m.isGone) < len(unheard) || !g.survives(faulty) {
+		return nil
+	}
+	return unheard
 }
 
 func (d *Draft) giveUp(g Group, member config.ServerID) {
@@ -145,40 +153,48 @@ func (d *Draft) giveUp(g Group, member config.ServerID) {
 }
 
 // evict gives other servers the slots of the holders that must go, unless the move has to wait. It returns the new holders.
-func (m *slotMover) evict(g Group, mustGo func(config.ServerID) bool, limit int) config.Owners {
-	old := g.copyHolders()
+func (m *slotMover) evict(g Group, mustGo func(config.ServerID) bool, limit int) []config.ServerID {
 	// No successor helps if a holder that stays is at the limit.
-	if !slices.ContainsFunc(old[:], mustGo) || !m.mayMove(g, slices.DeleteFunc(slices.Clone(old[:]), mustGo), limit) {
-		return old
+	if !slices.ContainsFunc(g.Holders, mustGo) || !m.mayMove(g, slices.DeleteFunc(g.Servers(), mustGo), limit) {
+		return g.Holders
 	}
-	layout, item := m.groupLayout(), groupItem(g, old)
-	layout.TriplePenalty = busierForTriple
-	for slot, id := range old {
+	layout, stripe := m.groupLayout(), g.stripe(nil)
+	for i, id := range g.Holders {
 		if !mustGo(id) {
 			continue
 		}
+		item, slot := stripe[i/config.Copies], i%config.Copies
+		layout.TriplePenalty = busierForTriple
+		if i >= config.Copies {
+			layout.TriplePenalty = core.FullerForTriple // three failures in a row of shards lose nothing, so speed counts for more
+		}
 		// What a server has yet to fetch counts far more than what it has, so that many share the copying.
-		to := layout.Successor(item, slot, func(id config.ServerID) float64 { return m.lacking[id] + item.Bytes + layout.Held[id].Bytes/10 })
+		// Wide groups give it more slots, and smaller ones.
+		to := layout.Successor(item, slot, func(id config.ServerID) float64 {
+			return m.lacking[id] + item.Bytes + layout.Held[id].Bytes/float64(10*len(stripe))
+		})
 		if to == 0 {
 			m.noSuccessor[g.ID] = struct{}{}
 		} else if m.mayMove(g, []config.ServerID{to}, limit) {
 			layout.Assign(item, slot, to)
 		}
 	}
-	m.handOver(g, item.Owners)
-	return item.Owners
+	m.handOver(g, stripe.Holders())
+	return stripe.Holders()
 }
 
-// separate mends a group that was opened, or moved, while a zone had no server to spare.
+// separate mends a group that was opened, or moved, while a zone or the whole cluster had no server to spare.
 func (m *slotMover) separate(g Group) {
-	old := g.copyHolders()
-	if m.Health.CountUp(old) < len(old) || slices.ContainsFunc(old[:], m.Leaving) || !m.mayMove(g, old[:], MaxPlannedMoves) {
+	absent := func(id config.ServerID) bool { return m.Health[id] != place.Up || m.Leaving(id) }
+	if slices.ContainsFunc(g.Holders, absent) || !m.mayMove(g, g.Holders, MaxPlannedMoves) {
 		return
 	}
-	item := groupItem(g, old)
-	m.groupLayout().SeparateZones(item)
-	if m.mayMove(g, item.Owners[:], MaxPlannedMoves) {
-		m.handOver(g, item.Owners)
+	stripe := g.stripe(nil)
+	for _, item := range slices.Backward(stripe) { // a slot for shards alone has the least to copy
+		m.groupLayout().SeparateZones(item)
+	}
+	if m.mayMove(g, stripe.Holders(), MaxPlannedMoves) {
+		m.handOver(g, stripe.Holders())
 	}
 }
 
@@ -187,17 +203,17 @@ func (m *slotMover) mayMove(g Group, servers []config.ServerID, limit int) bool 
 }
 
 // handOver moves a group, and counts the move against its new holders.
-func (m *slotMover) handOver(g Group, holders config.Owners) {
-	if holders == g.copyHolders() {
+func (m *slotMover) handOver(g Group, holders []config.ServerID) {
+	if slices.Equal(holders, g.Holders) {
 		return
 	}
 	m.moveGroup(g, holders)
-	for _, id := range holders {
-		if g.Bytes > smallGroup {
+	for slot, id := range holders {
+		if g.Bytes > smallGroup && slices.Index(holders, id) == slot {
 			m.moving[id]++
 		}
-		if !g.HasHolder(id) {
-			m.lacking[id] += float64(max(g.Bytes, 1))
+		if id != g.Holders[slot] {
+			m.lacking[id] += float64(max(g.rowBytes(slot/config.Copies), 1))
 		}
 	}
 }
@@ -229,18 +245,11 @@ func (m *slotMover) groupLayout() *place.Layout {
 	}
 	future := futureHolders(m.Config, core.EndOfTime)
 	for _, g := range m.groups {
-		item := groupItem(g, cmp.Or(future[g.ID], g.copyHolders()))
-		m.layout.Put(item, +1)
-		m.layout.Prefer(item.Owners)
-		placer.Room.Take(g.copyHolders(), item.Owners, item.Need)
+		for row, item := range g.stripe(future) {
+			m.layout.Put(item, +1)
+			m.layout.Prefer(item.Owners)
+			placer.Room.Take(g.Row(row), item.Owners, item.Need)
+		}
 	}
 	return m.layout
-}
-
-// groupItem gives even an empty group a size, so that empty groups are spread by their number.
-func groupItem(g Group, holders config.Owners) *place.Item {
-	return &place.Item{
-		Owners: holders, Load: place.Load{Bytes: float64(max(g.Bytes, 1))},
-		Need: place.Need{Bytes: float64(g.Bytes), Keepers: g.Holders},
-	}
 }

@@ -25,29 +25,29 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 	measured := t.term.Measured()
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
 	writable := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].Full }
-	for _, g := range t.holdings.all(c) {
+	groups := t.holdings.all(c)
+	s.Storage = t.describeStorage(c, groups, alive)
+	for _, g := range groups {
 		addHoldings(s, g)
 		for _, id := range g.Members() {
 			needed[id] = true
 		}
-		whole := func(id config.ServerID) bool { return alive(id) && g.On(id).Missing == 0 }
 		// A lost disk takes the measure of what it held with it, so such a group is short even if it looks empty.
 		lostDisk := slices.ContainsFunc(g.Holders, g.isWiped)
 		lacking := func(id config.ServerID) bool {
 			leaves := c.Server(id).Leaves
-			return !writable(id) || !whole(id) || g.isWiped(id) || leaves != 0 && leaves <= now || !measured && g.On(id).Group == 0
+			return !writable(id) || g.On(id).Missing > 0 || g.isWiped(id) || leaves != 0 && leaves <= now || !measured && g.On(id).Group == 0
 		}
-		_, hasPlan := planned[g.ID]
-		_, isDue := due[g.ID]
+		hasPlan, isDue := planned.changes(g.Group), due.changes(g.Group)
 		counts := &s.Groups
 		counts.Total++
-		counts.Bytes += g.Bytes
+		counts.Bytes += g.fileBytes()
 		counts.Open += core.OneIf(!g.Closed)
-		counts.Writable += core.OneIf(!g.Closed && core.CountFunc(g.Holders, writable) >= config.Quorum)
+		counts.Writable += core.OneIf(!g.Closed && core.CountFunc(g.Holders[:config.Copies], writable) >= config.Quorum)
 		counts.Incomplete += core.OneIf(!g.IsComplete())
 		counts.Planned += core.OneIf(hasPlan)
-		counts.Short += core.OneIf(lostDisk || g.Bytes > 0 && g.countWhole(whole) < config.Copies)
-		counts.Unreadable += core.OneIf(!slices.ContainsFunc(g.Members(), alive))
+		counts.Short += core.OneIf(lostDisk || g.isShort(alive))
+		counts.Unreadable += core.OneIf(g.isUnreadable(alive))
 		counts.TwoFaults += core.OneIf(g.hasTwoFaults(alive))
 		s.Awaited.GroupsSettled += core.OneIf(hasPlan && !isDue)
 		s.Awaited.GroupsComplete += core.OneIf(hasPlan || !g.IsComplete() || slices.ContainsFunc(g.Holders, lacking))
@@ -61,7 +61,7 @@ func addHoldings(s *api.Status, g Group) {
 		held.Pieces += r.Pieces
 		held.PieceBytes += r.Bytes
 		if g.HasHolder(id) {
-			held.Slots++
+			held.Slots += g.SlotsOf(id).Count()
 			held.Unfinished += core.OneIf(!g.IsComplete() && r.Finished != g.Epoch)
 			held.MissingPieces += r.Missing
 		}
@@ -98,30 +98,41 @@ func addDisks(s *api.Server) {
 func (t *Tracker) AddGroupsLeft(progress *api.Progress, c *config.Config, plan *config.Plan) {
 	health := *t.term.Health.Load()
 	alive := func(id config.ServerID) bool { return int(id) >= len(health) || health[id] != place.Down }
-	add := func(id record.GroupID) {
+	counted := groupSet{}
+	add := func(id record.GroupID, row int) {
 		g := t.holdings.of(c.Group(id))
-		progress.GroupsLeft++
-		progress.BytesLeft += g.Bytes
-		progress.TwoFaults += core.OneIf(g.hasTwoFaults(alive))
+		progress.BytesLeft += g.rowBytes(row)
+		if _, again := counted[id]; !again {
+			counted[id] = struct{}{}
+			progress.GroupsLeft++
+			progress.TwoFaults += core.OneIf(g.hasTwoFaults(alive))
+		}
 	}
 	if plan.Server != 0 {
 		for g := range c.Groups() {
-			if g.HasMember(plan.Server) {
-				add(g.ID)
+			for row := range g.Code.Rows() {
+				if g.SlotsHeld(plan.Server)>>(row*config.Copies)&config.CopySlots != 0 {
+					add(g.ID, row)
+				}
 			}
 		}
 		progress.NoSuccessor = min(progress.GroupsLeft, int(t.noSuccessor.Load()))
 		return
 	}
 	for _, h := range plan.Groups {
-		if g := c.Group(h.Group); IsPlanned(c, plan, h) || slices.ContainsFunc(g.Former, h.From.Has) {
-			add(g.ID)
+		if g := c.Group(h.Group); IsPlanned(c, plan, h) || IsHandingOver(g, h) {
+			add(g.ID, h.Row)
 		}
 	}
 }
 
+// IsHandingOver reports whether a server that a handover takes a slot from must still keep that slot's pieces.
+func IsHandingOver(g *config.Group, h config.GroupHandover) bool {
+	return slices.ContainsFunc(h.From[:], func(id config.ServerID) bool { return g.SlotsHeld(id) != g.SlotsOf(id) })
+}
+
 // IsPlanned reports whether a plan has yet to begin a group's handover.
 func IsPlanned(c *config.Config, plan *config.Plan, h config.GroupHandover) bool {
-	holders := config.Owners(c.Group(h.Group).Holders)
+	holders := c.Group(h.Group).Row(h.Row)
 	return plan.GroupsPending && afterHandover(holders, h) != holders
 }

@@ -27,6 +27,7 @@ type Copysets struct {
 	host    []int
 	sets    [][]config.Owners
 	peers   [][]config.ServerID
+	oneZone bool // all of Servers are in the same
 }
 
 // NewCopysets deals the servers that are not leaving into copysets.
@@ -45,6 +46,7 @@ func NewCopysets(c *config.Config) *Copysets {
 			s.Servers = append(s.Servers, server.ID)
 		}
 	}
+	s.oneZone = !slices.ContainsFunc(s.Servers, func(id config.ServerID) bool { return s.zone[id] != s.zone[s.Servers[0]] })
 	s.sets, s.peers = make([][]config.Owners, len(s.zone)), make([][]config.ServerID, len(s.zone))
 	if len(s.Servers) < len(config.Owners{}) {
 		return s

@@ -18,7 +18,8 @@ type Item struct {
 	Route  *config.Route
 	Owners config.Owners
 	Load
-	Need Need
+	Need   Need
+	stripe Stripe // nil unless it is a row of a wide group
 }
 
 // Layout adds up what every server will hold, and follows the changes that are tried on it.
@@ -73,6 +74,9 @@ func LargestFirst(a, b *Item) int { return cmp.Compare(b.Bytes, a.Bytes) }
 // Put adds an item, or with a sign of -1 takes it off.
 func (s *Layout) Put(p *Item, sign int32) {
 	for _, id := range p.Owners {
+		if id == 0 {
+			continue
+		}
 		s.Held[id].Bytes += float64(sign) * p.Bytes
 		s.Held[id].Ops += float64(sign) * p.Ops
 	}
@@ -103,21 +107,21 @@ func (s *Layout) change(p *Item, slot int, to config.ServerID) (clashes, peers i
 }
 
 // Successor returns the server that is best for one of an item's slots, or 0 if no other server is up and has room.
-// Zones and hosts come first, and then the lowest of the burdens, which are positive.
+// Zones, hosts and a wide group's other slots come first, and then the lowest of the burdens, which are positive.
 func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float64) (best config.ServerID) {
-	var fewest int
+	var least risk
 	var lowest float64
 	for _, id := range s.Servers {
 		if s.Health[id] != Up || p.Owners.Has(id) || !s.Room.Fits(id, p.Need) {
 			continue
 		}
-		clashes, peers := s.change(p, slot, id)
+		_, peers := s.change(p, slot, id)
 		cost := burden(id) / s.weight[id] * (1 + peerPenalty*float64(peers))
 		if s.TriplePenalty > 0 && s.addsTriple(p, slot, id) {
 			cost *= 1 + s.TriplePenalty
 		}
-		if best == 0 || cmp.Or(cmp.Compare(clashes, fewest), cmp.Compare(cost, lowest)) < 0 {
-			best, fewest, lowest = id, clashes, cost
+		if r := s.riskOf(p, slot, id); best == 0 || cmp.Or(r.compare(least), cmp.Compare(cost, lowest)) < 0 {
+			best, least, lowest = id, r, cost
 		}
 	}
 	return best
@@ -138,13 +142,14 @@ func (p *Placer) Roomiest(item *Item) (best config.ServerID) {
 	return best
 }
 
-// SeparateZones undoes what was placed while a zone had no server to spare.
+// SeparateZones undoes what was placed while a zone, or the whole cluster, had no server to spare.
 func (s *Layout) SeparateZones(p *Item) {
-	for slot := 0; slot < len(p.Owners) && s.Clashes(p.Owners) > 0; slot++ {
-		if to := s.Emptiest(p, slot); to != 0 {
-			if clashes, _ := s.change(p, slot, to); clashes < 0 {
-				s.Assign(p, slot, to)
-			}
+	for slot, id := range p.Owners {
+		if id == 0 || s.riskOf(p, slot, id) == (risk{}) {
+			continue
+		}
+		if to := s.Emptiest(p, slot); to != 0 && s.IsSafer(p, slot, to) {
+			s.Assign(p, slot, to)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (s shifter) matches(from, to config.ServerID) bool {
 }
 
 func (s shifter) allows(p *Item, from, to config.ServerID) bool {
-	return s.matches(from, to) && s.Room.Fits(to, p.Need) && s.fits(p, from, to)
+	return s.matches(from, to) && s.Room.Fits(to, p.Need) && s.fits(p, from, to) && s.keepsShardsApart(p, from, to)
 }
 
 // fillTriplesInUse moves items to the triples in use that differ from their own in that many slots.

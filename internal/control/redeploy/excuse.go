@@ -21,8 +21,14 @@ import (
 // groupsCanSpare takes the batch's groups one step further, and reports whether they can bear one more fault without it.
 func (r *rollout) groupsCanSpare(batch []config.ServerID) bool {
 	all := r.groups.All()
-	if slices.ContainsFunc(all, func(g groups.Group) bool { return core.CountFunc(batch, g.HasHolder) > 1 }) {
+	if slices.ContainsFunc(all, func(g groups.Group) bool {
+		return core.CountFunc(batch, g.HasHolder) > 1 && !g.CanSpare(batch, g.SlotsOf)
+	}) {
 		r.set(batch, config.Waiting) // slots have moved, so it makes way for a batch that is chosen afresh
+		return false
+	}
+	if i := slices.IndexFunc(all, func(g groups.Group) bool { return g.ShardBytes > 0 && !g.CanSpare(batch, g.SlotsOf) }); i >= 0 {
+		r.waitFor("more servers to join: without %s, group %d (%s) would have no shard to spare", r.names(batch), all[i].ID, all[i].Code)
 		return false
 	}
 	if !r.hasStandInGroup(all, batch) {
@@ -52,11 +58,11 @@ func (r *rollout) hasStandInGroup(all []groups.Group, batch []config.ServerID) b
 	usable := func(id config.ServerID) bool {
 		return !slices.Contains(batch, id) && r.Health[id] == place.Up && !r.Leaving(id) && !space[id].Full()
 	}
-	if g := r.Config.Group(r.StandIn); g != nil && !g.Closed && core.CountFunc(g.Holders, usable) == len(g.Holders) {
+	if g := r.Config.Group(r.StandIn); g != nil && !g.Closed && core.CountFunc(g.Holders[:config.Copies], usable) == config.Copies {
 		return true
 	}
 	r.waitFor("three servers other than %s to have room for new files", r.names(batch))
-	all = slices.DeleteFunc(slices.Clone(all), func(g groups.Group) bool { return core.CountFunc(g.Holders, usable) < len(g.Holders) })
+	all = slices.DeleteFunc(slices.Clone(all), func(g groups.Group) bool { return core.CountFunc(g.Holders[:config.Copies], usable) < config.Copies })
 	if i := slices.IndexFunc(all, func(g groups.Group) bool { return !g.Closed }); i >= 0 {
 		r.StandIn = all[i].ID
 		return true
@@ -107,7 +113,7 @@ func (r *rollout) lastBatchIsWhole(all []groups.Group) bool {
 	return true
 }
 
-// othersHaveFinished reports whether every blob of the batch's groups is on two holders that stay.
+// othersHaveFinished reports whether every blob of the batch's groups is on two holders that stay, or has all their shards.
 func (r *rollout) othersHaveFinished(all []groups.Group, batch []config.ServerID) bool {
 	left, why := 0, ""
 	for _, g := range all {

@@ -15,7 +15,7 @@ import (
 // startOfTime is a start that has passed, however far the clocks are put back.
 const startOfTime config.Time = 1
 
-// chooseBatch picks waiting servers of which no two share a route or a group, and which leave every route a borrower.
+// chooseBatch picks waiting servers of which no two share a route, which every group can spare, and which leave every route a borrower.
 // A server is passed over while a route whose bytes it may hold is on loan: that route has no two other holders to spare.
 func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 	size = min(cmp.Or(size, max(1, len(r.Turns)/batchShare)), r.serversUp()-len(config.Owners{}))
@@ -48,7 +48,7 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 		for g := range r.Config.Groups() {
 			if g.HasMember(id) {
 				for _, peer := range g.Members() {
-					busy[peer] = true
+					busy[peer] = busy[peer] || !g.CanSpare(append(slices.Clip(batch), peer), g.SlotsHeld)
 				}
 			}
 		}

@@ -40,7 +40,7 @@ func (d *Draft) routeLayout() *place.Layout {
 	}
 	s.TriplePenalty = core.FullerForTriple
 	for g := range d.Config.Groups() {
-		s.Prefer(config.Owners(g.Holders))
+		s.Prefer(g.CopyHolders())
 	}
 	return s
 }

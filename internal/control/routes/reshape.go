@@ -29,7 +29,9 @@ func (d *Draft) PlanRebalance(plan *config.Plan) error {
 	}
 	layout := d.routeLayout()
 	for _, h := range plan.Groups {
-		layout.Prefer(h.To)
+		if h.Row == 0 {
+			layout.Prefer(h.To)
+		}
 	}
 	layout.Balance(items)
 	for _, p := range items {

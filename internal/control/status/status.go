@@ -123,7 +123,7 @@ func holdsUpPlan(c *config.Config, p *config.Plan, needed []bool) bool {
 	}
 	return slices.ContainsFunc(p.Groups, func(h config.GroupHandover) bool {
 		g := c.Group(h.Group)
-		return g != nil && slices.ContainsFunc(g.Former, h.From.Has)
+		return g != nil && groups.IsHandingOver(g, h)
 	})
 }
 

@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -105,19 +106,26 @@ func (c *Client) Routes(bucket string) ([]api.Route, error) {
 }
 
 // Wait returns once no plan is pending and every route's last window is Settled or Complete, as asked.
-// Complete also takes every group, and no file that is lost. It outlasts a change of controller.
+// Complete also takes every group, and no file that is lost. Coded takes that, and every blob that was due for coding at the start.
+// It outlasts a change of controller.
 // progress, which may be nil, sees every status on the way.
 func (c *Client) Wait(ctx context.Context, until api.State, timeout time.Duration, progress func(*api.Status)) (*api.Status, error) {
-	if until != api.Settled && until != api.Complete {
-		return nil, fmt.Errorf("--until must be settled or complete, not %q", until)
+	if until != api.Settled && until != api.Complete && until != api.Coded {
+		return nil, fmt.Errorf("--until must be settled, complete or coded, not %q", until)
 	}
 	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, waitPoll) {
+		waited := c.rt.Elapsed() - began
 		status, err := call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
 		if err == nil {
 			if progress != nil {
 				progress(status)
 			}
-			if err = status.HoldUp(until); err == nil {
+			if until == api.Coded {
+				err = cmp.Or(status.CodingHoldUp(waited), status.HoldUp(api.Complete))
+			} else {
+				err = status.HoldUp(until)
+			}
+			if err == nil {
 				return status, nil
 			}
 		}

@@ -11,15 +11,15 @@ type GroupCounts struct {
 	Writable   int   `json:"writable"`   // open, with two holders that are up and have room
 	Incomplete int   `json:"incomplete"` // their latest epoch is
 	Planned    int   `json:"planned"`    // a plan has yet to move a slot of theirs
-	Short      int   `json:"short"`      // not empty, and not known to have three whole copies on servers that are up
-	Unreadable int   `json:"unreadable"` // no member is up
-	Bytes      int64 `json:"bytes"`      // of one copy
+	Short      int   `json:"short"`      // not empty, and not known to have three whole copies and every shard on servers that are up
+	Unreadable int   `json:"unreadable"` // too few members are up
+	Bytes      int64 `json:"bytes"`      // of their blobs
 	StuckGroups
 }
 
 // StuckGroups counts the groups that the controller cannot heal by itself.
 type StuckGroups struct {
-	TwoFaults   int `json:"two_faults"`   // a member is down, and another is down, given up or has lost its disk
+	TwoFaults   int `json:"two_faults"`   // more members are down, given up or have lost their disk than it survives
 	NoSuccessor int `json:"no_successor"` // a holder is due to go, and no other server is up and has room
 }
 

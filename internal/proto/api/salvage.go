@@ -39,6 +39,9 @@ type LostRoute struct {
 // LostGroup is a group with more than one fault. It loses the blobs that none of its Survivors has.
 type LostGroup struct {
 	Group     record.GroupID `json:"group"`
-	Bytes     int64          `json:"bytes"` // as last reported to this controller
-	Survivors []string       `json:"survivors"`
+	Bytes     int64          `json:"bytes"`     // as last reported to this controller
+	Survivors []string       `json:"survivors"` // of those that have copies
+	// In a wide group, a coded blob needs ShardsNeeded, and the survivors have held ShardsLeft.
+	ShardsLeft   int `json:"shards_left,omitempty"`
+	ShardsNeeded int `json:"shards_needed,omitempty"`
 }

@@ -34,6 +34,7 @@ type Status struct {
 	Buckets  int               `json:"buckets"`
 	Routes   RouteCounts       `json:"routes"`
 	Groups   GroupCounts       `json:"groups"`
+	Storage  Storage           `json:"storage"`
 	Awaited  Awaited           `json:"awaited"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`

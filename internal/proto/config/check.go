@@ -98,8 +98,6 @@ func (c *Config) checkPlan(p *Plan) error {
 	return cmp.Or(
 		require(p.ID != 0 && p.ID <= c.LastPlan, "its id was not given out"),
 		require(p.Server == 0 || c.Server(p.Server) != nil, "no such server"),
-		each(p.Groups, func(h GroupHandover) error {
-			return cmp.Or(require(c.Group(h.Group) != nil, "no such group"), c.checkOwners(h.From), c.checkOwners(h.To))
-		}),
+		each(p.Groups, c.checkHandover),
 		each(p.Handovers, func(h Handover) error { return cmp.Or(c.checkOwners(h.From), c.checkOwners(h.To)) }))
 }

@@ -4199,8 +4199,8 @@ func (z *GroupEpoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupHandover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -4214,6 +4214,7 @@ func (z *GroupHandover) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.To {
 		o = msgp.AppendUint32(o, uint32(z.To[za0002]))
 	}
+	o = msgp.AppendInt(o, z.Row)
 	return
 }
 
@@ -4282,6 +4283,14 @@ func (z *GroupHandover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Row, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Row")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4296,7 +4305,7 @@ func (z *GroupHandover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupHandover) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size))
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.IntSize
 	return
 }
 

@@ -67,10 +67,11 @@ type Plan struct {
 	Slots         int             `msg:",omitempty"` // how many it moves
 }
 
-// GroupHandover is what a plan does to a group: To[i] takes the slot of From[i].
+// GroupHandover is what a plan does to a row of a group: To[i] takes the slot of From[i].
 type GroupHandover struct {
 	Group    record.GroupID
 	From, To Owners
+	Row      int
 }
 
 // Handover is what a plan does to a route, and to any that it splits into: To[i] takes the place of From[i].

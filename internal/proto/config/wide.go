@@ -97,7 +97,7 @@ func (g *Group) SlotsHeld(id ServerID) Slots {
 // Two holders of copies acknowledged each blob under one epoch, and a coded blob had all its shards under one epoch.
 // A slot has one holder in each epoch. So a wide group can do without all who have held one of the slots for copies, and M slots in all.
 func (g *Group) Survives(lost []ServerID) bool {
-	if !g.IsWide() {
+	if len(lost) <= 1 || !g.IsWide() {
 		return len(lost) <= 1
 	}
 	var slots Slots
@@ -132,6 +132,15 @@ func (c *Config) Codes(g *Group) bool {
 	return g.IsWide() && c.Settings.Code != NoCode && len(g.Servers()) == len(g.Holders) && c.ShardsInOneZone(g.Holders) <= g.Code.M
 }
 
+// CanSpare reports whether the group would survive one more fault while these servers are stopped, given the slots of each.
+func (g *Group) CanSpare(servers []ServerID, slotsOf func(ServerID) Slots) bool {
+	var slots Slots
+	for _, id := range servers {
+		slots |= slotsOf(id)
+	}
+	return (slots&CopySlots).Count() <= 1 && (!g.IsWide() || slots.Count() < g.Code.M)
+}
+
 // Widening gives a group of copies a code, and holders for the slots after the third.
 type Widening struct {
 	Group   record.GroupID
@@ -159,6 +168,22 @@ func (g *Group) notePast(slot int, from, to ServerID) []SlotHolder {
 	return append(past, SlotHolder{slot, from})
 }
 
+// checkHandover passes zeros where the group has no slots.
+func (c *Config) checkHandover(h GroupHandover) error {
+	g := c.Group(h.Group)
+	if g == nil || h.Row < 0 || h.Row >= g.Code.Rows() {
+		return errors.New("no such group or row")
+	}
+	return each([]Owners{h.From, h.To}, func(row Owners) error {
+		for i, holder := range g.Row(h.Row) {
+			if holder == 0 && row[i] != 0 || holder != 0 && (c.Server(row[i]) == nil || slices.Contains(row[:i], row[i])) {
+				return errors.New("each slot of a row needs a server of its own")
+			}
+		}
+		return nil
+	})
+}
+
 func (c *Config) checkSlots(g *Group) error {
 	if len(g.Holders) != g.Code.Width() {
 		return errors.New("it needs a slot for each copy, and for each shard")
@@ -170,6 +195,9 @@ func (c *Config) checkSlots(g *Group) error {
 		g.Code.check(), c.checkOwners(g.CopyHolders()),
 		require(c.Format >= CodingFormat, "the holders of an older format would keep no shards"),
 		require(!g.IsComplete() || len(g.Past) == 0, "a complete group has no past slots"),
+		each(g.Holders, func(id ServerID) error {
+			return require(g.SlotsOf(id).Count() <= g.Code.M, "a server has more slots than the code can spare")
+		}),
 		each(g.Past, func(p SlotHolder) error {
 			return require(p.Slot >= 0 && p.Slot < len(g.Holders) && g.HasMember(p.Server), "no such slot or member")
 		}),

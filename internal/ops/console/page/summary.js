@@ -1,5 +1,5 @@
 import {$, el, fill} from './dom.js';
-import {brief, bytes, clock, count, plural} from './format.js';
+import {brief, bytes, clock, count, plural, span} from './format.js';
 import {diskShare, failedDisks, fullDisk} from './servers.js';
 
 // toleratedSkew is the span of clocks within which no handover is held up.
@@ -11,19 +11,20 @@ const slowWait = 1e9;
 const manyFailures = 0.01;
 
 // verdict names the worst thing that is known. The recent samples say what clients get, whatever the cause.
-function verdict({servers, routes, groups, members, mass_outage: massOutage, lost_files: lost}, recent) {
+function verdict({servers, routes, groups, storage, members, mass_outage: massOutage, lost_files: lost}, recent) {
   const counted = has => servers.filter(has).length, sum = key => recent.reduce((total, s) => total + s[key], 0);
   const down = counted(s => s.health === 'down'), unknown = counted(s => s.health === 'unknown');
   const failing = sum('failed_rate') / sum('rate'), wait = Math.max(0, ...recent.map(s => s.p99_ns));
   if (!counted(s => s.health === 'up')) return ['bad', unknown ? 'No server has been heard from' : 'No server is up'];
   if (routes.refusing) return ['bad', `${plural(routes.refusing, 'route')} refusing requests`];
-  if (groups.unreadable) return ['bad', `${plural(groups.unreadable, 'group')} with no server up`];
+  if (groups.unreadable) return ['bad', `${plural(groups.unreadable, 'group')} with too few servers up`];
   if (groups.total && !groups.writable) return ['bad', 'No group can store new files'];
   if (routes.full) return ['bad', `${plural(routes.full, 'route')} out of space`];
   if (massOutage) return ['bad', 'Mass outage: no server is being replaced'];
   if (groups.two_faults) return ['bad', `${plural(groups.two_faults, 'group')} with two faults: start a server, or salvage`];
   if (lost) return ['bad', `${plural(lost, 'file')} lost: baton audit names them`];
   if (failing >= manyFailures) return ['bad', `${count(100 * failing)}% of requests are failing`];
+  if (storage.failures_tolerated < 1) return ['bad', 'One more lost server would lose files'];
   if (groups.no_successor) return ['warn', `${plural(groups.no_successor, 'group')} waiting for a server with room`];
   const slow = wait >= slowWait ? `requests wait ${brief(wait / 1e6)}` : '';
   if (down) return ['warn', `${plural(down, 'server')} down, ${slow || 'every route serving'}`];
@@ -44,6 +45,13 @@ function verdict({servers, routes, groups, members, mass_outage: massOutage, los
 
 const fullDisks = s => s.health === 'up' ? Math.max(Number(s.full), (s.disks ?? []).filter(d => d.full).length) : 0;
 
+const codingNote = s => `of ${bytes(s.file_bytes)}; ${s.code === 'none' ? 'in copies' : `${bytes(s.backlog_bytes)} due for ${s.code}`}`;
+
+function repairNote({bytes_left: left, bytes_per_second: rate, time_left_ns: time}) {
+  if (!left) return 'for the weakest file';
+  return `${bytes(left)} to repair${rate ? `, at ${bytes(rate)}/s: ${span(time / 1e6)}` : ''}`;
+}
+
 function showMembers(members) {
   const state = m => !m.up ? ['bad', 'down'] : m.problem ? ['warn', m.problem] : ['good', m.controller ? 'controller' : 'up'];
   fill($('#members'), ...members.map(m => el('li', '', el('code', '', m.address), el('span', `dot ${state(m)[0]}`, state(m)[1]))));
@@ -55,7 +63,7 @@ export function showVerdict(tone, words) {
 }
 
 export function showSummary(overview, recent) {
-  const {servers, routes, groups} = overview;
+  const {servers, routes, groups, storage} = overview;
   const up = servers.filter(s => s.health === 'up');
   const offsets = up.map(s => s.clock_offset_ns / 1e6), skew = up.length ? Math.max(...offsets) - Math.min(...offsets) : 0;
   const fullest = Math.max(0, ...up.map(diskShare));
@@ -69,6 +77,8 @@ export function showSummary(overview, recent) {
     figure('Changing hands', count(routes.total - routes.complete), `${count(routes.planned)} with a plan pending`),
     figure('Short of copies', count(routes.short), `${count(routes.refusing)} refusing requests`, routes.refusing ? 'bad' : routes.short ? 'warn' : ''),
     figure('Groups', count(groups.total), `${count(groups.short)} short of a copy`, groups.unreadable ? 'bad' : groups.short ? 'warn' : ''),
+    figure('Stored for each byte', storage.file_bytes ? (storage.stored_bytes / storage.file_bytes).toFixed(2) : '–', codingNote(storage)),
+    figure('Failures to spare', count(Math.max(storage.failures_tolerated, 0)), repairNote(storage.repair), storage.failures_tolerated < 1 ? 'bad' : storage.failures_tolerated < 2 ? 'warn' : ''),
     figure('Clock skew', brief(skew), 'fastest less slowest', skew > toleratedSkew ? 'warn' : ''),
     figure('On disk', bytes(servers.reduce((total, s) => total + s.used_bytes, 0)), `the fullest is at ${Math.round(100 * fullest)}%`, fullest > fullDisk ? 'warn' : ''),
   );

@@ -1,0 +1,138 @@
+package groups
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
+)
+
+// This file decides which groups become wide, and with which code.
+//
+// Every group begins with copies alone, and widens when its first blobs are halfway to code-after. A group keeps its code for good,
+// so it is chosen as late as possible: a cluster that is started one server at a time has by then the size that it will have.
+
+const (
+	// wideCluster is the number of servers from which the default is 5+4. That leaves each zone a server to rebuild on.
+	wideCluster = 12
+	// widenAtOnce bounds one change, since each widening has its new holders compare the whole group.
+	widenAtOnce = 64
+)
+
+// chosenCode is the code for groups that widen now.
+type chosenCode struct {
+	code    config.Code
+	whyNone string // if the operator wants one
+}
+
+// chooseCode goes by the servers that are not leaving. The defaults can spare a shard for each row, which is a zone's, and one more.
+func chooseCode(c *config.Config, sets *place.Copysets) chosenCode {
+	if c.Settings.Code == config.NoCode || c.Format < config.CodingFormat {
+		return chosenCode{}
+	}
+	code := c.Settings.Code.Code()
+	if code.IsZero() {
+		code = config.NewCode(5, 4)
+		if len(sets.Servers) < wideCluster || !sets.HasRoomFor(code, sets.Servers) {
+			code = config.NewCode(3, 3)
+		}
+	}
+	if !sets.HasRoomFor(code, sets.Servers) {
+		return chosenCode{whyNone: fmt.Sprintf("%s needs %d servers, with at most %d of them in one zone", code, code.Width(), code.Rows())}
+	}
+	return chosenCode{code: code}
+}
+
+// isOutdated reports whether a group has another code than new blobs should get.
+func (d *survey) isOutdated(g Group) bool { return g.IsWide() && !d.code.IsZero() && g.Code != d.code }
+
+// heldFor returns how long a group of copies has had blobs. One that is older than the term may have had them for any time.
+func (t *Tracker) heldFor(g Group, now time.Duration) (longest time.Duration) {
+	for _, r := range g.holdings {
+		switch {
+		case r.Pieces == 0:
+		case g.ID <= t.inherited:
+			return forEver
+		default:
+			longest = max(longest, now-r.filled)
+		}
+	}
+	return longest
+}
+
+// forEver is longer than any setting.
+const forEver = 100 * 365 * 24 * time.Hour
+
+// widenGroups gives the code to the groups of copies that will soon have use for it.
+func (m *slotMover) widenGroups() {
+	if m.code.IsZero() {
+		return
+	}
+	var due []Group
+	future := futureHolders(m.Config, core.EndOfTime)
+	for _, g := range m.groups {
+		if !g.IsWide() && m.tracker.heldFor(g, m.Elapsed) > m.Config.Settings.CodingAge()/2 && m.isAtRest(g) && !future.changes(g.Group) {
+			due = append(due, g)
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	// Groups are made server by server. In that order, the last servers could be given no shards once the others had too many.
+	rand.New(rand.NewPCG(uint64(m.Config.Version), 0)).Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
+	burden, promised := m.shardsToCome()
+	for _, g := range due {
+		shard := float64(g.Bytes) / float64(m.code.K)
+		servers := slices.DeleteFunc(slices.Clone(m.sets.Servers), func(id config.ServerID) bool {
+			return m.Health[id] != place.Up || m.Resting(id) || m.space[id].Known && m.room(id)-promised[id] <= shard
+		})
+		holders := m.sets.Widen(g.CopyHolders(), m.code, servers, func(id config.ServerID) float64 { return burden[id] })
+		if holders == nil {
+			continue
+		}
+		for _, id := range holders {
+			burden[id], promised[id] = burden[id]+m.finalShard(g, m.code), promised[id]+shard
+		}
+		m.Delta.WidenGroups = append(m.Delta.WidenGroups, config.Widening{Group: g.ID, Code: m.code, Holders: holders})
+		m.claimedGroups[g.ID] = struct{}{}
+		if len(m.Delta.WidenGroups) == widenAtOnce {
+			return
+		}
+	}
+}
+
+// isAtRest reports whether a group is healthy, and neither this draft nor a redeploy or a drain is at work on it.
+func (m *slotMover) isAtRest(g Group) bool {
+	_, claimed := m.claimedGroups[g.ID]
+	busy := func(id config.ServerID) bool {
+		return m.Health[id] != place.Up || m.Resting(id) || m.Leaving(id) || g.isWiped(id)
+	}
+	return !claimed && g.IsComplete() && !slices.ContainsFunc(g.Holders, busy)
+}
+
+// shardsToCome returns, by server id, what its slots for shards alone will hold in the end, and what the present copies will add to them.
+// The slots for copies are left out: there are as many in each server's share of the open groups.
+func (m *slotMover) shardsToCome() (final, promised []float64) {
+	final, promised = make([]float64, len(m.space)), make([]float64, len(m.space))
+	for _, g := range m.groups {
+		for _, id := range g.Holders[config.Copies:] {
+			final[id] += m.finalShard(g, g.Code)
+			promised[id] += float64(g.CopyBytes) / float64(g.Code.K)
+		}
+	}
+	return final, promised
+}
+
+// finalShard is about what a slot will hold once the group is coded. An open group will take at least one load of copies.
+func (m *slotMover) finalShard(g Group, code config.Code) float64 {
+	bytes := float64(g.ShardBytes) + float64(g.CopyBytes)/float64(code.K)
+	if limit := m.sizeLimit(g); !g.Closed && limit < math.MaxInt64 {
+		bytes = max(bytes, float64(limit)/float64(code.K))
+	}
+	return max(bytes, 1)
+}

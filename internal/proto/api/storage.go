@@ -1,0 +1,56 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Coded is the state in which the cluster is Complete, and no blob is overdue for coding.
+const Coded State = "coded"
+
+// Storage says how the files' bytes are kept. It leaves out files that are small enough to be kept in their records.
+type Storage struct {
+	Code      string `json:"code"`                 // that groups get now, or "none"
+	WhyCopies string `json:"why_copies,omitempty"` // why that is none, although the setting asks for one
+
+	FileBytes   int64 `json:"file_bytes"`   // of all blobs, garbage included
+	CodedBytes  int64 `json:"coded_bytes"`  // the part of those that is coded
+	StoredBytes int64 `json:"stored_bytes"` // of all their copies and shards
+
+	// BacklogBytes is about how much is older than code-after and still in copies. The oldest of it has been so for Overdue.
+	BacklogBytes int64         `json:"backlog_bytes"`
+	Overdue      time.Duration `json:"overdue_ns"`
+	WideGroups   int           `json:"wide_groups"`
+	NarrowGroups int           `json:"narrow_groups"` // they have blobs that are due, and no slots for shards yet
+	PausedGroups int           `json:"paused_groups"` // wide, and on too few servers or zones to code further blobs
+
+	// FailuresTolerated is how many more servers may fail without the loss of any blob. It is -1 if one cannot be read now.
+	// CodedFailuresTolerated is the same for the coded blobs alone, if there are any.
+	FailuresTolerated      int  `json:"failures_tolerated"`
+	CodedFailuresTolerated *int `json:"coded_failures_tolerated,omitempty"`
+
+	Repair Repair `json:"repair"`
+}
+
+// Repair is the fetching and rebuilding of pieces, after a failure or for a move. The last two are zero until there is progress.
+type Repair struct {
+	BytesLeft      int64         `json:"bytes_left"`
+	BytesPerSecond int64         `json:"bytes_per_second"`
+	TimeLeft       time.Duration `json:"time_left_ns"`
+}
+
+// CodingHoldUp returns nil if every blob that was due for coding that long ago is coded or gone.
+func (s *Status) CodingHoldUp(ago time.Duration) error {
+	if s.Storage.Overdue <= ago {
+		return nil
+	}
+	causes := s.Troubles()
+	if n := s.Storage.NarrowGroups; n > 0 {
+		causes = append(causes, fmt.Sprint("groups that have yet to get servers with room for their shards: ", n))
+	}
+	if len(causes) == 0 {
+		causes = []string{"coding is under way"}
+	}
+	return fmt.Errorf("about %d bytes are not coded yet (%s)", s.Storage.BacklogBytes, strings.Join(causes, "; "))
+}
