@@ -41,6 +41,7 @@ func newRefusals() *refusals {
 // serveInTurn comes after authorization, so that nobody can make another team's bucket look noisy.
 func (q *request) serveInTurn(op *operation) error {
 	q.trace.enter(stepQueue)
+	q.ticket.Write, q.ticket.Bytes = op.method != http.MethodGet && op.method != http.MethodHead, q.r.ContentLength
 	if !q.limits.gate.Enter(q.r.Context(), &q.ticket, q.bucket) {
 		q.trace.code = "SlowDown"
 		q.drain()

@@ -112,6 +112,7 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 func (d *download) pick(r *record.Record) (offset, length int64) {
 	d.trace.enter(stepBytes)
 	_, offset, length = d.plan(r)
+	d.ticket.Bytes = length
 	d.memory.release()
 	d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize))
 	if d.refusal != nil {

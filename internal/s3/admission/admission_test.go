@@ -8,33 +8,92 @@ import (
 	"time"
 )
 
-const second = time.Second
+const second, moment = time.Second, 50 * time.Millisecond
 
 func everyone(share float64) *team { return &team{first: 100, buckets: 200, rate: share * capacity} }
 
-// At a tenth of the speed, as with large files, the budget covers every refusal.
 func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T) {
-	const slow = capacity / 10
-	for _, buckets := range []flowID{1, 8, 3000} {
-		load := &team{first: 1, buckets: buckets, rate: 0.7 * slow}
+	for _, buckets := range []uint64{1, 8, 3000} {
+		load := &team{first: 1, buckets: buckets, rate: 0.7 * capacity}
 		m := newModel(load)
-		m.speed = 0.1
 		m.run(3 * second)
-		load.rate = 2 * slow
+		load.rate = 2 * capacity
+		m.run(second)
+		if load.refused == 0 {
+			t.Errorf("%d buckets: nothing was refused in the first second", buckets)
+		}
+		m.run(5 * second)
+		if len(load.waits) < 5*capacity*99/100 || m.longestQueue > 2*longQueue || load.p99() > 110*time.Millisecond {
+			t.Errorf("%d buckets: served %d with a p99 of %v, behind up to %d", buckets, len(load.waits), load.p99(), m.longestQueue)
+		}
+		load.rate = 0.7 * capacity
+		m.run(second)
+		m.run(second)
+		if load.refused > 0 || load.p99() > 3*transit {
+			t.Errorf("%d buckets: afterwards, %d were refused and the p99 was %v", buckets, load.refused, load.p99())
+		}
+	}
+}
+
+// Writes of 300 KB, to disks that take 110 a second. The reads beside them are not the model's to serve.
+func TestOverloadedDisksShedWritesPromptlyAndLetReadsPass(t *testing.T) {
+	const disks = 110
+	for _, buckets := range []uint64{1, 8, 3000} {
+		load := &team{first: 1, buckets: buckets, rate: 0.7 * disks, writes: 300_000}
+		m := newModel(load)
+		m.speed = float64(disks) / capacity
+		m.run(5 * second)
+		load.rate = 2 * disks
 		m.run(2 * second)
 		if load.refused == 0 {
 			t.Errorf("%d buckets: nothing was refused in the first two seconds", buckets)
 		}
-		m.run(5 * second)
-		if len(load.waits) < 5*slow*99/100 || m.longestQueue > 2*longQueue || load.delayed > 0 {
-			t.Errorf("%d buckets: served %d behind up to %d, and delayed %d refusals", buckets, len(load.waits), m.longestQueue, load.delayed)
+		m.run(2 * second)
+		m.run(10 * second)
+		if len(load.waits) < 10*disks*99/100 || load.p99() > second || load.delayed > 0 {
+			t.Errorf("%d buckets: served %d with a p99 of %v, and delayed %d refusals", buckets, len(load.waits), load.p99(), load.delayed)
 		}
-		load.rate = 0.7 * slow
-		m.run(4 * second)
+		var read Ticket
+		m.arrive(&read, 1, m.clock)
+		if read.state != running {
+			t.Errorf("%d buckets: a read did not start at once", buckets)
+		}
+		load.rate = 0.7 * disks
+		m.run(3 * second)
 		m.run(second)
-		if load.refused > 0 || load.p99() > 20*transit {
+		if load.refused > 0 || load.p99() > 100*transit {
 			t.Errorf("%d buckets: afterwards, %d were refused and the p99 was %v", buckets, load.refused, load.p99())
 		}
+	}
+}
+
+func TestAClosedLoopOfLargeWritesIsNotRefused(t *testing.T) {
+	load := &team{first: 1, buckets: 1, clients: longQueue, writes: 8 << 20}
+	m := newModel(load)
+	m.speed = 0.01
+	m.run(30 * second)
+	if load.refused > 0 || len(load.waits) < 2970 {
+		t.Fatalf("%d were served and %d refused", len(load.waits), load.refused)
+	}
+}
+
+func TestBucketsShareTheBytesEqually(t *testing.T) {
+	small, large := &team{first: 1, buckets: 1, clients: 400, writes: 40_000}, &team{first: 2, buckets: 1, clients: 100, writes: 300_000}
+	m := newModel(small, large)
+	m.run(3 * second)
+	if ratio := float64(len(small.waits)) / float64(len(large.waits)); ratio < 4.8 || ratio > 5.2 {
+		t.Fatalf("%d requests of 2 units were served, and %d of 10", len(small.waits), len(large.waits))
+	}
+}
+
+func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
+	const promptRate = 4 * refusalsPerCore
+	load := &team{first: 1, buckets: 8, clients: 2000}
+	m := newModel(load)
+	m.run(10 * second)
+	m.run(10 * second)
+	if load.refused/10 < promptRate*99/100 || load.refused/10 > promptRate+2*load.clients {
+		t.Fatalf("%d were refused in 10 s", load.refused)
 	}
 }
 
@@ -42,10 +101,10 @@ func TestRefusalsKeepToTheirBudget(t *testing.T) {
 	for name, load := range map[string]*team{"a pool": {rate: 2 * capacity, pool: 4000}, "retries at once": {clients: 4000}} {
 		load.first, load.buckets = 1, 8
 		m := newModel(load)
-		m.run(patience + 2*second)
 		m.run(10 * second)
-		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || load.delayed > 0 || len(load.waits) < 99*capacity/10 {
-			t.Errorf("%s: %d were served and %d refused, %d of them late", name, len(load.waits), load.refused, load.delayed)
+		m.run(10 * second)
+		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || len(load.waits) < 99*capacity/10 {
+			t.Errorf("%s: %d were served and %d refused", name, len(load.waits), load.refused)
 		}
 	}
 }
@@ -57,7 +116,7 @@ func TestWaitsStayBoundedPastTheBudget(t *testing.T) {
 		m.speed = speed
 		m.run(10 * second)
 		m.run(10 * second)
-		if load.delayed == 0 || m.longestQueue > maxWaiting+longQueue || load.p99() > overloadWait+second/2 {
+		if load.delayed == 0 || m.longestQueue > 2*longQueue || load.p99() > second {
 			t.Errorf("at speed %v: the p99 was %v, behind up to %d", speed, load.p99(), m.longestQueue)
 		}
 	}
@@ -126,13 +185,13 @@ func TestTheNextNoisyBucketIsRestrainedInItsTurn(t *testing.T) {
 	noisy.clients = 200
 	for ; noisy.first <= 2; noisy.first++ {
 		m.run(4 * second)
-		if m.noise.restrained != noisy.first {
-			t.Fatalf("flow %d is noisy, and flow %d is restrained", noisy.first, m.noise.restrained)
+		if !m.floods(noisy.first) || len(m.restraint.floods) != 1 {
+			t.Fatalf("bucket %d is noisy, and %d buckets are restrained", noisy.first, len(m.restraint.floods))
 		}
 	}
 	noisy.clients = 0
 	m.run(4 * second)
-	if m.noise.restrained != 0 {
+	if len(m.restraint.floods) != 0 {
 		t.Fatal("the restraint has outlived the noise")
 	}
 }
@@ -153,7 +212,7 @@ func TestAClosedLoopIsNeverRefused(t *testing.T) {
 	m := newModel(load, flood)
 	m.run(3 * second)
 	flood.rate, m.speed = 0, 0.02 // not even while the server believes that it is overloaded, and is very slow
-	m.run(maxWait + 5*second)     // what the flood left behind has gone
+	m.run(5 * second)
 	m.run(20 * second)
 	if load.refused > 0 || len(load.waits) == 0 {
 		t.Fatalf("%d were served and %d refused", len(load.waits), load.refused)
@@ -174,7 +233,7 @@ func TestAServerThatServesNothingHoldsABoundedQueue(t *testing.T) {
 	load := everyone(0.7)
 	m := newModel(load)
 	m.run(second)
-	m.speed, load.rate = 0, 2*capacity
+	m.speed = 0
 	m.run(10 * second)
 	if load.refused == 0 || m.longestQueue > maxWaiting+longQueue {
 		t.Fatalf("%d were refused, and up to %d waited", load.refused, m.longestQueue)
@@ -213,14 +272,30 @@ func TestANoisyBucketDoesNotDoubleTheOthersWaits(t *testing.T) {
 	}
 }
 
+func TestSeveralFloodsDoNotDoubleTheOthersWaits(t *testing.T) {
+	for _, buckets := range []uint64{2, 4, 12} {
+		for name, noise := range map[string]team{"closed": {clients: 400}, "open": {rate: 2 * capacity}} {
+			noisy, quiet := &team{first: 1, buckets: buckets}, everyone(0.1)
+			m := newModel(noisy, quiet)
+			m.run(3 * second)
+			alone := quiet.p99()
+			noisy.clients, noisy.rate = noise.clients, noise.rate
+			m.run(10 * second)
+			if quiet.refused > 0 || quiet.p99() > 2*alone || len(noisy.waits) < 10*capacity/2 {
+				t.Errorf("%d %s: the others' p99 went from %v to %v, and %d were refused; the floods got %d", buckets, name, alone, quiet.p99(), quiet.refused, len(noisy.waits))
+			}
+		}
+	}
+}
+
 func TestARestrainedClosedLoopIsNeverRefused(t *testing.T) {
 	noisy, quiet := &team{first: 1, buckets: 1}, everyone(0.002)
 	m := newModel(noisy, quiet)
 	m.run(3 * second)
 	noisy.clients, m.speed = 400, 0.005 // so slow that the others stay hurt, and the restrained queue takes long
 	m.run(60 * second)
-	if noisy.refused+quiet.refused > 0 || m.noise.restrained == 0 {
-		t.Fatalf("%d and %d were refused; flow %d is restrained", noisy.refused, quiet.refused, m.noise.restrained)
+	if noisy.refused+quiet.refused > 0 || !m.floods(1) {
+		t.Fatalf("%d and %d were refused; restrained: %v", noisy.refused, quiet.refused, m.floods(1))
 	}
 }
 
@@ -237,15 +312,15 @@ func TestUnderOverloadABucketWithinItsShareIsNotRefused(t *testing.T) {
 func TestTheGateMovesWithNobodyComingOrGoing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, began := New(1), time.Now()
-		for range leastRunning {
+		for range limit {
 			g.Enter(t.Context(), new(Ticket), "slow")
 		}
-		hurried, cancel := context.WithTimeout(t.Context(), minTenure/2)
+		hurried, cancel := context.WithTimeout(t.Context(), leastPatience/2)
 		defer cancel()
 		if g.Enter(hurried, new(Ticket), "b") {
 			t.Fatal("a request ran past the limit")
 		}
-		if !g.Enter(t.Context(), new(Ticket), "b") || time.Since(began) > 2*minTenure {
+		if !g.Enter(t.Context(), new(Ticket), "b") || time.Since(began) > 2*leastPatience {
 			t.Fatalf("not admitted after %v", time.Since(began))
 		}
 	})
@@ -315,14 +390,14 @@ func TestAFloodThatWouldFitIsStillRestrained(t *testing.T) {
 
 func TestABucketIsNotRestrainedWithAnotherInItsSlot(t *testing.T) {
 	for _, before := range []int{0, 2} { // a surge, and a bucket that was large already
-		noisy, twin := &team{first: 1, buckets: 1, clients: before}, &team{first: 1 + slots, buckets: 1, rate: 0.01 * capacity}
+		noisy, twin := &team{first: 1, buckets: 1, clients: before}, &team{first: 1 + uint64(len(restraint{}.habits)), buckets: 1, rate: 0.01 * capacity}
 		m := newModel(noisy, twin, everyone(0.1))
 		m.run(3 * second)
 		noisy.clients = 200
 		m.run(second)
 		m.run(3 * second)
-		if m.noise.restrained != 1 || twin.p99() > 3*transit {
-			t.Errorf("flow %d is restrained, and the p99 was %v", m.noise.restrained, twin.p99())
+		if !m.floods(1) || twin.p99() > 3*transit {
+			t.Errorf("%d buckets are restrained, and the p99 was %v", len(m.restraint.floods), twin.p99())
 		}
 	}
 }
@@ -333,11 +408,11 @@ func TestNoiseThatFlickersIsRestrained(t *testing.T) {
 	m.run(3 * second)
 	for range 10 {
 		noisy.clients = 30
-		m.run(tick)
+		m.run(moment)
 		noisy.clients = 1
-		m.run(2 * tick)
+		m.run(2 * moment)
 	}
-	if m.noise.restrained != 1 {
+	if !m.floods(1) {
 		t.Fatal("it was not")
 	}
 }
@@ -354,7 +429,7 @@ func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
 			rest.rate, job.clients = 0, 100
 			m.run(second)
 			for ; job.first < 50; job.first++ {
-				run(tick)
+				run(moment)
 			}
 		},
 		"a bucket whose requests hang": func(m *model, job, rest *team, run func(time.Duration)) {
@@ -367,9 +442,9 @@ func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
 			job.rate = 0.6 * capacity
 			m.run(5 * second)
 			m.paused = true
-			m.run(3 * tick)
+			m.run(3 * moment)
 			m.paused = false
-			run(tick / 2)
+			run(moment / 2)
 		},
 	} {
 		job, rest := &team{first: 1, buckets: 1}, everyone(0.05)
@@ -377,8 +452,8 @@ func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
 		m.run(second)
 		run(m, job, rest, func(d time.Duration) {
 			for end := m.clock + d; m.clock < end && !t.Failed(); {
-				m.run(tick / 5)
-				if m.noise.restrained == job.first {
+				m.run(moment / 5)
+				if m.floods(job.first) && m.clock-m.restraint.judged <= lonely {
 					t.Errorf("%s was restrained at %v", name, m.clock)
 				}
 			}
@@ -392,12 +467,12 @@ func TestAHarmlessSurgeIsNotRefusedWhileItsAllowanceGrows(t *testing.T) {
 	m.run(3 * second)
 	job.rate = 0.7 * capacity
 	m.run(second / 10)
-	if !m.noise.suspected {
+	if !m.floods(1) {
 		t.Fatal("it is not suspected")
 	}
 	m.run(10 * second)
-	if job.refused > 0 || m.noise.restrained != 0 {
-		t.Fatalf("%d were refused, and flow %d is restrained", job.refused, m.noise.restrained)
+	if job.refused > 0 || len(m.restraint.floods) != 0 {
+		t.Fatalf("%d were refused, and %d buckets are restrained", job.refused, len(m.restraint.floods))
 	}
 }
 
@@ -406,7 +481,7 @@ func TestASuspectGetsTheWholeServerOnceTheOthersHaveGone(t *testing.T) {
 	m := newModel(job, rest)
 	m.run(second)
 	job.clients, rest.rate = 200, 0
-	m.run(lonely + tick)
+	m.run(lonely + moment)
 	m.run(second)
 	if len(job.waits) < capacity*99/100 {
 		t.Fatalf("it got only %d", len(job.waits))

@@ -1,8 +1,8 @@
 // Package admission decides when a server starts a client's request, and which requests it refuses under overload.
 //
-// A server runs a bounded number of requests and queues the rest, so that it works as efficiently under any load as at
-// its peak. It refuses only once the queue is long and has stayed so while the server was working: a stall, and the
-// backlog that follows one, are waited out. A bucket that crowds out the others gets a queue of its own.
+// A server runs a bounded weight of reads and of writes, and takes the rest from their buckets in turn (lane.go).
+// It refuses only under too much load: a stall, and the backlog that follows one, are waited out (overload.go).
+// Buckets that flood it run only as much as the others do not feel (flood.go).
 package admission
 
 import (
@@ -11,6 +11,9 @@ import (
 	"sync"
 	"time"
 )
+
+// wakeEvery is how often the queues move if no request comes or goes.
+const wakeEvery = 5 * time.Millisecond
 
 // Gate is safe for concurrent use.
 type Gate struct {
@@ -25,34 +28,33 @@ type Gate struct {
 // New returns a gate for a server with so many cores.
 func New(cores int) *Gate {
 	g := &Gate{epoch: time.Now(), seed: maphash.MakeSeed()}
-	g.door.init(cores, func(t *Ticket) { close(t.decided) })
+	g.door.init(cores, func(t *Ticket) { close(t.admitted) })
 	return g
 }
 
 // Enter waits for a request's turn, and reports whether it may run. If so, the caller must Leave. The ticket must be new.
 func (g *Gate) Enter(ctx context.Context, t *Ticket, bucket string) bool {
-	flow, now := flowID(maphash.String(g.seed, bucket)|1<<63), time.Since(g.epoch)
+	id, now := maphash.String(g.seed, bucket), time.Since(g.epoch)
 	g.mu.Lock()
-	g.door.arrive(t, flow, now)
+	g.door.arrive(t, id, now)
 	if t.state != waiting {
 		admitted := t.state == running
 		g.mu.Unlock()
-		if t.delayed {
-			time.Sleep(refusalDelay)
-		}
+		time.Sleep(t.delay)
 		return admitted
 	}
-	t.decided = make(chan struct{})
+	t.admitted = make(chan struct{})
 	g.keepTicking()
 	g.mu.Unlock()
 
 	select {
-	case <-t.decided:
-		return !t.expired
+	case <-t.admitted:
+		return true
 	case <-ctx.Done():
-		g.Leave(t)
-		return false
+	case <-time.After(maxWait):
 	}
+	g.Leave(t)
+	return false
 }
 
 // Yield gives a request's turn to another, because it is waiting for its client. It runs on, and must still Leave.
@@ -71,13 +73,12 @@ func (g *Gate) Leave(t *Ticket) {
 	g.door.leave(t, now)
 }
 
-// keepTicking moves the queue even if no request comes or goes.
 func (g *Gate) keepTicking() {
 	if g.ticking || g.door.waiting() == 0 {
 		return
 	}
 	g.ticking = true
-	time.AfterFunc(minTenure, func() {
+	time.AfterFunc(wakeEvery, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.ticking = false

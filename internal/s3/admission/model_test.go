@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,7 +11,12 @@ const (
 	capacity = 10_000 // requests a second
 	transit  = time.Millisecond
 	step     = 100 * time.Microsecond
+
+	// longQueue is the largest closed loop that is promised no refusal.
+	longQueue = 512
 )
+
+var seed = flag.Uint64("seed", 1, "the seed of the model's arrivals")
 
 // model is a door in front of a server that takes its requests in turn, on a clock of its own.
 type model struct {
@@ -32,11 +38,12 @@ type model struct {
 
 // team is an open loop, a closed loop, or both.
 type team struct {
-	first, buckets flowID
+	first, buckets uint64
 	rate           float64
 	clients, busy  int
 	pool           int     // if not 0, the open loop sends nothing while so many are in flight
 	hangs          float64 // the share of its requests that never end
+	writes         int64   // if not 0, its requests are writes of so many bytes
 	due            time.Duration
 
 	refused, delayed int
@@ -50,7 +57,7 @@ type job struct {
 }
 
 func newModel(teams ...*team) *model {
-	m := &model{rng: rand.New(rand.NewPCG(1, 2)), speed: 1, jobs: map[*Ticket]*job{}, teams: teams}
+	m := &model{rng: rand.New(rand.NewPCG(*seed, 2)), speed: 1, jobs: map[*Ticket]*job{}, teams: teams}
 	m.init(4, func(t *Ticket) {
 		m.decide(m.jobs[t])
 		delete(m.jobs, t)
@@ -62,7 +69,7 @@ func (m *model) decide(j *job) {
 	switch {
 	case j.state != running:
 		j.team.refused++
-		if j.delayed {
+		if j.delay > 0 {
 			j.team.delayed++
 			m.delayed = append(m.delayed, j)
 		} else {
@@ -98,7 +105,7 @@ func (m *model) run(d time.Duration) {
 
 func (m *model) send(t *team) {
 	t.busy++
-	m.outside = append(m.outside, &job{team: t, due: m.clock})
+	m.outside = append(m.outside, &job{Ticket: Ticket{Write: t.writes > 0, Bytes: t.writes}, team: t, due: m.clock})
 }
 
 func (m *model) serve() {
@@ -106,14 +113,14 @@ func (m *model) serve() {
 	for n := 0; n < 5*int(capacity*step/time.Second) && len(m.outside) > 0; n++ {
 		j := m.outside[0]
 		m.outside = m.outside[1:]
-		m.arrive(&j.Ticket, j.team.first+flowID(m.rng.IntN(int(j.team.buckets))), m.clock)
+		m.arrive(&j.Ticket, j.team.first+uint64(m.rng.IntN(int(j.team.buckets))), m.clock)
 		if j.state == waiting {
 			m.jobs[&j.Ticket] = j
 		} else {
 			m.decide(j)
 		}
 	}
-	for ; len(m.delayed) > 0 && m.clock-m.delayed[0].arrived >= refusalDelay; m.delayed = m.delayed[1:] {
+	for ; len(m.delayed) > 0 && m.clock-m.delayed[0].arrived >= m.delayed[0].delay; m.delayed = m.delayed[1:] {
 		m.delayed[0].team.busy--
 	}
 	m.credit = min(m.credit, 1) + m.speed*capacity*step.Seconds()
@@ -124,11 +131,13 @@ func (m *model) serve() {
 		j.team.waits = append(j.team.waits, m.clock-j.due)
 		m.leave(&j.Ticket, m.clock)
 	}
-	if m.waiting() > 0 && m.clock%minTenure == 0 {
+	if m.waiting() > 0 && m.clock%wakeEvery == 0 {
 		m.wake(m.clock)
 	}
 	m.longestQueue = max(m.longestQueue, m.waiting())
 }
+
+func (m *model) floods(id uint64) bool { return m.buckets[id] != nil && m.buckets[id].floods }
 
 func (t *team) p99() time.Duration {
 	slices.Sort(t.waits)

@@ -2,41 +2,45 @@ package admission
 
 import "time"
 
-// flowID is the hash of a bucket's name. Zero is none.
-type flowID uint64
+const (
+	// A request weighs one unit, and one more for each unitBytes of its body. A long body is streamed, so heaviest bounds that.
+	unitBytes = 32 << 10
+	heaviest  = 32
+)
 
-// Flows share the slots in which they are counted, which keeps the state constant in size. They never share a restraint.
-const slots = 4096
-
-func (f flowID) slot() int { return int(f % slots) }
+func weigh(bytes int64) int { return int(min(1+max(bytes, 0)/unitBytes, heaviest)) }
 
 type state uint8
 
 const (
-	outside state = iota // refused, gone, or running past its tenure
+	outside state = iota // refused, gone, or running without a place
 	waiting
 	running
 )
 
-// Ticket is one request's place. The caller provides it, so that admission allocates nothing unless the request waits.
+// Ticket is one request's place. The caller provides it, and sets its first two fields.
 type Ticket struct {
-	state            state
-	flow             flowID
-	lane             *lane
-	arrived, started time.Duration
-	prev, next       *Ticket
-	delayed          bool // it was refused on arrival, and must not be told so for refusalDelay
-	yielded          bool // it has given up its turn to wait for its client
+	Write bool
+	// Bytes is the length of the body. A read sets it once it is known, and so tells the gate what the next reads will weigh.
+	Bytes int64
 
-	// These do not change once decided is closed.
-	decided chan struct{}
-	expired bool // it waited too long
+	state            state
+	bucket           *bucket
+	lane             *lane
+	weight           int
+	arrived, started time.Duration
+	turn             int64 // in its line
+	index            int
+	prev, next       *Ticket
+	yielded          bool          // it has given up its place to wait for its client
+	delay            time.Duration // of a refusal
+	admitted         chan struct{} // is closed when a ticket that had to wait starts
 }
 
 // queue is a list of tickets, oldest first. container/list would allocate for each.
 type queue struct {
 	first, last *Ticket
-	len         int
+	len, weight int
 }
 
 func (q *queue) push(t *Ticket) {
@@ -48,6 +52,7 @@ func (q *queue) push(t *Ticket) {
 	}
 	q.last = t
 	q.len++
+	q.weight += t.weight
 }
 
 func (q *queue) remove(t *Ticket) {
@@ -63,4 +68,5 @@ func (q *queue) remove(t *Ticket) {
 	}
 	t.prev, t.next = nil, nil
 	q.len--
+	q.weight -= t.weight
 }

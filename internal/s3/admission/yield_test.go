@@ -7,7 +7,7 @@ import (
 
 // Each slow request gives up its turn after 5 ms and would end only after the test. Beside them runs a small bucket.
 func TestSlowClientsNeitherFillTheGateNorGetAnyoneRefused(t *testing.T) {
-	const slowFlow, quickFlow, perMillisecond = flowID(1), flowID(2), 10
+	const slowFlow, quickFlow, perMillisecond = uint64(1), uint64(2), 10
 	var d door
 	d.init(2, func(*Ticket) {})
 	var slow, quick []*Ticket

@@ -1,0 +1,134 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A bucket floods if it has surge times as many requests here as all buckets usually have, and leastFlood more,
+	// and if its part of the last recentArrivals is as far above its part of the last habitArrivals.
+	// A hiccup meets the first test, and not the second.
+	surge, leastFlood             = 3, 8
+	recentArrivals, habitArrivals = 256, 16384
+
+	// The floods get as much as leaves all but one in harmOdds of the other requests within harm times their usual 90th percentile.
+	harm, harmOdds = 1.5, 20
+	// The allowance is a number of requests. Below 1, it is the share of the time for which one may be running.
+	firstAllowance, leastAllowance = 1, 0.2
+	// Once the other buckets have been silent for this long, one more may run with each millisecond.
+	lonely = 200 * time.Millisecond
+)
+
+// habit counts the arrivals of the buckets that share a slot, with a short memory and a long one.
+type habit struct {
+	recent, usual float64
+	at            uint64 // the arrival at which they were right
+}
+
+func (h *habit) count(arrival uint64) {
+	since := float64(arrival - h.at)
+	*h = habit{h.recent*math.Exp(-since/recentArrivals) + 1, h.usual*math.Exp(-since/habitArrivals) + 1, arrival}
+}
+
+// surges compares odds and not shares, so that it also finds a bucket that was large already.
+func (h *habit) surges(all habit) bool {
+	before := h.usual - h.recent
+	odds := before / max(all.usual-all.recent-before, recentArrivals/4-before, 1) // a server that has just started assumes no habit
+	return h.recent >= leastFlood+surge*odds*(all.recent-h.recent+leastFlood)
+}
+
+// restraint finds the buckets that flood, and how many of their requests may run without slowing the others.
+// A fair queue is not enough for that, since most of the harm is done inside the servers.
+type restraint struct {
+	all          habit
+	habits       [4096]habit
+	usualPresent float64
+
+	// waits is a ring of the last waits before there was a flood.
+	waits [128]time.Duration
+	seen  int
+
+	floods    []*bucket
+	allowance float64
+	trial     bool // the floods have done no harm yet, so the allowance rises quickly
+	// usual is the longest harmless wait. bearable is higher while something else makes the other buckets slow.
+	usual, bearable float64
+	// heard is when a request of another bucket last came or went, and judged when one last went.
+	heard, judged, restEnds time.Duration
+}
+
+// arrive marks a bucket that begins to flood. By the time that harm could be seen, it would have filled the server.
+func (r *restraint) arrive(b *bucket, now time.Duration) {
+	r.all.count(r.all.at + 1)
+	h := &r.habits[b.id%uint64(len(r.habits))]
+	h.count(r.all.at)
+	if !b.floods {
+		r.heard = now
+	}
+	if b.floods || r.usual == 0 || float64(b.present) < leastFlood+surge*r.usualPresent || !h.surges(r.all) {
+		return
+	}
+	b.floods, b.heldBack = true, now
+	r.floods = append(r.floods, b)
+	if len(r.floods) == 1 {
+		r.allowance, r.trial, r.bearable = firstAllowance, true, r.usual
+	}
+}
+
+// learn ends a tick. What is usual rises slowly, so that the start of a flood does not count, and falls quickly after a busy spell.
+func (r *restraint) learn(running int) {
+	follow := func(usual *float64, now float64) { *usual += max((now-*usual)/16, 0) + min((now-*usual)/2, 0) }
+	follow(&r.usualPresent, float64(running))
+	if len(r.floods) > 0 || r.seen < harmOdds {
+		return
+	}
+	all := r.waits
+	sorted := all[:min(r.seen, len(all))]
+	slices.Sort(sorted)
+	wait := harm * float64(sorted[len(sorted)*9/10])
+	r.usual = cmp.Or(r.usual, wait)
+	follow(&r.usual, min(wait, harm*r.usual))
+}
+
+// allows reports whether another request of a flood may join so many.
+func (r *restraint) allows(running int, now time.Duration) bool {
+	unwatched := int((now - r.heard - lonely) / time.Millisecond)
+	return running < unwatched || now >= r.restEnds && running < max(int(r.allowance), 1)
+}
+
+// rest follows a request of a flood.
+func (r *restraint) rest(now, ran time.Duration) {
+	if r.allowance < 1 {
+		r.restEnds = now + min(time.Duration(float64(ran)*(1/r.allowance-1)), tick)
+	}
+}
+
+// judge takes the wait of a request from a bucket that does not flood.
+func (r *restraint) judge(now, wait time.Duration) {
+	// Rare requests take larger steps, so that the allowance moves about as fast.
+	step := min(max((now-r.judged).Seconds(), 0.002), 0.05)
+	r.heard, r.judged = now, now
+	switch {
+	case len(r.floods) == 0:
+		r.waits[r.seen%len(r.waits)] = wait
+		r.seen++
+	case float64(wait) <= r.bearable && r.trial:
+		r.ease(r.allowance * step * harmOdds / 2)
+	case float64(wait) <= r.bearable:
+		r.ease(r.allowance * step)
+		r.bearable = max(r.bearable*(1-step), r.usual)
+	case r.allowance > leastAllowance:
+		r.trial = r.trial && r.allowance < 2*firstAllowance // this early, the harm is that of the onset
+		r.allowance = max(r.allowance/(1+step*harmOdds), leastAllowance)
+	default:
+		r.bearable, r.trial = r.bearable*(1+step), false
+	}
+}
+
+func (r *restraint) ease(by float64) {
+	r.allowance = min(r.allowance+by, limit)
+	r.trial = r.trial && r.allowance < limit
+}
