@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 type refill struct {
 	size, files int
 	share       float64
+	dead        bool
 
 	cluster  *local.Running
 	operator *admin.Client
@@ -47,6 +49,7 @@ func refillCommand() *cobra.Command {
 	cmd.Flags().IntVar(&r.size, "size", 300_000, "the `bytes` in each file")
 	cmd.Flags().IntVar(&r.files, "files", 20_000, "how many files are written first, and then left alone")
 	cmd.Flags().Float64Var(&r.share, "share", 0.7, "the load as a share of the capacity, which is measured first")
+	cmd.Flags().BoolVar(&r.dead, "dead", false, "leave the server dead under load, and time the others' rebuilding of its pieces")
 	return cmd
 }
 
@@ -57,6 +60,9 @@ func (r *refill) run(ctx context.Context, out io.Writer) (err error) {
 	}
 	defer release()
 	o := local.Options{Binary: program(), Port: port, Settings: []string{"grace=2s"}}
+	if r.dead {
+		o.Settings = append(o.Settings, "replace-after=5s")
+	}
 	if o.Dir, err = os.MkdirTemp("", "baton-refill-"); err != nil {
 		return err
 	}
@@ -96,7 +102,11 @@ func (r *refill) measure(ctx context.Context, out io.Writer) error {
 	calmFrom := time.Now()
 	bench.Sleep(ctx, 20*time.Second)
 	calmUntil := time.Now()
-	loaded, from, err := r.repair(ctx)
+	repair := r.repair
+	if r.dead {
+		repair = r.rebuild
+	}
+	loaded, from, err := repair(ctx)
 	until, result := time.Now(), load.Stop()
 	if err != nil {
 		return err
@@ -104,6 +114,8 @@ func (r *refill) measure(ctx context.Context, out io.Writer) error {
 	calm, during := result.Between(calmFrom, calmUntil), result.Between(from, until)
 	_, _ = fmt.Fprintf(out, "idle %.0f MB/s; at %.0f of %.0f a second %.0f MB/s for %.1f s; p50, p99 and p99.9 calm %.1f %.0f %.0f ms, during %.1f %.0f %.0f ms\n",
 		idle, r.share*capacity, capacity, loaded, until.Sub(from).Seconds(), calm.P50, calm.P99, calm.P999, during.P50, during.P99, during.P999)
+	_, _ = fmt.Fprintf(out, "p99.9 in the first second %.0f ms, and after it %.0f ms\n",
+		result.Between(from, from.Add(time.Second)).P999, result.Between(from.Add(time.Second), until).P999)
 	_, err = r.bench.Verify(ctx, history.PromisedRefusal, nil)
 	return errors.Join(err, result.Err())
 }
@@ -114,6 +126,30 @@ func (r *refill) repair(ctx context.Context) (rate float64, began time.Time, _ e
 	if err := errors.Join(r.cluster.Kill(refilled), os.RemoveAll(p.Dir), r.cluster.Restart(refilled), r.cluster.AwaitReady(ctx, refilled)); err != nil {
 		return 0, began, err
 	}
+	return r.timeRepair(ctx, 0, *p)
+}
+
+// rebuild kills the server. It returns the MB a second that the others fetch together, once it has been replaced.
+func (r *refill) rebuild(ctx context.Context) (rate float64, began time.Time, _ error) {
+	others := slices.DeleteFunc(slices.Clone(r.cluster.Servers), func(p local.Process) bool { return p.Name == refilled })
+	before, err := fetchedByAll(others)
+	if err := errors.Join(err, r.cluster.Kill(refilled)); err != nil {
+		return 0, began, err
+	}
+	const begun = 10e6 // more than the copies that writers' last calls missed
+	for fetched, giveUp := before, time.Now().Add(refillLimit); fetched < before+begun && bench.Sleep(ctx, 100*time.Millisecond); {
+		if fetched, err = fetchedByAll(others); err != nil || time.Now().After(giveUp) {
+			return 0, began, errors.Join(errors.New("no rebuilding has begun"), err)
+		}
+	}
+	before, err = fetchedByAll(others)
+	if err != nil {
+		return 0, began, err
+	}
+	return r.timeRepair(ctx, before, others...)
+}
+
+func (r *refill) timeRepair(ctx context.Context, before float64, servers ...local.Process) (rate float64, began time.Time, _ error) {
 	began = time.Now()
 	for time.Since(began) < refillLimit && bench.Sleep(ctx, 100*time.Millisecond) {
 		status, err := r.operator.Status()
@@ -124,8 +160,19 @@ func (r *refill) repair(ctx context.Context) (rate float64, began time.Time, _ e
 			break
 		}
 	}
-	fetched, err := fetchedBytes(p.Monitor)
-	return fetched / 1e6 / time.Since(began).Seconds(), began, err
+	fetched, err := fetchedByAll(servers)
+	return (fetched - before) / 1e6 / time.Since(began).Seconds(), began, err
+}
+
+func fetchedByAll(servers []local.Process) (sum float64, _ error) {
+	for _, p := range servers {
+		fetched, err := fetchedBytes(p.Monitor)
+		if err != nil {
+			return 0, err
+		}
+		sum += fetched
+	}
+	return sum, nil
 }
 
 func fetchedBytes(monitor string) (float64, error) {
