@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// busyBytes is how much background work a busy server may have under way.
+	// A busy server starts background work while less than busyBytes of it is under way. That is also its floor.
 	busyBytes = 2 << 20
 	// turnOverhead stands for the costs of a turn that do not depend on its size.
 	turnOverhead = 64 << 10
@@ -120,9 +120,9 @@ func (p *Pacer) admit(now time.Duration) {
 		}
 		for i := 0; i < len(t.waiting[class]); {
 			w := t.waiting[class][i]
-			after, peer := t.all.plus(1, w.Work), t.ofPeer[w.Peer]
+			peer := t.ofPeer[w.Peer]
 			if t.all.turns > 0 && now-t.served[class] < starving {
-				full = full || after.turns > allowed.turns || after.bytes > allowed.bytes
+				full = full || t.all.turns >= allowed.turns || t.all.bytes >= allowed.bytes
 				if full {
 					break
 				}

@@ -188,14 +188,14 @@ func (h *Holder) storeFetched(g *group, id record.BlobID, p pieces.Piece) error 
 }
 
 // copiesElsewhere estimates how many copies the pieces have that this holder lacks: one for each member that
-// answers, and that has at least half as many copies as the fullest.
+// answers, and that has at least half as many copies as the fullest. One whose first answer is on its way counts too.
 func (g *group) copiesElsewhere() (copies int) {
 	most := int64(1)
 	for _, s := range g.sources {
 		most = max(most, s.held)
 	}
 	for _, s := range g.sources {
-		if 2*s.held >= most {
+		if !s.heard || 2*s.held >= most {
 			copies++
 		}
 	}

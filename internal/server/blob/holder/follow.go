@@ -25,6 +25,7 @@ const (
 
 // source is another member of a group, whose arrivals this holder follows. Holder.mu guards it.
 type source struct {
+	heard  bool // a comparison has ended, well or badly
 	group  *group
 	member config.ServerID
 	cursor record.Position
@@ -126,6 +127,7 @@ func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 		return err
 	}
 	h.locked(func() {
+		c.source.heard = true
 		c.source.held, c.source.shards, c.source.missing = page.Pieces, page.Shards, int64(len(lacking))
 	})
 	copies, others, err := h.sortOut(g, lacking)
@@ -204,7 +206,7 @@ func (h *Holder) endComparison(c comparison, page *wire.Arrivals, err error) {
 	s := c.source
 	s.err = err
 	if page == nil {
-		s.held, s.shards = 0, 0
+		s.held, s.shards, s.heard = 0, 0, true
 	}
 	if err != nil {
 		return
