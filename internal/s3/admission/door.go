@@ -109,7 +109,8 @@ func (d *door) mayStart(t *Ticket) bool {
 // leave is for a ticket that was not refused on arrival, whether it has run or has given up waiting.
 func (d *door) leave(t *Ticket, now time.Duration) {
 	d.advance(now)
-	if l := t.lane; t.state != waiting && !t.yielded {
+	l := t.lane
+	if t.state != waiting && !t.yielded {
 		l.completions += t.weight
 		if t.state == running {
 			l.passHung(t, d.now)
