@@ -4,6 +4,19 @@ package sim_test
 
 import "slices"
 
+// codingSeedMutants show that the simulator's checks of coded blobs can fail.
+func codingSeedMutants() []mutant {
+	const holder = "server/blob/holder/"
+	return []mutant{
+		{"coding-coded-at-k", safety, 1000, one(holder+"shown.go", "if !s.of(holder).Has(record.ShardKind(slot))",
+			"if !s.of(holder).Has(record.ShardKind(slot)) && len(s.by) < s.group.Code.K")},
+		{"coding-finish-before-rebuilding", safety, 1000, one(holder+"follow.go", "return h.rebuildShown(c, others)",
+			"h.Runtime.Go(func() { _ = h.rebuildShown(c, others) })\nreturn nil")},
+		{"coding-no-surplus", liveness, 1000, one(holder+"code.go", "h.Pieces.Drop(q.Blobs...).Wait()", "nil")},
+		{"coding-sweep-passes-shards", liveness, 1000, one("server/reclaim/sweep.go", "r.id.Blob()", "r.id")},
+	}
+}
+
 // codingMutants break the rules by which copies become shards, and shards are rebuilt and dropped.
 func codingMutants() []scriptedMutant {
 	const dir, whole, tidy = "server/blob/holder", "whole: ", "tidy: "

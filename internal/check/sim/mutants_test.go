@@ -40,6 +40,8 @@ func (m mutant) hunter() (test string, run simulation) {
 		return "^TestRedeploys$", sim.RunRedeploy
 	case strings.HasPrefix(m.name, "download-"):
 		return "^TestDownloads$", sim.RunDownloads
+	case strings.HasPrefix(m.name, "coding-"):
+		return "^TestCoding$", sim.RunCoding
 	case strings.HasPrefix(m.name, "disks-"):
 		return "^TestDisks$", sim.RunDisks
 	}

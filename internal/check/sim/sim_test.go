@@ -25,6 +25,7 @@ const (
 	redeploySeeds = 100
 	downloadSeeds = 50
 	livedInSeeds  = 12
+	codingSeeds   = 60
 	diskSeeds     = 60
 )
 
@@ -97,6 +98,10 @@ func TestDisks(t *testing.T) {
 	runSeeds(t, sim.RunDisks, seedsOr(diskSeeds), sim.ExpectedOfDisks(), "TestTraceDisks")
 }
 
+func TestCoding(t *testing.T) {
+	runSeeds(t, sim.RunCoding, seedsOr(codingSeeds), sim.ExpectedOfCoding(), "TestTraceCoding")
+}
+
 func TestLivedIn(t *testing.T) {
 	runSeeds(t, sim.RunLivedIn, seedsOr(livedInSeeds), sim.ExpectedOfLivedIn(), "TestTraceLivedIn")
 }
@@ -150,6 +155,7 @@ func TestTraceTeams(t *testing.T)     { trace(t, sim.RunTeams) }
 func TestTraceRedeploy(t *testing.T)  { trace(t, sim.RunRedeploy) }
 func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
 func TestTraceDisks(t *testing.T)     { trace(t, sim.RunDisks) }
+func TestTraceCoding(t *testing.T)    { trace(t, sim.RunCoding) }
 func TestTraceLivedIn(t *testing.T)   { trace(t, sim.RunLivedIn) }
 
 func trace(t *testing.T, run simulation) {
@@ -174,6 +180,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 				run = sim.RunRedeploy
 			case seed%6 == 0:
 				run = sim.RunDisks
+			case seed%13 == 0:
+				run = sim.RunCoding
 			case seed%11 == 0:
 				run = sim.RunDownloads
 			}
