@@ -166,7 +166,7 @@ func (r *refill) timeRepair(ctx context.Context, before float64, servers ...loca
 
 func fetchedByAll(servers []local.Process) (sum float64, _ error) {
 	for _, p := range servers {
-		fetched, err := fetchedBytes(p.Monitor)
+		fetched, err := counter(p.Monitor, "baton_repair_bytes_total")
 		if err != nil {
 			return 0, err
 		}
@@ -175,16 +175,17 @@ func fetchedByAll(servers []local.Process) (sum float64, _ error) {
 	return sum, nil
 }
 
-func fetchedBytes(monitor string) (float64, error) {
+// counter returns the value of a server's metric that has no labels.
+func counter(monitor, name string) (float64, error) {
 	response, err := http.Get(monitor + "/metrics")
 	if err != nil {
 		return 0, err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	match := regexp.MustCompile(`(?m)^baton_repair_bytes_total (\S+)`).FindSubmatch(text)
+	match := regexp.MustCompile(`(?m)^` + name + ` (\S+)`).FindSubmatch(text)
 	if match == nil {
-		return 0, errors.Join(errors.New("the server does not say what it has fetched"), err)
+		return 0, errors.Join(errors.New("the server has no metric "+name), err)
 	}
 	return strconv.ParseFloat(string(match[1]), 64)
 }

@@ -27,7 +27,8 @@ type Bench struct {
 
 	history history.History
 	ledger  ledger
-	calls   atomic.Uint64 // numbers the values and the new keys
+	calls   atomic.Uint64   // numbers the values and the new keys
+	editing []atomic.Uint64 // the numbers of the files that are being edited
 	swaps   atomic.Uint64
 	written atomic.Int64
 	callers atomic.Uint64 // numbers the random streams
@@ -45,7 +46,7 @@ func New(target Target, w Workload) (*Bench, error) {
 	b := &Bench{
 		workload: w, connection: connection, bodies: newBodies(&w),
 		buckets: newZipf(w.Buckets, w.Zipf), keys: newZipf(w.Keys, w.Zipf),
-		prefix: fmt.Sprintf("%08x/", rand.Uint32()), epoch: time.Now(),
+		prefix: fmt.Sprintf("%08x/", rand.Uint32()), epoch: time.Now(), editing: make([]atomic.Uint64, w.Editing),
 	}
 	for i := range w.Buckets {
 		b.bucketNames = append(b.bucketNames, fmt.Sprintf("%s-%05d", w.Name, i))

@@ -225,6 +225,14 @@ func (w *worker) pickKey() keyID {
 }
 
 func (w *worker) pickKeyToPut() keyID {
+	if len(w.editing) > 0 {
+		file := &w.editing[w.rng.IntN(len(w.editing))]
+		if file.Load() == 0 || w.rng.Float64() < w.workload.NewKeys {
+			file.Store(w.calls.Add(1))
+		}
+		n := file.Load()
+		return keyID{int32(scatter(n) % uint64(w.workload.Buckets)), newKeys, n}
+	}
 	id := w.pickKey()
 	if w.rng.Float64() < w.workload.NewKeys {
 		id.family, id.index = newKeys, w.calls.Add(1)

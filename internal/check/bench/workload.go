@@ -25,6 +25,9 @@ type Workload struct {
 	// NewKeys is the share of puts that go to a key of their own. Nothing overwrites those, so the final check finds any that were
 	// lost.
 	NewKeys float64
+	// Editing, if not zero, is how many files are being edited in bursts. Each put saves one of them, and NewKeys is the chance
+	// that a new file takes its place first.
+	Editing int
 
 	// HotGets and HotPuts are the shares of GETs and of PUTs that go to one key, the first of the first bucket.
 	HotGets, HotPuts float64
