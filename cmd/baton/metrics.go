@@ -6,7 +6,7 @@ import (
 )
 
 func callsToPeers(node *server.Server) (calls []monitor.Calls) {
-	for _, summary := range node.Objects().Peers.Summaries() {
+	for _, summary := range node.Objects().Records.Peers.Summaries() {
 		calls = append(calls, monitor.Calls(summary))
 	}
 	return calls

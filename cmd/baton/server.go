@@ -202,7 +202,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchConfig(node.Objects().Config)
 	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)
 	watch.WatchPeers(func() []monitor.Calls { return callsToPeers(node) })
-	watch.WatchBackground(node.Objects().Peers.Pacer.Waiting)
+	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
@@ -226,11 +226,13 @@ func (f *serverFlags) serveS3(
 			confined := node.Objects().As(k)
 			return confined, confined
 		},
-		ReservationKey: reservationKey(key), Now: node.Objects().Peers.ClusterTime, Log: log,
+		ReservationKey: reservationKey(key), Now: node.Objects().Records.Peers.ClusterTime, Log: log,
 		Multipart: node.Objects(),
 		Spool:     spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
-		Observe: requests.Observe, Delays: node.Objects().Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
-		Unfit: func() bool { return node.Objects().Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil },
+		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
+		Unfit: func() bool {
+			return node.Objects().Records.Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil
+		},
 	})
 	listener = s3.LimitConnections(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -13,9 +12,9 @@ import (
 func TestOnlyARetrySharesItsCall(t *testing.T) {
 	calls := make(chan string, 1)
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(w object.Write) (record.Version, error) {
+		f.backend.write = func(w object.Write) (object.Staged, error) {
 			calls <- w.Call.Name
-			return record.Version{}, coord.ErrConflict
+			return nil, coord.ErrConflict
 		}
 	})
 	callOf := func(f *fixture, headers ...string) string {

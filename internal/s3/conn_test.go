@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -44,11 +45,11 @@ func TestContinueComesEvenForAnEmptyBodyButNotForARefusal(t *testing.T) {
 func TestAbandonedAsksTheSocket(t *testing.T) {
 	ask, answers := make(chan struct{}), make(chan bool)
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(w object.Write) (record.Version, error) {
+		f.backend.write = func(w object.Write) (object.Staged, error) {
 			for range ask {
 				answers <- w.Abandoned()
 			}
-			return record.Version{}, coord.ErrAbandoned
+			return nil, coord.ErrAbandoned
 		}
 	})
 	defer close(ask)
@@ -90,12 +91,8 @@ func (f writerToFunc) SendTo(w blob.Sink) (int64, error) { return f(w) }
 // serving makes every GET find a huge file with the given body.
 func serving(body writerToFunc) func(*fixture) {
 	return func(f *fixture) {
-		f.backend.read = func(r object.Read) (*object.File, error) {
-			file := &object.File{Record: record.Record{Live: true, Size: 1 << 40}}
-			if _, length := r.Range(&file.Record); length > 0 {
-				file.Body = body
-			}
-			return file, nil
+		f.backend.read = func(object.Read) (*object.File, error) {
+			return fileOf(record.Record{Live: true, Size: 1 << 40}, body), nil
 		}
 	}
 }
@@ -174,11 +171,12 @@ func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 		return 0, coord.ErrUnavailable
 	}))
 	defer close(release)
+	oneBlob := fmt.Sprint("Range: bytes=0-", record.MaxBlobSize-1)
 	for range streamingBytes / record.MaxBlobSize {
-		f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
+		f.open(f.signed(http.MethodGet, "/files/k", "", oneBlob), 0)
 		<-admitted
 	}
-	if got := f.do(http.MethodGet, "/files/k", ""); got.code != "SlowDown" {
+	if got := f.do(http.MethodGet, "/files/k", "", oneBlob); got.code != "SlowDown" {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -189,10 +187,10 @@ func TestASlowAnswerDoesNotSpoilTheConnection(t *testing.T) {
 	t.Parallel()
 	f := start(t, func(f *fixture) {
 		f.limits.idle = time.Second
-		f.backend.write = func(w object.Write) (record.Version, error) {
-			defer time.Sleep(f.limits.idle * 3 / 2)
-			return f.backend.Backend.Write(w)
-		}
+		f.backend.write = f.backend.afterCommit(func(version record.Version, err error) (record.Version, error) {
+			time.Sleep(f.limits.idle * 3 / 2)
+			return version, err
+		})
 	})
 	for _, body := range []string{"", "content"} {
 		put := f.reply(f.server.Client().Do(f.signed(http.MethodPut, "/files/k", body)))

@@ -50,25 +50,32 @@ func (q *request) openSource(span *byteRange) (*body, *record.Record, error) {
 	}
 	// A copy onto itself that is reserved as a swap finds out by itself whether the file has changed.
 	pinned := t != nil && (!t.Swap || !q.copiesOntoItself())
+	file, err := q.Backend.Read(object.Read{Bucket: q.source.bucket, Key: q.source.key, ToOpen: true})
+	if err != nil {
+		return nil, nil, err
+	}
 	b := new(body)
 	b.intake = q.newIntake(b)
-	var refusal error
-	file, err := q.Backend.Read(object.Read{Bucket: q.source.bucket, Key: q.source.key, Range: func(r *record.Record) (offset, length int64) {
+	open := func() (blob.Stream, error) {
 		b.close()
-		if pinned && r.Origin != t.Source {
-			refusal = coord.ErrReservationExpired // another attempt may have copied the earlier file
-		} else if conditions.failed(r) || conditions.unchanged(r) {
-			refusal = object.ErrPrecondition
-		} else if offset, b.size, refusal = copiedRange(span, r.Size); refusal == nil {
-			b.reading, refusal = q.downloads.quick.admit(q.r.Context(), q.source.bucket, b.size)
+		if pinned && file.Origin != t.Source {
+			return nil, coord.ErrReservationExpired // another attempt may have copied the earlier file
+		} else if conditions.failed(&file.Record) || conditions.unchanged(&file.Record) {
+			return nil, object.ErrPrecondition
 		}
-		if refusal != nil {
-			return 0, 0
+		offset, length, err := copiedRange(span, file.Size)
+		if err != nil {
+			return nil, err
 		}
-		return offset, b.size
-	}})
-	if err == nil {
-		err = refusal
+		b.size = length
+		if b.reading, err = q.downloads.quick.admit(q.r.Context(), q.source.bucket, length); err != nil {
+			return nil, err
+		}
+		return file.Open(offset, length, false)
+	}
+	bytes, err := open()
+	for errors.Is(err, object.ErrReread) {
+		bytes, err = open()
 	}
 	if err != nil {
 		b.close()
@@ -80,12 +87,12 @@ func (q *request) openSource(span *byteRange) (*body, *record.Record, error) {
 		b.md5 = md5.New()
 	}
 	b.left = b.size
-	if file.Body != nil {
+	if bytes != nil {
 		out, in := io.Pipe()
 		b.source, b.pipe = moving{out, q.moved}, out
 		context.AfterFunc(q.r.Context(), func() { in.CloseWithError(errClientGone()) })
 		go func() {
-			if _, err := file.Body.SendTo(blob.Into(in)); err != nil {
+			if _, err := bytes.SendTo(blob.Into(in)); err != nil {
 				in.CloseWithError(&apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "The source could not be read to its end. Nothing was stored; try again."})
 			}
 			_ = in.Close()
@@ -192,8 +199,7 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 			return none, err
 		}
 	}
-	q.carry(&write, b, meta)
-	return q.Backend.Write(write)
+	return q.store(q.Backend.Stage, write, b, meta)
 }
 
 func (q *request) copiesOntoItself() bool { return *q.source == source{q.bucket, q.key} }

@@ -25,14 +25,14 @@ func TestACopyOntoItselfUndoesNoWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			copies := 0
 			f := start(t, func(f *fixture) {
-				f.backend.write = func(w object.Write) (record.Version, error) {
+				f.backend.write = func(w object.Write) (object.Staged, error) {
 					if b, ok := w.Body.(*body); ok && b.pipe != nil {
 						copies++
 						if copies <= test.rivals {
 							f.do(test.method, "/files/k", test.body)
 						}
 					}
-					return f.backend.Backend.Write(w)
+					return f.backend.Backend.Stage(w)
 				}
 			})
 			f.put("k", "old")
@@ -51,11 +51,11 @@ func TestACopyOntoItselfUndoesNoWrite(t *testing.T) {
 // Once a long copy has sent its 200, a refusal could only break the connection.
 func TestALargeCopyTestsItsConditionFirst(t *testing.T) {
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(w object.Write) (record.Version, error) {
+		f.backend.write = func(w object.Write) (object.Staged, error) {
 			if w.If != nil {
 				t.Error("the copy has begun")
 			}
-			return f.backend.Backend.Write(w)
+			return f.backend.Backend.Stage(w)
 		}
 	})
 	f.put("source", strings.Repeat("x", record.MaxBlobSize+1))

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -14,12 +13,6 @@ func TestAFutureDateIsNeitherShownNorBelieved(t *testing.T) {
 	future := time.Now().Add(10 * time.Minute)
 	f := start(t, func(f *fixture) {
 		f.backend.read = func(r object.Read) (*object.File, error) {
-			if pick := r.Range; pick != nil {
-				r.Range = func(found *record.Record) (int64, int64) {
-					found.Meta.Modified = future.UnixNano()
-					return pick(found)
-				}
-			}
 			file, err := f.backend.Backend.Read(r)
 			if err == nil {
 				file.Meta.Modified = future.UnixNano()

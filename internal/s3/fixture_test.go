@@ -24,6 +24,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -32,12 +33,28 @@ const bucket = "files"
 // hooked is a backend whose calls a test can replace. It sets the hooks before it starts the server.
 type hooked struct {
 	*s3test.Backend
-	write func(object.Write) (record.Version, error)
+	write func(object.Write) (object.Staged, error)
 	read  func(object.Read) (*object.File, error)
 }
 
-func (h *hooked) Write(w object.Write) (record.Version, error) { return h.write(w) }
-func (h *hooked) Read(r object.Read) (*object.File, error)     { return h.read(r) }
+// afterCommit returns a hook that lets the backend do a write, and then passes on its result as change says.
+func (h *hooked) afterCommit(change func(record.Version, error) (record.Version, error)) func(object.Write) (object.Staged, error) {
+	return func(w object.Write) (object.Staged, error) {
+		staged, err := h.Backend.Stage(w)
+		return s3test.Staged(func(meta record.Meta) (record.Version, error) { return change(staged.Commit(meta)) }), err
+	}
+}
+
+// fileOf returns a file whose every range is the same stream.
+func fileOf(r record.Record, body blob.Stream) *object.File {
+	return &object.File{Record: r, Opener: s3test.Opener(func(_, _ int64) blob.Stream { return body })}
+}
+
+func (h *hooked) Stage(w object.Write) (object.Staged, error) { return h.write(w) }
+func (h *hooked) Write(w object.Write) (record.Version, error) {
+	return s3test.Write(h.write, w, record.Meta{})
+}
+func (h *hooked) Read(r object.Read) (*object.File, error) { return h.read(r) }
 
 // fixture is a front end with one empty bucket.
 type fixture struct {
@@ -60,7 +77,7 @@ type fixture struct {
 
 func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
-	f := &fixture{TB: t, backend: &hooked{backend, backend.Write, backend.Read}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
+	f := &fixture{TB: t, backend: &hooked{backend, backend.Stage, backend.Read}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
 	f.reservationKey = []byte("key")
 	f.must(backend.CreateBucket(bucket))
 	var err error

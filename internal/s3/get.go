@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -18,9 +20,7 @@ type download struct {
 	span       byteRange
 	part       uint16 // if not zero, the part to read, counted from 1 whatever numbers the upload gave
 
-	memory     share
-	unreserved int64 // the bytes of the response for which no memory has been reserved yet
-	refusal    error // why pick got no memory
+	memory share
 }
 
 // getObject serves GetObject and HeadObject.
@@ -45,19 +45,22 @@ func (q *request) getObject() error {
 			return err
 		}
 	}
-	read := object.Read{Bucket: q.bucket, Key: q.key}
-	if q.r.Method == http.MethodGet {
-		read.Range, read.OneChunk = d.pick, d.oneChunk
-		defer d.memory.release()
-	}
-	file, err := q.Backend.Read(read)
+	file, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key, ToOpen: q.r.Method == http.MethodGet})
 	if err != nil {
 		return err
 	}
-	if d.refusal != nil {
-		return d.refusal
+	if q.r.Method != http.MethodGet {
+		return d.send(file, nil, overrides)
 	}
-	return d.send(file, overrides)
+	defer d.memory.release()
+	body, err := d.open(file)
+	for errors.Is(err, object.ErrReread) {
+		body, err = d.open(file)
+	}
+	if err != nil {
+		return err
+	}
+	return d.send(file, body, overrides)
 }
 
 // plan decides the response to a record: its status, and the bytes that it covers.
@@ -108,25 +111,20 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 	return record.Header{}
 }
 
-// pick is the one moment at which the size is known and no bytes are held yet, so admission happens here.
-func (d *download) pick(r *record.Record) (offset, length int64) {
+// open reserves memory for the first blob of the answer, and for reading ahead if that takes no wait.
+// This is the one moment at which the size is known and no bytes are held yet.
+func (d *download) open(file *object.File) (_ blob.Stream, err error) {
 	d.trace.enter(stepBytes)
-	_, offset, length = d.plan(r)
+	_, offset, length := d.plan(&file.Record)
 	d.ticket.Bytes = length
 	d.memory.release()
-	d.memory, d.refusal = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize))
-	if d.refusal != nil {
-		return 0, 0
+	if d.memory, err = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize)); err != nil || length == 0 {
+		return nil, err
 	}
-	d.unreserved = max(length-record.MaxBlobSize, 0)
-	return offset, length
+	return file.Open(offset, length, !d.memory.tryGrow(max(length-record.MaxBlobSize, 0)))
 }
 
-// oneChunk tries to reserve memory for reading ahead, without waiting. It reports true if there is none, and the download must
-// go one chunk at a time.
-func (d *download) oneChunk() bool { return !d.memory.tryGrow(d.unreserved) }
-
-func (d *download) send(file *object.File, overrides []record.Header) error {
+func (d *download) send(file *object.File, body blob.Stream, overrides []record.Header) error {
 	status, offset, length := d.plan(&file.Record)
 	d.set(extension.VersionHeader, file.Origin.String())
 	switch status {
@@ -154,10 +152,10 @@ func (d *download) send(file *object.File, overrides []record.Header) error {
 		d.set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(file.Manifest.Parts)))
 	}
 	_ = d.respond(status)
-	if file.Body == nil {
+	if body == nil {
 		return nil
 	}
-	if n, err := d.sendBody(file.Body, length, &d.memory); err != nil || n != length {
+	if n, err := d.sendBody(body, length, &d.memory); err != nil || n != length {
 		if !d.abandoned() {
 			d.Log.Warn("download cut short", "bucket", d.bucket, "sent", n, "of", length, "error", err)
 		}

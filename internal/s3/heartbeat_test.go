@@ -26,13 +26,13 @@ type heldUploads struct {
 	backend *hooked
 }
 
-func (h heldUploads) WritePart(bucket string, _ record.Upload, _ uint16, prepare func([]record.Header) (object.Write, error)) error {
-	w, err := prepare(nil)
-	if err == nil {
-		w.Bucket, w.Key = bucket, "part"
-		_, err = h.backend.Write(w)
-	}
-	return err
+func (h heldUploads) Resume(string, record.Upload) (object.UploadInProgress, error) { return h, nil }
+
+func (heldUploads) Headers() []record.Header { return nil }
+
+func (h heldUploads) Stage(_ uint16, w object.Write) (object.Staged, error) {
+	w.Bucket, w.Key = bucket, "part"
+	return h.backend.Stage(w)
 }
 
 func (h heldUploads) Complete(c object.Completion) (record.Record, error) {
@@ -72,15 +72,12 @@ func together(t *testing.T) (run func(string, func(*testing.T)), wait func()) {
 func startDripping(t *testing.T, outcome error) (f *fixture, heard chan struct{}) {
 	heard = make(chan struct{})
 	return start(t, func(f *fixture) {
-		f.backend.read = func(r object.Read) (*object.File, error) {
-			file := &object.File{Record: record.Record{Live: true, Size: drippingSize, Meta: record.Meta{ETag: drippingETag}}, Body: dripping{heard}}
-			r.Range(&file.Record)
-			return file, nil
+		f.backend.read = func(object.Read) (*object.File, error) {
+			return fileOf(record.Record{Live: true, Size: drippingSize, Meta: record.Meta{ETag: drippingETag}}, dripping{heard}), nil
 		}
-		f.backend.write = func(w object.Write) (record.Version, error) {
-			version, err := f.backend.Backend.Write(w)
+		f.backend.write = f.backend.afterCommit(func(version record.Version, err error) (record.Version, error) {
 			return version, cmp.Or(err, outcome)
-		}
+		})
 		f.multipart = heldUploads{backend: f.backend}
 	}), heard
 }
@@ -144,15 +141,15 @@ func TestAStuckCopyOrCompleteGetsItsOwnStatus(t *testing.T) {
 	} {
 		run(name, func(t *testing.T) {
 			f := start(t, func(f *fixture) {
-				f.backend.write = func(w object.Write) (record.Version, error) {
+				f.backend.write = func(w object.Write) (object.Staged, error) {
 					if w.Key == "source" {
-						return f.backend.Backend.Write(w)
+						return f.backend.Backend.Stage(w)
 					}
 					if w.Body != nil {
 						_, _ = io.Copy(io.Discard, w.Body)
 					}
 					time.Sleep(heartbeatEvery * 3 / 2)
-					return record.Version{}, coord.ErrUnavailable
+					return nil, coord.ErrUnavailable
 				}
 				f.multipart = heldUploads{backend: f.backend}
 			})
@@ -181,10 +178,8 @@ func (e endless) SendTo(w blob.Sink) (int64, error) {
 func TestACopyStopsWhenItsClientHasGone(t *testing.T) {
 	source := endless{make(chan struct{}), make(chan struct{})}
 	f := start(t, func(f *fixture) {
-		f.backend.read = func(r object.Read) (*object.File, error) {
-			file := &object.File{Record: record.Record{Live: true, Size: 30_000}, Body: source}
-			r.Range(&file.Record)
-			return file, nil
+		f.backend.read = func(object.Read) (*object.File, error) {
+			return fileOf(record.Record{Live: true, Size: 30_000}, source), nil
 		}
 	})
 	conn := f.open(f.signed(http.MethodPut, "/files/copy", "", "X-Amz-Copy-Source: files/source"), 0)

@@ -5,13 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
 
 func TestARefusedUploadGetsItsErrorWheneverItLooks(t *testing.T) {
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(object.Write) (record.Version, error) { return record.Version{}, object.ErrOverQuota }
+		f.backend.write = func(object.Write) (object.Staged, error) { return nil, object.ErrOverQuota }
 	})
 	large := strings.Repeat("x", 64<<20) // more than the sockets hold
 	for when, withheld := range map[string]int{"after its last byte": 0, "before its first": len(large)} {

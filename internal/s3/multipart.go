@@ -15,9 +15,8 @@ import (
 
 // Multipart is what the front end needs of a coordinator for multipart uploads.
 type Multipart interface {
-	CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error)
-	CreateReservedUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error)
-	WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (object.Write, error)) error
+	CreateUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error)
+	Resume(bucket string, u record.Upload) (object.UploadInProgress, error)
 	Parts(bucket string, u record.Upload, from uint16, limit int) ([]object.Part, []record.Header, error)
 	Uploads(bucket, prefix string, from record.Upload, limit int) ([]object.OpenUpload, error)
 	Complete(object.Completion) (record.Record, error)
@@ -114,13 +113,11 @@ func (q *request) createUpload() error {
 	if s.Algorithm != "" {
 		chosen = []record.Header{{Name: algorithmHeader, Value: s.Algorithm}, {Name: checksumTypeHeader, Value: s.Type}}
 	}
-	var id record.UploadID
 	reserved, err := q.reservation()
-	if reserved != nil {
-		id, err = q.Multipart.CreateReservedUpload(q.bucket, q.key, append(headers, chosen...), reserved)
-	} else if err == nil {
-		id, err = q.Multipart.CreateUpload(q.bucket, q.key, append(headers, chosen...))
+	if err != nil {
+		return err
 	}
+	id, err := q.Multipart.CreateUpload(q.bucket, q.key, append(headers, chosen...), reserved)
 	if err != nil {
 		return err
 	}
@@ -145,25 +142,22 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 	if err != nil {
 		return meta, err
 	}
-	var b *body
-	defer func() {
-		if b != nil {
-			b.close()
+	upload, err := q.Multipart.Resume(q.bucket, q.upload())
+	if err != nil {
+		return meta, err
+	}
+	b, err := open()
+	if err != nil {
+		return meta, err
+	}
+	defer b.close()
+	if s, _ := schemeOf(upload.Headers()); s.Algorithm != "" {
+		if err := b.needChecksum(s.Algorithm); err != nil {
+			return meta, err
 		}
-	}()
-	err = q.Multipart.WritePart(q.bucket, q.upload(), number, func(headers []record.Header) (w object.Write, err error) {
-		if b, err = open(); err != nil {
-			return w, err
-		}
-		if s, _ := schemeOf(headers); s.Algorithm != "" {
-			if err := b.needChecksum(s.Algorithm); err != nil {
-				return w, err
-			}
-		}
-		w.Abandoned, w.Reserved = q.abandoned, reserved
-		q.carry(&w, b, &meta)
-		return w, nil
-	})
+	}
+	stage := func(w object.Write) (object.Staged, error) { return upload.Stage(number, w) }
+	_, err = q.store(stage, object.Write{Abandoned: q.abandoned, Reserved: reserved}, b, &meta)
 	return meta, err
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -194,7 +193,7 @@ func TestBackendErrors(t *testing.T) {
 		errors.Join(coord.ErrUnavailable, coord.ErrIndeterminate): 500,
 	} {
 		f := start(t, func(f *fixture) {
-			f.backend.write = func(object.Write) (record.Version, error) { return record.Version{}, fmt.Errorf("wrapped: %w", err) }
+			f.backend.write = func(object.Write) (object.Staged, error) { return nil, fmt.Errorf("wrapped: %w", err) }
 		})
 		if got := f.do(http.MethodPut, "/files/k", "x"); got.status != want || strings.Contains(got.body, "secret") {
 			t.Errorf("%v: got %d %s, want %d", err, got.status, got.body, want)

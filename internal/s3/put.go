@@ -59,8 +59,7 @@ func (q *request) storeFile(content io.Reader) (etag string, _ error) {
 	if content != nil {
 		b.source = content
 	}
-	q.carry(&write, b, &meta)
-	version, err := q.Backend.Write(write)
+	version, err := q.store(q.Backend.Stage, write, b, &meta)
 	if err != nil {
 		return "", err
 	}
@@ -70,21 +69,24 @@ func (q *request) storeFile(content io.Reader) (etag string, _ error) {
 	return meta.ETag, nil
 }
 
-// carry gives a write its body. Once that has been read and checked, meta is completed and describes it.
-func (q *request) carry(write *object.Write, b *body, meta *record.Meta) {
+// store stages a write with a body, checks the body against what the client said of it, and commits. It completes meta.
+func (q *request) store(stage func(object.Write) (object.Staged, error), write object.Write, b *body, meta *record.Meta) (none record.Version, _ error) {
 	write.Body, write.Size, write.Digest = b, b.size, b.digest()
 	q.trace.enter(stepBytes)
-	write.Describe = func() (_ record.Meta, err error) {
-		q.trace.enter(stepRecord)
-		if meta.ETag, err = b.finish(); err != nil {
-			return record.Meta{}, err
-		}
-		if b.checksum != nil {
-			meta.Headers = append(meta.Headers, record.Header{Name: b.checksum.name, Value: b.checksum.value()})
-		}
-		meta.Modified = q.Now().UnixNano()
-		return *meta, nil
+	staged, err := stage(write)
+	if err != nil {
+		return none, err
 	}
+	defer staged.Close()
+	q.trace.enter(stepRecord)
+	if meta.ETag, err = b.finish(); err != nil {
+		return none, err
+	}
+	if b.checksum != nil {
+		meta.Headers = append(meta.Headers, record.Header{Name: b.checksum.name, Value: b.checksum.value()})
+	}
+	meta.Modified = q.Now().UnixNano()
+	return staged.Commit(*meta)
 }
 
 // setVersion tells a writer its version. It has none if it was replaced before it could learn it.

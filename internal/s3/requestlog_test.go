@@ -10,12 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
 
 // logOf returns what a front end logs while a test uses it.
-func logOf(t *testing.T, write func(object.Write) (record.Version, error), use func(*fixture)) string {
+func logOf(t *testing.T, write func(object.Write) (object.Staged, error), use func(*fixture)) string {
 	var log bytes.Buffer
 	f := start(t, func(f *fixture) { f.log, f.backend.write = slog.New(slog.NewTextHandler(&log, nil)), write })
 	use(f)
@@ -26,7 +27,7 @@ func logOf(t *testing.T, write func(object.Write) (record.Version, error), use f
 func TestAFloodOfFailuresIsCountedAndHidesNoOtherLine(t *testing.T) {
 	const flood = 200
 	began := time.Now()
-	log := logOf(t, func(object.Write) (record.Version, error) { return record.Version{}, errors.New("the cause") }, func(f *fixture) {
+	log := logOf(t, func(object.Write) (object.Staged, error) { return nil, errors.New("the cause") }, func(f *fixture) {
 		for range flood {
 			f.do(http.MethodPut, "/files/private-name", "x")
 		}
@@ -47,11 +48,12 @@ func TestASlowRequestNamesItsSlowStep(t *testing.T) {
 		t.Run(slow, func(t *testing.T) {
 			t.Parallel()
 			pause := map[string]time.Duration{slow: slowAfter}
-			log := logOf(t, func(w object.Write) (record.Version, error) {
+			log := logOf(t, func(object.Write) (object.Staged, error) {
 				time.Sleep(pause["bytes"])
-				_, err := w.Describe()
-				time.Sleep(pause["record"])
-				return record.Version{}, err
+				return s3test.Staged(func(record.Meta) (record.Version, error) {
+					time.Sleep(pause["record"])
+					return record.Version{}, nil
+				}), nil
 			}, func(f *fixture) { f.put("k", "") })
 			if !regexp.MustCompile(`slow request.* steps="[^"]*` + slow + ` \d+(\.\d+)?s`).MatchString(log) {
 				t.Errorf("the log is:\n%s", log)

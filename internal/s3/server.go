@@ -21,8 +21,9 @@ import (
 	"baton.example/baton/internal/sys/memory"
 )
 
-// Backend is what the front end needs of a coordinator. Package coord states each method's contract.
+// Backend is what the front end needs of an object.Service, which states each method's contract.
 type Backend interface {
+	Stage(object.Write) (object.Staged, error)
 	Write(object.Write) (record.Version, error)
 	Reserve(bucket, key string) (coord.Reservation, error)
 	ReserveSwap(bucket, key string, condition func(*record.Record) error) (coord.Reservation, error)

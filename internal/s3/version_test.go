@@ -6,15 +6,13 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/object"
 )
 
 func TestAWriteThatNeverLearnedItsVersionShowsNone(t *testing.T) {
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(w object.Write) (record.Version, error) {
-			_, err := f.backend.Backend.Write(w)
+		f.backend.write = f.backend.afterCommit(func(_ record.Version, err error) (record.Version, error) {
 			return record.Version{}, err
-		}
+		})
 	})
 	for _, got := range []reply{
 		f.put("k", "text"), f.do(http.MethodPut, "/files/copy", "", "X-Amz-Copy-Source: files/k"), f.do(http.MethodDelete, "/files/k", ""),

@@ -89,6 +89,7 @@ type running struct {
 	objects  *object.Service
 	blobs    *blob.Client
 	holder   *holder.Holder
+	coord    *coord.Coordinator
 	old      *format1.Holder
 	reclaim  *reclaim.Reclaimer
 	audit    *audit.Auditor
@@ -136,12 +137,17 @@ func (s *Server) Boot() error {
 		return err
 	}
 	r.blobs = blob.NewClient(blob.Options{Runtime: s.Runtime, Feed: newest, Peers: r.peers, CacheBytes: s.CacheBytes})
-	r.objects = object.New(coord.New(coord.Options{
+	r.coord = coord.New(coord.Options{
 		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: newest, Peers: r.peers, Control: s.control, CatchUp: s.follower.hear,
-	}), r.blobs)
+	})
+	layout := object.InGroups
+	if format1.WasUsed(newest.Current()) {
+		layout = format1.Reader{Coord: r.coord, Blobs: r.blobs}.AppendExtents
+	}
+	r.objects = object.New(r.coord, r.blobs, layout)
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
-		Displace: r.objects.Displace, Log: s.Log,
+		Displace: r.coord.Displace, Log: s.Log,
 	})
 	r.holder, err = holder.Open(holder.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,
@@ -152,14 +158,14 @@ func (s *Server) Boot() error {
 		return err
 	}
 	r.old, err = format1.Open(format1.Options{
-		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Peers: r.peers, Coord: r.objects.Coordinator, Blobs: r.blobs, Log: s.Log,
+		Runtime: s.Runtime, Tasks: s.tasks, Store: s.Store, Feed: feed, Peers: r.peers, Coord: r.coord, Blobs: r.blobs, Log: s.Log,
 	})
 	if err != nil {
 		return err
 	}
 	r.reclaim = reclaim.New(reclaim.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Feed: feed, Owner: r.owner, Self: self.ID,
-		Confirmed: r.objects.Confirmed, Log: s.Log,
+		Confirmed: r.coord.Confirmed, Log: s.Log,
 		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
 	})
 	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects})
@@ -271,7 +277,7 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		seen := r.peers.Furthest(req.Witness.Server)
 		return &wire.Reply{Witness: &seen}
 	case req.Locate != nil && req.Locate.Resolve:
-		winner, err := r.objects.Confirmed(req.Locate.Key, locateTimeout)
+		winner, err := r.coord.Confirmed(req.Locate.Key, locateTimeout)
 		if err != nil {
 			return wire.Fail(err)
 		}

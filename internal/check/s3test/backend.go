@@ -80,22 +80,32 @@ func (b *Backend) nextVersion() record.Version {
 	return record.Version{Window: 1, Counter: b.counter, Write: record.WriteID(b.counter)}
 }
 
-// Write keeps the highest version of each key, as owners do.
-func (b *Backend) Write(w object.Write) (_ record.Version, err error) {
+// Stage reads a write's body.
+func (b *Backend) Stage(w object.Write) (_ object.Staged, err error) {
 	var value record.Record
 	if w.Body != nil {
 		value = record.Record{Live: true, Size: w.Size}
 		if value.Inline, err = readChunks(w.Body, w.Size); err != nil {
-			return record.Version{}, fmt.Errorf("reading the body: %w", err)
+			return nil, fmt.Errorf("reading the body: %w", err)
 		}
 		if w.Digest != nil {
 			w.Digest.Write(value.Inline)
 		}
-		if value.Meta, err = w.Describe(); err != nil {
-			return record.Version{}, err
-		}
 	}
-	err = b.in(w.Bucket, func(id record.BucketID, records map[string]record.Record) error {
+	return Staged(func(meta record.Meta) (record.Version, error) {
+		value.Meta = meta
+		return b.commit(w, value)
+	}), nil
+}
+
+// Write stores a file without metadata, or deletes one.
+func (b *Backend) Write(w object.Write) (record.Version, error) {
+	return Write(b.Stage, w, record.Meta{})
+}
+
+// commit keeps the highest version of each key, as owners do.
+func (b *Backend) commit(w object.Write, value record.Record) (record.Version, error) {
+	err := b.in(w.Bucket, func(id record.BucketID, records map[string]record.Record) error {
 		present := records[w.Key]
 		if r := w.Reserved; r != nil && r.Swap && present.Origin != r.Base {
 			if present.Origin.Write != r.Version.Write {
@@ -188,11 +198,7 @@ func (b *Backend) Read(r object.Read) (*object.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Range != nil {
-		if offset, length := r.Range(&file.Record); length > 0 {
-			file.Body = blob.Bytes(file.Inline[offset : offset+length])
-		}
-	}
+	file.Opener = Opener(func(offset, length int64) blob.Stream { return blob.Bytes(file.Inline[offset : offset+length]) })
 	return file, nil
 }
 

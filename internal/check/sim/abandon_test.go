@@ -15,7 +15,7 @@ func (s *script) withClocksAhead(f func()) {
 	set := func(lead time.Duration) {
 		for _, n := range s.nodes {
 			if n.serving() {
-				n.coord.Now = func() time.Time { return s.Now().Add(lead) }
+				n.coord.Records.Now = func() time.Time { return s.Now().Add(lead) }
 			}
 		}
 	}

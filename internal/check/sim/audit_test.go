@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -58,11 +59,11 @@ func (s *script) beginWholeRead(pause func(env.Runtime)) (outcome func() error) 
 	n, ended := s.outsider(), false
 	var err error
 	s.on(n, func(files *object.Service) {
-		var file *object.File
-		file, err = files.Read(object.Read{Bucket: s.key.Bucket, Key: s.key.Name, Range: func(r *record.Record) (int64, int64) {
+		var file *s3test.File
+		file, err = s3test.Read(files, s.key.Bucket, s.key.Name, func(r *record.Record) (int64, int64) {
 			pause(n.process)
 			return 0, r.Size
-		}})
+		})
 		ended = true
 		if errors.Is(err, object.ErrLost) {
 			s.calledLost(n.name, s.key.Key)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
@@ -197,11 +198,12 @@ func etag(v history.Value) string { return strconv.FormatUint(uint64(v), 10) }
 func (s *sim) get(n *node, k *key, done then) { s.runGet(n, s.newCall(k, history.Get), done) }
 
 func (s *sim) runGet(n *node, c *call, done then) {
-	k, read := c.key, object.Read{Bucket: c.Key.Bucket, Key: c.Key.Name}
+	k := c.key
+	var pick func(*record.Record) (int64, int64)
 	var offset, length int64
 	process := n.process
 	if whole := s.Chance(0.7); whole || s.Chance(0.5) {
-		read.Range = func(r *record.Record) (int64, int64) {
+		pick = func(r *record.Record) (int64, int64) {
 			s.doze(process)
 			offset, length = 0, r.Size
 			if !whole {
@@ -214,7 +216,7 @@ func (s *sim) runGet(n *node, c *call, done then) {
 	s.serve(n, c, func(co *object.Service) error {
 		s.Logf("%s: get %v", n.name, k.Key)
 		bucket := s.bucketID(k)
-		file, err := co.Read(read)
+		file, err := s3test.Read(co, c.Key.Bucket, c.Key.Name, pick)
 		switch {
 		case err == nil:
 			c.Value = s.valueOf(&file.Record)
@@ -241,7 +243,7 @@ func (s *sim) runGet(n *node, c *call, done then) {
 }
 
 // download checks a body. One that breaks off is no wrong answer, since its file may have been replaced meanwhile.
-func (s *sim) download(c *call, file *object.File, offset, length int64) (err error) {
+func (s *sim) download(c *call, file *s3test.File, offset, length int64) (err error) {
 	got := &verifier{value: s.contentOf(c.Value), offset: offset}
 	if file.Body != nil {
 		_, err = file.Body.SendTo(got)

@@ -21,7 +21,7 @@ func (s *sim) watchClusterTime(t *testing.T, during string, span, skew time.Dura
 		var offsets []time.Duration
 		for _, n := range s.nodes {
 			if n.serving() {
-				offsets = append(offsets, n.coord.Peers.ClusterTime().Sub(s.Now()))
+				offsets = append(offsets, n.coord.Records.Peers.ClusterTime().Sub(s.Now()))
 			}
 		}
 		least, most := slices.Min(offsets), slices.Max(offsets)
@@ -88,7 +88,7 @@ func TestTheClusterTimeFollowsTheMedianClock(t *testing.T) {
 		s.nodes[0].process.Skew, s.nodes[1].process.Skew, s.nodes[2].process.Skew = step.by, step.by-time.Second, step.by+time.Second
 		s.Run(step.takes)
 		for _, n := range s.nodes {
-			if off := n.coord.Peers.ClusterTime().Sub(s.Now()); (off - step.by).Abs() > 5*ms {
+			if off := n.coord.Records.Peers.ClusterTime().Sub(s.Now()); (off - step.by).Abs() > 5*ms {
 				t.Fatalf("the median clock is off by %v, and the time of %s by %v", step.by, n.name, off)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -33,8 +34,8 @@ func TestAMovingDownloadOutlastsItsBucket(t *testing.T) {
 			var err error
 			began, ended := false, false
 			s.on(reader, func(co *object.Service) {
-				var file *object.File
-				file, err = co.Read(object.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+				var file *s3test.File
+				file, err = s3test.Read(co, "b", "k", s3test.Whole)
 				if err == nil {
 					got, err = file.Body.SendTo(blob.Into(&slowClient{reader.process, func() { began = true }}))
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -118,7 +119,7 @@ func (d *downloader) begin(n *node, pause func()) *slowDownload {
 	c, download := d.newCall(k, history.Get), &slowDownload{pause: pause, asked: map[fetchID]bool{}}
 	d.active[process] = download
 	d.on(n, func(co *object.Service) {
-		file, err := co.Read(object.Read{Bucket: k.Bucket, Key: k.Name, Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+		file, err := s3test.Read(co, k.Bucket, k.Name, s3test.Whole)
 		if err == nil && file.Body != nil {
 			c.Value = d.valueOf(&file.Record)
 			d.answer(c, history.OK, file.Origin)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -31,8 +32,7 @@ func (s *sim) putSmallFiles(t *testing.T, n *node) {
 	t.Helper()
 	for i := range smallFiles {
 		s.do(t, n, func(c *object.Service) error {
-			_, err := c.Write(object.Write{Bucket: "b", Key: smallName(i), Body: blob.From(bytes.NewReader(smallBody(i))), Size: smallSize,
-				Describe: func() (record.Meta, error) { return record.Meta{}, nil }})
+			_, err := c.Write(object.Write{Bucket: "b", Key: smallName(i), Body: blob.From(bytes.NewReader(smallBody(i))), Size: smallSize})
 			return err
 		})
 	}
@@ -49,7 +49,7 @@ func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 			}
 			for i := range smallFiles {
 				var got bytes.Buffer
-				file, err := c.Read(object.Read{Bucket: "b", Key: smallName(i), Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+				file, err := s3test.Read(c, "b", smallName(i), s3test.Whole)
 				if err == nil {
 					_, err = file.Body.SendTo(blob.Into(&got))
 				}
@@ -64,7 +64,7 @@ func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 
 // readK asks for the bytes of the file "k" too, so that a record without its body does not pass.
 func readK(c *object.Service) error {
-	_, err := c.Read(object.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+	_, err := s3test.Read(c, "b", "k", s3test.Whole)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -87,7 +88,6 @@ func (f *fleet) fillUp() {
 	for f.Err() == nil && f.usedShare() < fullness {
 		w := object.Write{Bucket: oldBucket, Key: fmt.Sprint(f.oldFiles), Size: oldFileSize}
 		w.Body = &body{value: firstOldValue + history.Value(f.oldFiles), size: oldFileSize}
-		w.Describe = func() (record.Meta, error) { return record.Meta{}, nil }
 		f.succeed(fmt.Sprintf("a write at %.0f%% full", 100*f.usedShare()), func(co *object.Service) error {
 			_, err := co.Write(w)
 			return err
@@ -132,11 +132,10 @@ func (f *fleet) carryOut(what string, order func(*admin.Client) (*api.Moved, err
 // checkOldFiles reads each file, and looks for its blobs on all of their holders.
 func (f *fleet) checkOldFiles() {
 	for i := 0; i < f.oldFiles && f.Err() == nil; i++ {
-		read := object.Read{Bucket: oldBucket, Key: fmt.Sprint(i), Range: func(r *record.Record) (int64, int64) { return 0, r.Size }}
 		got := &verifier{value: firstOldValue + history.Value(i)}
 		var blobs []record.Blob
-		f.succeed("a read of old file "+read.Key, func(co *object.Service) error {
-			file, err := co.Read(read)
+		f.succeed("a read of old file "+fmt.Sprint(i), func(co *object.Service) error {
+			file, err := s3test.Read(co, oldBucket, fmt.Sprint(i), s3test.Whole)
 			if err == nil {
 				blobs = file.Blobs
 				_, err = file.Body.SendTo(got)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -69,7 +70,7 @@ func (s *sim) beginUpload(k *key, sent func(*upload)) {
 	}
 	left := len(u.parts)
 	s.step(u, "create", func(_ *node, co *object.Service) (err error) {
-		u.ID, err = co.CreateUpload(k.Bucket, k.Name, nil)
+		u.ID, err = co.CreateUpload(k.Bucket, k.Name, nil, nil)
 		return err
 	}, func() {
 		for i := range u.parts {
@@ -100,9 +101,7 @@ func (s *sim) sendPart(u *upload, i int, draft bool, next func()) {
 		if s.storming && s.Chance(s.pSlowUpload) {
 			b.stall = s.Between(0, s.long)
 		}
-		err := co.WritePart(u.key.Bucket, u.Upload, uint16(i+1), func([]record.Header) (object.Write, error) {
-			return object.Write{Body: b, Size: p.size, Describe: func() (record.Meta, error) { return meta, nil }}, nil
-		})
+		err := s3test.WritePart(co, u.key.Bucket, u.Upload, uint16(i+1), object.Write{Body: b, Size: p.size}, meta)
 		p.unsure = p.unsure || draft && errors.Is(err, coord.ErrIndeterminate)
 		return err
 	}, next)
@@ -250,7 +249,7 @@ func (s *sim) renewedAhead(bucket string, u record.Upload) bool {
 func (s *sim) copy(n *node, from, to *key) {
 	read, process := s.newCall(from, history.Get), n.process
 	s.on(n, func(co *object.Service) {
-		file, err := co.Read(object.Read{Bucket: from.Bucket, Key: from.Name, Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+		file, err := s3test.Read(co, from.Bucket, from.Name, s3test.Whole)
 		if err != nil {
 			return
 		}

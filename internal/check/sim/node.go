@@ -142,7 +142,7 @@ func (s *sim) boot(n *node) {
 		}
 		n.coord = srv.Objects()
 		if s.ownClocks {
-			n.coord.Now = p.Now
+			n.coord.Records.Now = p.Now
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
@@ -68,14 +69,15 @@ func TestAConditionalWriteKeepsItsBallotAtABoundary(t *testing.T) {
 
 // swapOrDelete reads the key, replaces what it found or deletes it, and returns the outcome.
 func (s *sim) swapOrDelete(service *object.Service, size int, reserve bool) string {
-	found, err := service.Get(coord.Named("b", "k"), false)
+	found, err := service.Records.Get(coord.Named("b", "k"), false)
 	if err != nil {
 		return err.Error()
 	}
+	var meta record.Meta
 	w, outcome := object.Write{Bucket: "b", Key: "k"}, "deleted"
 	if !s.Chance(0.25) {
 		w.Body, w.Size, outcome = blob.From(bytes.NewReader(make([]byte, size))), int64(size), "won"
-		w.Describe = func() (record.Meta, error) { return record.Meta{ETag: fmt.Sprint(s.Steps())}, nil }
+		meta.ETag = fmt.Sprint(s.Steps())
 		w.If = func(present *record.Record) error {
 			if present.Meta.ETag != found.Record.Meta.ETag {
 				return object.ErrPrecondition
@@ -92,7 +94,7 @@ func (s *sim) swapOrDelete(service *object.Service, size int, reserve bool) stri
 		}
 	}
 	if err == nil {
-		_, err = service.Write(w)
+		_, err = s3test.Write(service.Stage, w, meta)
 	}
 	switch {
 	case err == nil:

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -173,19 +174,15 @@ func TestAReleaseIsRepeatedUntilEveryMemberHasAnswered(t *testing.T) {
 // uploadOf returns a call that begins an upload of "k" and sends parts of three blobs each.
 func uploadOf(bucket string, parts uint16, u *record.Upload) func(*object.Service) error {
 	return func(co *object.Service) (err error) {
+		const size = 2*record.MaxBlobSize + 1
 		u.File = "k"
-		u.ID, err = co.CreateUpload(bucket, u.File, nil)
+		u.ID, err = co.CreateUpload(bucket, u.File, nil, nil)
 		for number := uint16(1); number <= parts && err == nil; number++ {
-			err = co.WritePart(bucket, *u, number, func([]record.Header) (object.Write, error) {
-				const size = 2*record.MaxBlobSize + 1
-				return object.Write{Body: blob.From(bytes.NewReader(make([]byte, size))), Size: size, Describe: noMeta}, nil
-			})
+			err = s3test.WritePart(co, bucket, *u, number, object.Write{Body: blob.From(bytes.NewReader(make([]byte, size))), Size: size}, record.Meta{})
 		}
 		return err
 	}
 }
-
-func noMeta() (record.Meta, error) { return record.Meta{}, nil }
 
 func (s *sim) mustComeClean(t *testing.T) {
 	t.Helper()
@@ -243,8 +240,8 @@ func TestAMovingDownloadOutlastsItsFile(t *testing.T) {
 			var err error
 			began, ended := false, false
 			s.on(reader, func(co *object.Service) {
-				var file *object.File
-				file, err = co.Read(object.Read{Bucket: "b", Key: "k", Range: func(r *record.Record) (int64, int64) { return 0, r.Size }})
+				var file *s3test.File
+				file, err = s3test.Read(co, "b", "k", s3test.Whole)
 				if err == nil {
 					got, err = file.Body.SendTo(blob.Into(&slowClient{reader.process, func() { began = true }}))
 				}

@@ -161,7 +161,7 @@ func TestAnOldValueUnderAHighVersionReleasesNoBlob(t *testing.T) {
 
 	rival := s.outsider()
 	s.block(queries().from(rival).to(a))
-	s.do(t, rival, func(co *object.Service) error { return co.Displace(s.storedKey(), lone, aWhile) })
+	s.do(t, rival, func(co *object.Service) error { return co.Records.Displace(s.storedKey(), lone, aWhile) })
 	s.until("displacing the lone record", func() bool { return s.valueOf(s.shows(a)) == old.Value })
 
 	slowRound := s.block(queries().from(writer))

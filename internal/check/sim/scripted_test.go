@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -54,7 +55,6 @@ func putOf(bucket, name string, size int) func(*object.Service) error {
 		w := object.Write{Bucket: bucket, Key: name}
 		if size >= 0 {
 			w.Body, w.Size = blob.From(bytes.NewReader(make([]byte, size))), int64(size)
-			w.Describe = func() (record.Meta, error) { return record.Meta{}, nil }
 		}
 		_, err := c.Write(w)
 		return err
@@ -205,12 +205,10 @@ func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
 	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}, filesBucket)
 	n, u := s.nodes[0], record.Upload{File: "k"}
 	s.do(t, n, func(c *object.Service) (err error) {
-		if u.ID, err = c.CreateUpload(filesBucket, u.File, nil); err != nil {
+		if u.ID, err = c.CreateUpload(filesBucket, u.File, nil, nil); err != nil {
 			return err
 		}
-		if err := c.WritePart(filesBucket, u, 1, func([]record.Header) (object.Write, error) {
-			return object.Write{Body: blob.From(bytes.NewReader([]byte("part"))), Size: 4, Describe: func() (record.Meta, error) { return record.Meta{}, nil }}, nil
-		}); err != nil {
+		if err := s3test.WritePart(c, filesBucket, u, 1, object.Write{Body: blob.From(bytes.NewReader([]byte("part"))), Size: 4}, record.Meta{}); err != nil {
 			return err
 		}
 		_, err = c.Complete(object.Completion{Bucket: filesBucket, Upload: u, ETag: "whole",

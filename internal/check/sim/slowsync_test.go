@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -42,7 +43,7 @@ func (r *swapRace) swap() {
 	env.Sleep(r.outside, 50*ms)
 	var found record.Entry
 	if r.ask(func(co *object.Service, _ func() bool) (err error) {
-		found, err = co.Get(coord.Named("b", "k"), false)
+		found, err = co.Records.Get(coord.Named("b", "k"), false)
 		return err
 	}) != nil {
 		r.outcomes["failed"]++
@@ -53,7 +54,6 @@ func (r *swapRace) swap() {
 		return
 	}
 	w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, r.size))), Size: int64(r.size)}
-	w.Describe = func() (record.Meta, error) { return record.Meta{ETag: fmt.Sprint(r.Steps())}, nil }
 	w.If = func(present *record.Record) error {
 		if present.Meta.ETag != found.Record.Meta.ETag {
 			return object.ErrPrecondition
@@ -62,7 +62,7 @@ func (r *swapRace) swap() {
 	}
 	err := r.ask(func(co *object.Service, abandoned func() bool) error {
 		w.Abandoned = abandoned
-		_, err := co.Write(w)
+		_, err := s3test.Write(co.Stage, w, record.Meta{ETag: fmt.Sprint(r.Steps())})
 		return err
 	})
 	outcome := "failed"

@@ -20,7 +20,7 @@ func (s *script) raiseMarks() {
 		n := s.node(id)
 		sweep := &wire.Inspect{Sweep: true, Routes: []wire.Under{wire.NewUnder(s.chain(), &s.chain().Windows[0])}}
 		s.do(s.t, n, func(co *object.Service) error {
-			_, err := co.Peers.Call(id, wire.Request{Inspect: sweep}, time.Second)
+			_, err := co.Records.Peers.Call(id, wire.Request{Inspect: sweep}, time.Second)
 			return err
 		})
 	}

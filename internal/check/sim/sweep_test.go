@@ -132,7 +132,7 @@ func TestTheSweepWaitsForARoundThatHasItsPromise(t *testing.T) {
 	s.block(queries().from(rival).to(c))
 	round := s.intercept(rival, func() {
 		above := s.shows(c).Version
-		s.on(rival, func(co *object.Service) { _ = co.Displace(s.storedKey(), above, aWhile) })
+		s.on(rival, func(co *object.Service) { _ = co.Records.Displace(s.storedKey(), above, aWhile) })
 	})
 	repair()
 	s.until("repair", func() bool { return s.valueOf(s.shows(a)) == lone.Value && s.valueOf(s.shows(b)) == lone.Value })

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -85,17 +86,13 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 		if c.source != nil {
 			w.Body = blob.From(c.source)
 		}
-		w.Describe = func() (record.Meta, error) {
-			c.uploaded = s.clock()
-			return record.Meta{ETag: etag(c.Value)}, nil
-		}
 	}
 	c.writers = append(c.writers, n)
 	s.serve(n, c, func(co *object.Service) error {
 		s.Logf("%s: %v", n.name, writeText{c})
 		bucket := s.bucketID(c.key)
 		c.began = cmp.Or(c.began, s.Steps())
-		version, err := co.Write(w)
+		version, err := s.stageAndCommit(co, c, w)
 		s.Logf("%s: %v: version %v, error %v", n.name, writeText{c}, versionText(version), err)
 		switch {
 		case err == nil:
@@ -162,4 +159,18 @@ func (s *sim) writeReserved(n *node, c *call) {
 			})
 		}
 	})
+}
+
+// stageAndCommit notes when a put's body has been taken.
+func (s *sim) stageAndCommit(co *object.Service, c *call, w object.Write) (record.Version, error) {
+	if c.Kind != history.Put {
+		return co.Write(w)
+	}
+	return s3test.Write(func(w object.Write) (object.Staged, error) {
+		staged, err := co.Stage(w)
+		if err == nil {
+			c.uploaded = s.clock()
+		}
+		return staged, err
+	}, w, record.Meta{ETag: etag(c.Value)})
 }

@@ -19,6 +19,7 @@ import (
 
 	"baton.example/baton/internal/check/format1disk"
 	"baton.example/baton/internal/check/memledger"
+	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/ops/admin"
@@ -307,8 +308,7 @@ func (c *cluster) awaitMigration() {
 
 // read runs in a task of the server. The record of a key with no file is zero.
 func read(objects *object.Service, name string, into blob.Sink) (record.Record, error) {
-	whole := func(r *record.Record) (int64, int64) { return 0, r.Size }
-	file, err := objects.Read(object.Read{Bucket: bucket, Key: name, Range: whole})
+	file, err := s3test.Read(objects, bucket, name, s3test.Whole)
 	if errors.Is(err, object.ErrNoSuchKey) {
 		return record.Record{}, nil
 	} else if err != nil {
@@ -322,12 +322,13 @@ func read(objects *object.Service, name string, into blob.Sink) (record.Record, 
 
 // write runs in a task of the server. With no data it deletes.
 func write(objects *object.Service, name string, data []byte) (record.Version, error) {
+	var meta record.Meta
 	w := object.Write{Bucket: bucket, Key: name}
 	if data != nil {
 		w.Body, w.Size = blob.From(bytes.NewReader(data)), int64(len(data))
-		w.Describe = func() (record.Meta, error) { return record.Meta{ETag: etag(data)}, nil }
+		meta.ETag = etag(data)
 	}
-	return objects.Write(w)
+	return s3test.Write(objects.Stage, w, meta)
 }
 
 // expect reads a file through the last server, and returns its record.

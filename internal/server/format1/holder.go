@@ -1,5 +1,6 @@
 // Package format1 reads the bytes that format 1 kept on each route's owners, and migrates them into groups.
-// A server enters it in three places: at boot, to answer FetchOld and DropOld, and to read a file that has OldBlobs.
+// A server enters it in three places: at boot, to answer FetchOld and DropOld, and, only in a cluster that has used
+// format 1, through a Reader.
 // The chunks lie in the record store's own segments, so their rows are kept there, in oldchunks.go.
 //
 // Old bytes never move. Each server walks the keys of which it has chunks, commits the same value again with new blobs,

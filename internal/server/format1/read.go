@@ -22,6 +22,17 @@ type Reader struct {
 	Blobs *blob.Client
 }
 
+// WasUsed reports whether a cluster has routes that began in format 1. If it has none once a server has booted,
+// it never will, and no record has OldBlobs.
+func WasUsed(cfg *config.Config) bool {
+	for route := range cfg.Routes() {
+		if route.Upgrade != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // oldRange is a run of a file's bytes that lies within one chunk.
 type oldRange struct {
 	wire.FetchOld
@@ -46,8 +57,12 @@ func (o *oldRange) check(reply *wire.Reply) error {
 	return nil
 }
 
-// AppendExtents is blob.AppendExtents for a record that has OldBlobs.
-func (r Reader) AppendExtents(extents []blob.Extent, k record.Key, file *record.Record, offset, length int64) []blob.Extent {
+// AppendExtents is the object.Layout of a cluster in which format 1 was used.
+func (r Reader) AppendExtents(extents []blob.Extent, entry *record.Entry, offset, length int64) []blob.Extent {
+	k, file := entry.Key, &entry.Record
+	if len(file.OldBlobs) == 0 {
+		return blob.AppendExtents(extents, file, offset, length)
+	}
 	origin, ranges := file.Origin, rangesOf(k, file, offset, length)
 	old := &oldFile{Reader: r, key: k, blobs: file.OldBlobs}
 	for _, wanted := range ranges {

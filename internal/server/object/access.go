@@ -7,7 +7,7 @@ import "baton.example/baton/internal/proto/config"
 // and a key can be revoked, after the front end has let a request in.
 func (s *Service) As(key *config.Key) *Service {
 	confined := *s
-	confined.Coordinator = s.Guarded(func(cfg *config.Config, b *config.Bucket) error {
+	confined.Records = s.Records.Guarded(func(cfg *config.Config, b *config.Bucket) error {
 		switch {
 		case cfg.Key(key.ID) == nil:
 			return ErrRevoked

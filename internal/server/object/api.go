@@ -10,6 +10,8 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
 )
 
 // The errors that a front end tells apart, beside those of package coord. With each, the request has changed nothing.
@@ -17,6 +19,8 @@ var (
 	ErrBucketExists = errors.New("the bucket exists")
 	ErrNoSuchKey    = errors.New("no such key")
 	ErrPrecondition = errors.New("the condition does not hold")
+	// ErrReread is explained at Opener.
+	ErrReread = errors.New("the file's record has been read again")
 	// ErrNoSuchUpload means that the upload was never created, or has been completed, aborted or has expired.
 	ErrNoSuchUpload = errors.New("no such upload")
 	// ErrDenied means that the access key has been revoked, or has no right on the bucket that now has the name.
@@ -28,21 +32,32 @@ var (
 )
 
 // Service runs users' requests. Its methods block, and are safe for concurrent use.
-// Listings and reservations concern records only, so those are the Coordinator's own.
 type Service struct {
-	*coord.Coordinator
-	blobs *blob.Client
-	holds *blob.Holds
+	// Records reads and writes the files' records.
+	Records *coord.Coordinator
+	rt      env.Runtime
+	peers   *peers.Peers
+	blobs   *blob.Client
+	layout  Layout
+	holds   *blob.Holds
 	// As copies a Service, so all state is behind pointers.
 	recency *recency
 	meters  *meters
 	tidying *atomic.Int32
 }
 
+// Layout appends the extents that make up a range of a record's bytes.
+type Layout func(extents []blob.Extent, file *record.Entry, offset, length int64) []blob.Extent
+
+// InGroups is the Layout of blobs in groups.
+func InGroups(extents []blob.Extent, file *record.Entry, offset, length int64) []blob.Extent {
+	return blob.AppendExtents(extents, &file.Record, offset, length)
+}
+
 // New returns a Service.
-func New(records *coord.Coordinator, blobs *blob.Client) *Service {
+func New(records *coord.Coordinator, blobs *blob.Client, layout Layout) *Service {
 	return &Service{
-		Coordinator: records, blobs: blobs, holds: blob.NewHolds(records.Peers),
+		Records: records, rt: records.Runtime, peers: records.Peers, blobs: blobs, layout: layout, holds: blob.NewHolds(records.Peers),
 		recency: new(recency), meters: new(meters), tidying: new(atomic.Int32),
 	}
 }
@@ -53,11 +68,8 @@ type Write struct {
 	// Body is nil for a delete. Otherwise it holds exactly Size bytes. Its errors are returned wrapped.
 	Body blob.Body
 	Size int64
-	// Digest, when set, is written the body in order, by other tasks while more is read. Only Describe may look at it.
+	// Digest, when set, is written the body in order, by other tasks while more is read. It is complete once Stage has returned.
 	Digest hash.Hash
-	// Describe is called once, after the body's last byte has been read and digested. If it fails, nothing is stored.
-	// The date that it returns is not used: a file has that of its version.
-	Describe func() (record.Meta, error)
 
 	// These are as in a coord.Write.
 	If        func(present *record.Record) error
@@ -66,19 +78,34 @@ type Write struct {
 	Reserved  *coord.Reservation
 }
 
-// File is the winning record of a key. Users see its Origin as the file's version.
-type File struct {
-	record.Record
-	// Body reads the bytes asked for. It is nil if none were.
-	Body blob.Stream
+// Staged is a write whose bytes are stored, and which no record names yet. It must be closed.
+type Staged interface {
+	// Commit writes the record, and returns the version that readers will see. coord.Written says when that is zero.
+	// It is called at most once. The date in meta is not used: a file has that of its version.
+	Commit(meta record.Meta) (record.Version, error)
+	// Close frees the bytes, unless a record may name them.
+	Close()
 }
 
 // Read is a request for a file.
 type Read struct {
 	Bucket, Key string
-	// Range, when set, picks the bytes to read once the record is known. It may be called several times.
-	// A length of 0 reads nothing. Without Range only the record is read.
-	Range func(*record.Record) (offset, length int64)
-	// OneChunk, when set, is asked after Range whether there is memory for only the first blob. Otherwise more are read ahead.
-	OneChunk func() bool
+	// ToOpen says that the file will be opened, so the bytes of a small one come with its record.
+	ToOpen bool
+}
+
+// File is the winning record of a key. Users see its Origin as the file's version.
+type File struct {
+	record.Record
+	Opener
+}
+
+// Opener opens the bytes of a file.
+type Opener interface {
+	// Open returns a range, of which the first bytes are in hand. It returns nil for a length of 0.
+	// With oneBlob there is memory for only one blob at a time. Otherwise more are read ahead.
+	//
+	// ErrReread means that the bytes could not be had, and that the File now has a fresh record. It may be that of another
+	// version, so the caller must choose its range again. Open gives up by itself after coord.Patience.
+	Open(offset, length int64, oneBlob bool) (blob.Stream, error)
 }

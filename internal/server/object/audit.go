@@ -54,11 +54,11 @@ type auditPage struct {
 func (s *Service) Audit(q *wire.Audit, abandoned func() bool) (*wire.AuditPage, error) {
 	a := &auditPage{Service: s, abandoned: abandoned}
 	a.census = &blob.Census{Client: s.blobs, Read: q.Read, Silent: slices.Clone(q.Down), Rest: a.rest}
-	began := s.Runtime.Elapsed()
-	page, err := s.ListBlobs(q.Bucket, coord.Selection{From: q.From, Limit: auditPageFiles, Spans: q.Spans, Abandoned: abandoned})
+	began := s.rt.Elapsed()
+	page, err := s.Records.ListBlobs(q.Bucket, coord.Selection{From: q.From, Limit: auditPageFiles, Spans: q.Spans, Abandoned: abandoned})
 	if err == nil {
 		a.Next, a.Last = page.Next, page.Last
-		a.rest(s.Runtime.Elapsed() - began)
+		a.rest(s.rt.Elapsed() - began)
 		err = a.checkAll(q.Bucket, page.Files)
 	}
 	if errors.Is(err, coord.ErrNoSuchBucket) {
@@ -68,8 +68,8 @@ func (s *Service) Audit(q *wire.Audit, abandoned func() bool) (*wire.AuditPage, 
 }
 
 func (a *auditPage) rest(worked time.Duration) bool {
-	if pause := a.Peers.Pacer.Rest(worked); pause > 0 {
-		env.Sleep(a.Runtime, pause)
+	if pause := a.peers.Pacer.Rest(worked); pause > 0 {
+		env.Sleep(a.rt, pause)
 	}
 	return !a.abandoned()
 }
@@ -121,7 +121,7 @@ func (a *auditPage) check(files []*auditedFile) error {
 }
 
 func (a *auditPage) each(files []*auditedFile, step func(*auditedFile) error) (err error) {
-	env.Each(a.Runtime, files, auditReaders, func(f *auditedFile) { f.err = step(f) })
+	env.Each(a.rt, files, auditReaders, func(f *auditedFile) { f.err = step(f) })
 	for _, f := range files {
 		err = cmp.Or(err, f.err)
 	}
@@ -130,7 +130,7 @@ func (a *auditPage) each(files []*auditedFile, step func(*auditedFile) error) (e
 
 func (a *auditPage) findBlobs(f *auditedFile) (err error) {
 	if f.Record.Manifest != nil { // a listing leaves out its parts
-		if f.Record, err = a.Confirmed(f.Key, recordTimeout); err != nil {
+		if f.Record, err = a.Records.Confirmed(f.Key, recordTimeout); err != nil {
 			return err
 		}
 	}
@@ -153,8 +153,8 @@ func (a *auditPage) count(files []*auditedFile) {
 			extents, newest = append(extents, f.extents...), max(newest, f.Record.Origin.Date())
 		}
 	}
-	if age := a.Now().Sub(time.Unix(0, newest)); age.Abs() < thirdCopyTime {
-		env.Sleep(a.Runtime, thirdCopyTime-max(age, 0))
+	if age := a.Records.Now().Sub(time.Unix(0, newest)); age.Abs() < thirdCopyTime {
+		env.Sleep(a.rt, thirdCopyTime-max(age, 0))
 	}
 	counts := a.census.Take(extents)
 	for _, f := range files {
@@ -173,7 +173,7 @@ func (a *auditPage) findNowhere(files []*auditedFile) error {
 			}
 		}
 	}
-	lost, err := a.census.Lost(suspects, a.Latest)
+	lost, err := a.census.Lost(suspects, a.Records.Latest)
 	for i, f := range of {
 		f.nowhere = f.nowhere || lost[i]
 	}

@@ -11,11 +11,11 @@ import (
 )
 
 // HeadBucket returns nil if the bucket exists. It needs no control plane.
-func (s *Service) HeadBucket(name string) error { return s.ProbeBucket(name, coord.Patience) }
+func (s *Service) HeadBucket(name string) error { return s.Records.ProbeBucket(name, coord.Patience) }
 
 // change asks the controller to act on a bucket. If no answer comes, it may have acted all the same.
 func (s *Service) change(b wire.BucketChange) (*wire.Reply, error) {
-	reply, _, err := s.AskController(&wire.Request{Bucket: &b})
+	reply, _, err := s.Records.AskController(&wire.Request{Bucket: &b})
 	if err != nil {
 		err = fmt.Errorf("%w: %w", coord.ErrIndeterminate, err)
 	}
@@ -25,7 +25,7 @@ func (s *Service) change(b wire.BucketChange) (*wire.Reply, error) {
 // CreateBucket returns once this server can serve the bucket. Any other server finds it when it is first asked.
 // Some clients create their bucket before every upload, so the owners may say that it exists, without the control plane.
 func (s *Service) CreateBucket(name string) error {
-	if s.Config().BucketNamed(name) != nil && s.ProbeBucket(name, coord.ControlPatience) == nil {
+	if s.Config().BucketNamed(name) != nil && s.Records.ProbeBucket(name, coord.ControlPatience) == nil {
 		return ErrBucketExists
 	}
 	reply, err := s.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
@@ -43,7 +43,7 @@ func (s *Service) CreateBucket(name string) error {
 // SetCORS replaces a bucket's rules.
 func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
 	for {
-		_, b, err := s.FindBucket(bucket)
+		_, b, err := s.Records.FindBucket(bucket)
 		if err != nil {
 			return err
 		}
@@ -56,9 +56,9 @@ func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
 
 // DeleteBucket deletes an empty bucket. The controller closes it, its owners condemn it, and the controller deletes it.
 func (s *Service) DeleteBucket(name string) error {
-	for giveUp := s.Runtime.Elapsed() + coord.Patience; s.Runtime.Elapsed() < giveUp; {
+	for giveUp := s.rt.Elapsed() + coord.Patience; s.rt.Elapsed() < giveUp; {
 		// A bucket that is plainly in use is not closed at all.
-		id, err := s.CheckEmpty(name)
+		id, err := s.Records.CheckEmpty(name)
 		if err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (s *Service) deleteIfEmpty(id record.BucketID) error {
 	if closed.Status != wire.OK {
 		return coord.ErrReopened
 	}
-	if err := s.Condemn(id, closed.Version); err != nil {
+	if err := s.Records.Condemn(id, closed.Version); err != nil {
 		// If this is lost, the controller reopens the bucket by itself.
 		_, _ = s.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
 		return err
@@ -87,4 +87,15 @@ func (s *Service) deleteIfEmpty(id record.BucketID) error {
 		return coord.ErrReopened
 	}
 	return err
+}
+
+// Config returns the newest config that this server has.
+func (s *Service) Config() *config.Config { return s.Records.Config() }
+
+// Latest returns a config that is no older than the call.
+func (s *Service) Latest() (*config.Config, error) { return s.Records.Latest() }
+
+// List returns a page of a bucket's files.
+func (s *Service) List(bucket string, q coord.Selection) (coord.Page, error) {
+	return s.Records.List(bucket, q)
 }

@@ -23,15 +23,15 @@ const (
 // claim asks for room, and holds it until the latch is opened.
 // It returns at least the sum of the other writes' claims. If the keepers do not answer, the quota goes by the count alone.
 func (s *Service) claim(bucket record.BucketID, g growth) (ended *env.Latch, rivals growth) {
-	claim := wire.Claim{Bucket: bucket, ID: s.Runtime.Uint64(), Files: g.files, Bytes: g.bytes, Records: g.records}
-	replies, _ := s.AskOwners(keepersKey(bucket), wire.Request{Claim: &claim}, claimTimeout)
+	claim := wire.Claim{Bucket: bucket, ID: s.rt.Uint64(), Files: g.files, Bytes: g.bytes, Records: g.records}
+	replies, _ := s.Records.AskOwners(keepersKey(bucket), wire.Request{Claim: &claim}, claimTimeout)
 	for _, r := range replies {
 		// Two keepers may know different claims, so their sums are added. Counting one twice only delays a write.
 		rivals = rivals.plus(growthOf(r.Claimed))
 	}
 	ended = new(env.Latch)
-	s.Runtime.Go(func() {
-		for !ended.Wait(s.Runtime, claimRenewal) {
+	s.rt.Go(func() {
+		for !ended.Wait(s.rt, claimRenewal) {
 			s.tellKeepers(claim)
 		}
 		s.tellKeepers(wire.Claim{Bucket: claim.Bucket, ID: claim.ID})
@@ -43,12 +43,12 @@ func (s *Service) claim(bucket record.BucketID, g growth) (ended *env.Latch, riv
 func keepersKey(bucket record.BucketID) record.Key { return record.Key{Bucket: bucket} }
 
 func (s *Service) tellKeepers(claim wire.Claim) {
-	r := s.Feed.Current().RouteOf(keepersKey(claim.Bucket))
+	r := s.Config().RouteOf(keepersKey(claim.Bucket))
 	if r == nil {
 		return
 	}
 	for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
-		s.Peers.Send(id, wire.Request{Claim: &claim}, claimTimeout, func(*wire.Reply, error) {})
+		s.peers.Send(id, wire.Request{Claim: &claim}, claimTimeout, func(*wire.Reply, error) {})
 	}
 }
 
@@ -56,7 +56,7 @@ func growthOf(c *wire.Claim) growth { return growth{c.Files, c.Bytes, c.Records}
 
 // KeepClaim makes, renews or releases another server's claim, and answers with the sum of the bucket's other claims.
 func (s *Service) KeepClaim(claim *wire.Claim) *wire.Reply {
-	g := s.meters.claims.put(claim, s.Runtime.Elapsed())
+	g := s.meters.claims.put(claim, s.rt.Elapsed())
 	return &wire.Reply{Claimed: &wire.Claim{Files: g.files, Bytes: g.bytes, Records: g.records}}
 }
 

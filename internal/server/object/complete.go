@@ -91,7 +91,7 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 }
 
 func (m *multipart) claim(req *Completion) (*claim, error) {
-	for giveUp := m.Runtime.Elapsed() + coord.Patience; m.Runtime.Elapsed() < giveUp; {
+	for giveUp := m.rt.Elapsed() + coord.Patience; m.rt.Elapsed() < giveUp; {
 		stored, state, err := m.parts(1, math.MaxUint16)
 		if err != nil {
 			return nil, err
@@ -124,13 +124,13 @@ const (
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
 func (s *Service) Abort(bucket string, u record.Upload) error {
 	m, state, err := s.findUpload(bucket, u)
-	for began := s.Runtime.Elapsed(); err == nil; state, err = m.state() {
-		waited := s.Runtime.Elapsed() - began
+	for began := s.rt.Elapsed(); err == nil; state, err = m.state() {
+		waited := s.rt.Elapsed() - began
 		if waited > coord.Patience {
 			return fmt.Errorf("%w: %s", coord.ErrUnavailable, errChanged.Error())
 		}
 		if claimed(&state) && waited < claimWait {
-			env.Sleep(s.Runtime, max(claimPoll, waited/4))
+			env.Sleep(s.rt, max(claimPoll, waited/4))
 			continue
 		}
 		if _, err := m.swap(state.Origin, coord.Write{}); errors.Is(err, errChanged) {

@@ -24,7 +24,7 @@ func (s *Service) verdict(file *record.Entry, failure error) error {
 		return failure
 	}
 	if isAbsent {
-		lost, _ := (&blob.Census{Client: s.blobs}).Lost([]blob.Extent{absent.Extent}, s.Latest) // the read tries again anyway
+		lost, _ := (&blob.Census{Client: s.blobs}).Lost([]blob.Extent{absent.Extent}, s.Records.Latest) // the read tries again anyway
 		if !lost[0] {
 			return failure
 		}
@@ -46,7 +46,7 @@ func (s *Service) concludeLost(file *record.Entry) (lost bool, err error) {
 
 // unchanged reads a file's record again, and reports whether it still names the same bytes.
 func (s *Service) unchanged(file *record.Entry) (bool, error) {
-	now, err := s.Confirmed(file.Key, recordTimeout)
+	now, err := s.Records.Confirmed(file.Key, recordTimeout)
 	if errors.Is(err, coord.ErrNoSuchBucket) {
 		return false, nil
 	}
@@ -57,7 +57,7 @@ func (s *Service) mark(file *record.Entry, lost bool) error {
 	if file.Record.Lost == lost {
 		return nil
 	}
-	return s.MarkLost(file.Key, file.Record.Origin, lost, recordTimeout)
+	return s.Records.MarkLost(file.Key, file.Record.Origin, lost, recordTimeout)
 }
 
 // askOnce looks for the bytes of a file that is marked as lost, before any is sent. They may have come back with a disk.

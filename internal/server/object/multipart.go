@@ -2,8 +2,10 @@ package object
 
 import (
 	"errors"
+	"strings"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -36,7 +38,7 @@ type multipart struct {
 
 // findUpload returns the upload's record. With ErrNoSuchUpload the handle is still good.
 func (s *Service) findUpload(bucket string, u record.Upload) (*multipart, record.Record, error) {
-	found, err := s.Get(coord.Named(bucket, u.Name()), false)
+	found, err := s.Records.Get(coord.Named(bucket, u.Name()), false)
 	if err == nil && !found.Record.Live {
 		err = ErrNoSuchUpload
 	}
@@ -48,12 +50,12 @@ func (m *multipart) key(name string) record.Key { return record.Key{Bucket: m.bu
 func (m *multipart) ref(name string) coord.Ref { return coord.ByID(m.key(name)) }
 
 func (m *multipart) read(name string) (record.Record, error) {
-	found, err := m.Get(m.ref(name), false)
+	found, err := m.Records.Get(m.ref(name), false)
 	return found.Record, err
 }
 
 func (m *multipart) remove(name string) error {
-	_, err := m.Put(m.ref(name), coord.Write{})
+	_, err := m.Records.Put(m.ref(name), coord.Write{})
 	return err
 }
 
@@ -81,63 +83,87 @@ func (m *multipart) swap(from record.Version, w coord.Write) (record.Version, er
 		}
 		return nil
 	}
-	written, err := m.Put(m.ref(m.Name()), w)
+	written, err := m.Records.Put(m.ref(m.Name()), w)
 	return written.Record.Origin, err
 }
 
 // CreateUpload begins a multipart upload, and keeps the headers for its Complete.
-func (s *Service) CreateUpload(bucket, key string, headers []record.Header) (record.UploadID, error) {
-	return s.createUpload(bucket, record.Upload{File: key, ID: record.NewUploadID(s.Peers.ClusterTime(), s.Runtime.Uint64())}, headers, nil)
-}
-
-// CreateReservedUpload is CreateUpload for one of several attempts, which all create the same upload.
-func (s *Service) CreateReservedUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error) {
-	return s.createUpload(bucket, record.Upload{File: key, ID: record.NewUploadID(r.At.Std(), uint64(r.Version.Write))}, headers, r)
-}
-
-func (s *Service) createUpload(bucket string, u record.Upload, headers []record.Header, reserved *coord.Reservation) (record.UploadID, error) {
-	_, b, err := s.FindBucket(bucket)
-	if err != nil {
-		return u.ID, err
+// Attempts that share a reservation all create the same upload. It may be nil.
+func (s *Service) CreateUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error) {
+	u := record.Upload{File: key}
+	if r != nil {
+		u.ID = record.NewUploadID(r.At.Std(), uint64(r.Version.Write))
+	} else {
+		u.ID = record.NewUploadID(s.peers.ClusterTime(), s.rt.Uint64())
 	}
-	open := &content{key: record.Key{Bucket: b.ID, Name: u.Name()}, value: bodiless(record.Meta{Headers: headers}).Value}
-	_, err = s.commit(coord.Named(bucket, u.Name()), open, &Write{Reserved: reserved})
+	staged, err := s.Stage(Write{Bucket: bucket, Key: u.Name(), Body: blob.From(strings.NewReader("")), Reserved: r})
+	if err == nil {
+		_, err = staged.Commit(record.Meta{Headers: headers})
+	}
 	return u.ID, err
 }
 
-// WritePart stores a part. prepare is given the upload's headers, and returns the part's Body, Size, Digest, Describe,
-// Abandoned and Reserved. Attempts that share a reservation each leave a part, and none counts above one that is sent later.
-func (s *Service) WritePart(bucket string, u record.Upload, number uint16, prepare func([]record.Header) (Write, error)) error {
+// UploadInProgress is an upload that takes parts.
+type UploadInProgress interface {
+	// Headers returns those that it was created with.
+	Headers() []record.Header
+	// Stage is Service.Stage for a part, and goes by the write's Body, Size, Digest, Abandoned and Reserved.
+	// Attempts that share a reservation each leave a part, and none counts above one that is sent later.
+	Stage(number uint16, req Write) (Staged, error)
+}
+
+// Resume finds an upload that no Complete has claimed.
+func (s *Service) Resume(bucket string, u record.Upload) (UploadInProgress, error) {
 	m, state, err := s.findUpload(bucket, u)
-	if err != nil {
-		return err
-	} else if claimed(&state) {
-		return ErrNoSuchUpload
+	if err == nil && claimed(&state) {
+		err = ErrNoSuchUpload
 	}
-	req, err := prepare(state.Meta.Headers)
-	if err != nil {
-		return err
+	return &resumed{m, state}, err
+}
+
+type resumed struct {
+	*multipart
+	found record.Record // the upload's
+}
+
+func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
+
+func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
+	p := &stagedPart{of: u.multipart, stopRenewing: u.keepAlive(u.found)}
+	key := u.key(u.PartName(record.Part{Number: number, Attempt: u.rt.Uint64()}))
+	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
+	if err := p.store(); err != nil {
+		p.stopRenewing()
+		return nil, err
 	}
-	defer m.keepAlive(state)()
-	key := m.key(u.PartName(record.Part{Number: number, Attempt: s.Runtime.Uint64()}))
-	content, err := s.store(key, &req)
-	if err != nil {
-		return err
+	return p, nil
+}
+
+// stagedPart keeps its upload from expiring until it is closed.
+type stagedPart struct {
+	content
+	of           *multipart
+	stopRenewing func()
+}
+
+// Commit looks first whether the upload has ended, since the body may have taken hours.
+func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
+	if _, err := p.of.state(); err != nil {
+		return record.Version{}, err
 	}
-	defer content.end()
-	// The body may have taken hours.
-	if _, err := m.state(); err != nil {
-		return err
-	}
-	_, err = s.commit(coord.ByID(key), content, &req)
-	return err
+	return p.content.Commit(meta)
+}
+
+func (p *stagedPart) Close() {
+	p.content.Close()
+	p.stopRenewing()
 }
 
 const partsPage = 1024
 
 // eachPart yields the parts whose names have a prefix, superseded ones included.
 func (m *multipart) eachPart(prefix, from string, yield func(Part) bool) error {
-	return m.Each(m.ref(m.Name()), prefix, from, partsPage, func(f coord.Listed) bool {
+	return m.Records.Each(m.ref(m.Name()), prefix, from, partsPage, func(f coord.Listed) bool {
 		p := Part{Meta: f.Record.Meta, Origin: f.Record.Origin}
 		_, p.Part = record.ParseInternal(f.Name)
 		p.Blob.Size = f.Record.Size
@@ -179,7 +205,7 @@ func (s *Service) Parts(bucket string, u record.Upload, from uint16, limit int) 
 
 // Uploads returns the first uploads, up to a limit above 0, whose files have a prefix, in order of file and then of id from one on.
 func (s *Service) Uploads(bucket, prefix string, from record.Upload, limit int) (uploads []OpenUpload, err error) {
-	err = s.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
+	err = s.Records.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
 		u, _ := record.ParseInternal(f.Name)
 		uploads = append(uploads, OpenUpload{u, f.Record.Meta.Headers})
 		return len(uploads) < limit

@@ -170,8 +170,8 @@ func (c charge) end() {
 }
 
 func (s *Service) measureFor(m *meter, id record.BucketID) measurement {
-	return m.measure.await(s.Runtime, func() measurement {
-		cfg := s.Feed.Current()
+	return m.measure.await(s.rt, func() measurement {
+		cfg := s.Config()
 		m.mu.Lock()
 		seen := measurement{ended: m.ended, servers: int64(cfg.ServerCount())}
 		m.mu.Unlock()
@@ -198,7 +198,7 @@ func (s *Service) quotaOf(k record.Key, size int64) quota { return quota{s, k, s
 
 // metered returns the meter of the write's bucket, or nil if that has no quota, and the most that the write adds.
 func (w quota) metered() (*meter, growth) {
-	b := w.Feed.Current().Bucket(w.key.Bucket)
+	b := w.Config().Bucket(w.key.Bucket)
 	if b == nil || b.Quota == (config.Quota{}) {
 		return nil, growth{}
 	}
@@ -235,17 +235,17 @@ func (w quota) takeRoom() (charge, error) {
 // claimRoom claims first and counts second. So any other write is among the claims, or is in the count,
 // or will hear of this one. Rivals that keep each other out all withdraw, and try again after random waits.
 func (w quota) claimRoom(m *meter, most growth) (charge, error) {
-	began := w.Runtime.Elapsed()
+	began := w.rt.Elapsed()
 	count := func() measurement {
 		seen := w.measureFor(m, w.key.Bucket)
-		if w.Runtime.Elapsed()-began > doubtFor {
+		if w.rt.Elapsed()-began > doubtFor {
 			seen.doubt = growth{}
 		}
 		return seen
 	}
 	var backoff env.Backoff
-	for likely := m.likelyFits(most); w.Runtime.Elapsed()-began < coord.Patience; likely = false {
-		g, tried := most, w.Runtime.Elapsed()
+	for likely := m.likelyFits(most); w.rt.Elapsed()-began < coord.Patience; likely = false {
+		g, tried := most, w.rt.Elapsed()
 		if !likely {
 			// A write that cannot fit makes no claim, which could keep out one that can.
 			var err error
@@ -259,7 +259,7 @@ func (w quota) claimRoom(m *meter, most growth) (charge, error) {
 			return charge{func() { w.releaseOnceCounted(claim) }}, nil
 		}
 		claim.Open()
-		backoff.Wait(w.Runtime, w.Runtime.Elapsed()-tried)
+		backoff.Wait(w.rt, w.rt.Elapsed()-tried)
 	}
 	return charge{}, fmt.Errorf("%w: other writes hold the rest of the quota", coord.ErrUnavailable)
 }
@@ -267,7 +267,7 @@ func (w quota) claimRoom(m *meter, most growth) (charge, error) {
 // addition returns what the write adds beyond the file that it replaces, or an error if that cannot fit.
 func (w quota) addition(m *meter, g growth, seen measurement) (growth, error) {
 	// If no owner has answered, this read also waits for them, as the write would.
-	present, err := w.Confirmed(w.key, coord.Patience)
+	present, err := w.Records.Confirmed(w.key, coord.Patience)
 	if err != nil {
 		return g, err
 	}
@@ -283,12 +283,12 @@ func (w quota) addition(m *meter, g growth, seen measurement) (growth, error) {
 // releaseOnceCounted ends the claim of a write that has ended. A split bucket's count has only two thirds of the write
 // until the third owner has it too.
 func (w quota) releaseOnceCounted(claim *env.Latch) {
-	if b := w.Feed.Current().Bucket(w.key.Bucket); b == nil || len(b.Routes) == 1 {
+	if b := w.Config().Bucket(w.key.Bucket); b == nil || len(b.Routes) == 1 {
 		claim.Open()
 		return
 	}
-	w.Runtime.Go(func() {
-		env.Sleep(w.Runtime, splitGrace)
+	w.rt.Go(func() {
+		env.Sleep(w.rt, splitGrace)
 		claim.Open()
 	})
 }

@@ -1,56 +1,72 @@
 package object
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/format1"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
 // errPartGone means that a part of a file has been deleted, so the file has been replaced.
 var errPartGone = errors.New("a part of the file is gone")
 
-// Read returns a file. The first of its bytes are in hand by then.
-// Bytes that cannot be had prove nothing (rule B3), so it then reads the record again, unless they are lost (rule D6).
-func (s *Service) Read(req Read) (*File, error) {
-	var backoff env.Backoff
-	for giveUp := s.Runtime.Elapsed() + coord.Patience; ; {
-		began := s.Runtime.Elapsed()
-		file, err := s.readOnce(req)
-		if !errors.Is(err, peers.ErrNoHolder) && !errors.Is(err, errPartGone) {
-			return file, err
-		}
-		if s.Runtime.Elapsed() >= giveUp {
-			return nil, fmt.Errorf("%w: %s", coord.ErrUnavailable, err.Error())
-		}
-		backoff.Wait(s.Runtime, s.Runtime.Elapsed()-began)
-	}
+// opener reads a File's record, and opens its bytes.
+type opener struct {
+	*Service
+	req           Read
+	file          *File
+	key           record.Key
+	began, giveUp time.Duration // the last read of the record, and the end of all attempts
+	backoff       env.Backoff
 }
 
-func (s *Service) readOnce(req Read) (*File, error) {
-	found, err := s.Get(coord.Named(req.Bucket, req.Key), req.Range != nil)
-	if err != nil {
+// Read returns a file's record.
+func (s *Service) Read(req Read) (*File, error) {
+	r := &opener{Service: s, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
+	r.file = &File{Opener: r}
+	if err := r.readRecord(); err != nil {
 		return nil, err
 	}
-	file := &File{Record: found.Record}
-	if !file.Live {
-		return nil, ErrNoSuchKey
+	return r.file, nil
+}
+
+func (r *opener) readRecord() error {
+	r.began = r.rt.Elapsed()
+	found, err := r.Records.Get(coord.Named(r.req.Bucket, r.req.Key), r.req.ToOpen)
+	if err == nil && !found.Record.Live {
+		return ErrNoSuchKey
 	}
-	if req.Range == nil {
-		return file, nil
+	r.key, r.file.Record = found.Key, found.Record
+	return err
+}
+
+// Open implements Opener. Bytes that cannot be had prove nothing (rule B3), so it then reads the record again,
+// unless they are lost (rule D6).
+func (r *opener) Open(offset, length int64, oneBlob bool) (blob.Stream, error) {
+	assert.True(r.req.ToOpen, "a file is opened only if its record came with its inline body")
+	if length == 0 {
+		return nil, nil
 	}
-	if offset, length := req.Range(&file.Record); length > 0 {
-		oneBlob := req.OneChunk != nil && req.OneChunk()
-		if file.Body, err = s.openHeld(&found, offset, length, oneBlob); err != nil {
-			return nil, s.verdict(&found, err)
-		}
+	found := &record.Entry{Key: r.key, Record: r.file.Record}
+	body, err := r.openHeld(found, offset, length, oneBlob)
+	if err == nil {
+		return body, nil
 	}
-	return file, nil
+	switch err = r.verdict(found, err); {
+	case !errors.Is(err, peers.ErrNoHolder) && !errors.Is(err, errPartGone):
+		return nil, err
+	case r.rt.Elapsed() >= r.giveUp:
+		return nil, fmt.Errorf("%w: %s", coord.ErrUnavailable, err.Error())
+	}
+	r.backoff.Wait(r.rt, r.rt.Elapsed()-r.began)
+	return nil, cmp.Or(r.readRecord(), ErrReread)
 }
 
 // open returns a range of a file's bytes, whether they are its own or its parts'.
@@ -83,17 +99,10 @@ func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (
 func (s *Service) extentsOf(file *record.Entry, offset, length int64) ([]blob.Extent, error) {
 	k, r := file.Key, &file.Record
 	if r.Manifest == nil {
-		return s.appendExtents(nil, k, r, offset, length), nil
+		return s.layout(nil, file, offset, length), nil
 	}
 	m := &multipart{s, k.Bucket, record.Upload{File: k.Name, ID: r.Manifest.Upload}}
 	return m.extents(r.Manifest.Parts, offset, length)
-}
-
-func (s *Service) appendExtents(extents []blob.Extent, k record.Key, r *record.Record, offset, length int64) []blob.Extent {
-	if len(r.OldBlobs) > 0 {
-		return format1.Reader{Coord: s.Coordinator, Blobs: s.blobs}.AppendExtents(extents, k, r, offset, length)
-	}
-	return blob.AppendExtents(extents, r, offset, length)
 }
 
 // extents reads the records of all the parts in a range before the download begins, since replacing the file deletes them at once.
@@ -108,7 +117,7 @@ func (m *multipart) extents(parts []record.Part, offset, length int64) (extents 
 			return f.Name < m.PartName(parts[0]) // an attempt that the file does not use, unless the part is missing
 		}
 		n := min(length, f.Record.Size-offset)
-		extents = m.appendExtents(extents, m.key(f.Name), &f.Record, offset, n)
+		extents = m.layout(extents, &record.Entry{Key: m.key(f.Name), Record: f.Record}, offset, n)
 		offset, length = offset+n, length-n
 		skipBehind()
 		return length > 0
@@ -117,7 +126,7 @@ func (m *multipart) extents(parts []record.Part, offset, length int64) (extents 
 	skipBehind()
 	first := m.PartName(parts[0])
 	if offset+length > parts[0].Blob.Size {
-		err = m.Each(m.ref(m.Name()), m.PartsPrefix(), first, partsPage, take)
+		err = m.Records.Each(m.ref(m.Name()), m.PartsPrefix(), first, partsPage, take)
 	} else {
 		var part record.Record
 		if part, err = m.read(first); err == nil && part.Live {

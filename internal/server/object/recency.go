@@ -31,30 +31,30 @@ type recency struct {
 // Recent returns a config that has all that some other servers knew at most recentFor ago. It needs no control plane,
 // and it waits only in a server that has been idle, paused or cut off. One that reaches no other has no quorum anyway.
 func (s *Service) Recent() (*config.Config, error) {
-	now := s.Runtime.Elapsed()
+	now := s.rt.Elapsed()
 	switch left := time.Duration(s.recency.until.Load()) - now; {
 	case left > recentFor/2:
 	case left > 0:
-		s.recency.compare.join(s.Runtime, s.compareConfigs)
+		s.recency.compare.join(s.rt, s.compareConfigs)
 	default:
-		for !s.recency.compare.await(s.Runtime, s.compareConfigs) {
-			if s.Runtime.Elapsed()-now >= coord.Patience {
+		for !s.recency.compare.await(s.rt, s.compareConfigs) {
+			if s.rt.Elapsed()-now >= coord.Patience {
 				return nil, fmt.Errorf("%w: no other server can confirm that this one knows the access keys", coord.ErrUnavailable)
 			}
-			env.Sleep(s.Runtime, 100*time.Millisecond)
+			env.Sleep(s.rt, 100*time.Millisecond)
 		}
 	}
-	return s.Feed.Current(), nil
+	return s.Records.Config(), nil
 }
 
 // compareConfigs asks servers at random, so that a few which hear only each other are soon set right.
 func (s *Service) compareConfigs() bool {
-	began := s.Runtime.Elapsed()
+	began := s.rt.Elapsed()
 	var others []config.ServerID
-	for server := range s.Feed.Current().Servers() {
-		if server.ID != s.Peers.Self {
+	for server := range s.Config().Servers() {
+		if server.ID != s.peers.Self {
 			others = append(others, server.ID)
-			last, i := len(others)-1, s.Runtime.Uint64()%uint64(len(others))
+			last, i := len(others)-1, s.rt.Uint64()%uint64(len(others))
 			others[last], others[i] = others[i], others[last]
 		}
 	}
@@ -63,7 +63,7 @@ func (s *Service) compareConfigs() bool {
 	if newest == 0 {
 		newest = s.newestConfigAmong(others[few:])
 	}
-	if _, ok := s.Feed.Await(newest, coord.ControlPatience); !ok || newest == 0 {
+	if _, ok := s.Records.Feed.Await(newest, coord.ControlPatience); !ok || newest == 0 {
 		return false
 	}
 	s.recency.until.Store(int64(began + recentFor))
@@ -72,9 +72,9 @@ func (s *Service) compareConfigs() bool {
 
 // newestConfigAmong returns 0 if none of the servers answers.
 func (s *Service) newestConfigAmong(servers []config.ServerID) (newest config.Version) {
-	answers := env.NewMailbox[peers.Answer](s.Runtime)
+	answers := env.NewMailbox[peers.Answer](s.rt)
 	for _, id := range servers {
-		s.Peers.Post(answers, id, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
+		s.peers.Post(answers, id, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
 	}
 	for wait, left := compareTimeout, len(servers); left > 0; left-- {
 		a, ok := answers.Take(wait)

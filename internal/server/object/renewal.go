@@ -16,8 +16,8 @@ func (m *multipart) keepAlive(state record.Record) (stop func()) {
 	m.renewIfDue(&state)
 	var stopped env.Latch
 	if expiry := m.Config().Settings.UploadExpiry; expiry > 0 {
-		m.Runtime.Go(func() {
-			for !stopped.Wait(m.Runtime, max(expiry/looksPerExpiry, time.Millisecond)) {
+		m.rt.Go(func() {
+			for !stopped.Wait(m.rt, max(expiry/looksPerExpiry, time.Millisecond)) {
 				m.renewIfDue(&state)
 			}
 		})
@@ -28,7 +28,7 @@ func (m *multipart) keepAlive(state record.Record) (stop func()) {
 // renewIfDue takes the upload's record as last seen. It costs nothing in an upload that ends well within the expiry.
 // A failure does not fail the part: there are several more renewals to come before the expiry.
 func (m *multipart) renewIfDue(seen *record.Record) {
-	now, expiry := m.Peers.ClusterTime(), m.Config().Settings.UploadExpiry
+	now, expiry := m.peers.ClusterTime(), m.Config().Settings.UploadExpiry
 	if !m.ID.NeedsRenewal(seen, now, expiry) {
 		return
 	}

@@ -19,7 +19,7 @@ const (
 // Expired reports whether an open upload with this record has been sent nothing for upload-expiry.
 // Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
 func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
-	now := s.Peers.Clock.Read()
+	now := s.peers.Clock.Read()
 	return now.Generation != 0 && id.Abandoned(state, now.Now.Std(), s.Config().Settings.UploadExpiry)
 }
 
@@ -57,7 +57,7 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 		return err
 	}
 	var failure atomic.Pointer[error]
-	env.Each(s.Runtime, unnamed, partDeleters, func(name string) {
+	env.Each(s.rt, unnamed, partDeleters, func(name string) {
 		if failure.Load() != nil {
 			return
 		}
@@ -77,7 +77,7 @@ func (m *multipart) tidySoon() {
 		m.tidying.Add(-1)
 		return
 	}
-	m.Runtime.Go(func() {
+	m.rt.Go(func() {
 		defer m.tidying.Add(-1)
 		_ = m.Tidy(m.bucket, m.Upload) // package reclaim tries again
 	})

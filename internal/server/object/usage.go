@@ -20,7 +20,7 @@ const (
 
 // Usage measures one bucket.
 func (s *Service) Usage(bucket string) (wire.BucketUsage, error) {
-	cfg, b, err := s.FindBucket(bucket)
+	cfg, b, err := s.Records.FindBucket(bucket)
 	if err != nil {
 		return wire.BucketUsage{}, err
 	}
@@ -29,7 +29,7 @@ func (s *Service) Usage(bucket string) (wire.BucketUsage, error) {
 
 // Tally answers an operator.
 func (s *Service) Tally(t *wire.Tally) *wire.Reply {
-	cfg, err := s.Latest()
+	cfg, err := s.Records.Latest()
 	if err != nil {
 		return wire.Fail(err)
 	}
@@ -84,13 +84,13 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 			}
 		}
 	}
-	answers := env.NewMailbox[peers.Answer](s.Runtime)
+	answers := env.NewMailbox[peers.Answer](s.rt)
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
-		s.Peers.Post(answers, id, wire.Request{Measure: questions[id]}, measureTimeout)
+		s.peers.Post(answers, id, wire.Request{Measure: questions[id]}, measureTimeout)
 	}
-	deadline, unheard := s.Runtime.Elapsed()+measureTimeout, len(readings)
+	deadline, unheard := s.rt.Elapsed()+measureTimeout, len(readings)
 	for range questions {
-		a, ok := answers.Take(deadline - s.Runtime.Elapsed())
+		a, ok := answers.Take(deadline - s.rt.Elapsed())
 		if !ok {
 			break
 		}
@@ -99,7 +99,7 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 		}
 		unheard -= credit(cfg, readings, a)
 		if unheard == 0 {
-			deadline = min(deadline, s.Runtime.Elapsed()+grace)
+			deadline = min(deadline, s.rt.Elapsed()+grace)
 		}
 		if len(readings) == 1 && usageOf(cfg, buckets[0], readings).Certainty == wire.Counted {
 			break

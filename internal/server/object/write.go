@@ -9,70 +9,75 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-// Write stores or deletes a file, and returns the version that readers will see. coord.Written says when that is zero.
+// Write stores a file that has no metadata, or deletes one.
 func (s *Service) Write(req Write) (record.Version, error) {
-	_, bucket, err := s.FindBucket(req.Bucket)
+	staged, err := s.Stage(req)
 	if err != nil {
 		return record.Version{}, err
 	}
-	content, err := s.store(record.Key{Bucket: bucket.ID, Name: req.Key}, &req)
-	if err != nil {
-		return record.Version{}, err
-	}
-	defer content.end()
-	return s.commit(coord.Named(req.Bucket, req.Key), content, &req)
+	defer staged.Close()
+	return staged.Commit(record.Meta{})
 }
 
-// content is a write's value, whose bytes have been taken from the client.
+// Stage takes a write's bytes from the client, and stores them. Nobody sees them before the commit.
+func (s *Service) Stage(req Write) (Staged, error) {
+	_, bucket, err := s.Records.FindBucket(req.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	c := &content{Service: s, req: req, ref: coord.Named(req.Bucket, req.Key), key: record.Key{Bucket: bucket.ID, Name: req.Key}}
+	return c, c.store()
+}
+
+// content is a Staged write.
 type content struct {
+	*Service
+	req    Write
+	ref    coord.Ref
 	key    record.Key
 	value  record.Record
 	upload *blob.Upload // nil for a tombstone or an inline body
 	named  bool         // a record that names its blobs has been sent
 }
 
-func (c *content) end() {
+// Close implements Staged.
+func (c *content) Close() {
 	if c.upload != nil {
 		c.upload.End(c.named)
 	}
 }
 
-// store reads a write's body into blobs, or into the value itself if it is small.
-func (s *Service) store(k record.Key, req *Write) (c *content, err error) {
-	c = &content{key: k}
+// store reads the write's body into blobs, or into the value itself if it is small.
+func (c *content) store() (err error) {
+	req := &c.req
 	if req.Body == nil {
-		return c, nil
+		return nil
 	}
 	if req.Size > record.MaxBlobSize {
 		// This only spares the upload. The check that counts comes after the body, which may take hours.
-		if err := s.quotaOf(k, req.Size).checkRoom(); err != nil {
-			return nil, err
+		if err := c.quotaOf(c.key, req.Size).checkRoom(); err != nil {
+			return err
 		}
 	}
+	c.value.Live, c.value.Size = true, req.Size
 	// A file of parts is read from a listing of them, which has no inline bodies.
-	if req.Size == 0 || req.Size <= record.InlineLimit && !record.IsPart(k.Name) {
+	if req.Size == 0 || req.Size <= record.InlineLimit && !record.IsPart(c.key.Name) {
 		c.value.Inline, err = blob.ReadAll(req.Body, req.Size)
 		if req.Digest != nil {
 			req.Digest.Write(c.value.Inline)
 		}
 	} else {
-		c.upload, err = s.blobs.Upload(k, req.Body, req.Size, req.Digest)
+		c.upload, err = c.blobs.Upload(c.key, req.Body, req.Size, req.Digest)
 	}
-	if err != nil {
-		return nil, explain(err)
-	}
-	c.value.Live, c.value.Size = true, req.Size
-	if c.value.Meta, err = req.Describe(); err != nil {
-		c.end()
-		return nil, err
-	}
-	return c, nil
+	return explain(err)
 }
 
-// commit writes the record that names a content, within its bucket's quota.
-func (s *Service) commit(ref coord.Ref, c *content, req *Write) (record.Version, error) {
+// Commit implements Staged. It keeps within the bucket's quota.
+func (c *content) Commit(meta record.Meta) (record.Version, error) {
+	req := &c.req
+	c.value.Meta = meta
 	if c.value.Live {
-		room, err := s.quotaOf(c.key, c.value.Size).takeRoom()
+		room, err := c.quotaOf(c.key, c.value.Size).takeRoom()
 		if err != nil {
 			return record.Version{}, err
 		}
@@ -83,7 +88,7 @@ func (s *Service) commit(ref coord.Ref, c *content, req *Write) (record.Version,
 		w.Bytes = c.upload
 	}
 	c.named = true // until the outcome says otherwise, so that a panic releases nothing
-	written, err := s.put(ref, w)
+	written, err := c.put(c.ref, w)
 	c.named = written.Sent
 	if err != nil {
 		return record.Version{}, explain(err)
@@ -93,7 +98,7 @@ func (s *Service) commit(ref coord.Ref, c *content, req *Write) (record.Version,
 
 // put writes a record, and frees the parts of the file that it replaces.
 func (s *Service) put(ref coord.Ref, w coord.Write) (coord.Written, error) {
-	written, err := s.Put(ref, w)
+	written, err := s.Records.Put(ref, w)
 	if err == nil && written.Replaced != nil {
 		(&multipart{s, written.Key.Bucket, record.Upload{File: written.Key.Name, ID: written.Replaced.Upload}}).tidySoon()
 	}
@@ -109,4 +114,14 @@ func explain(err error) error {
 		return fmt.Errorf("%w: %w", coord.ErrUnavailable, err)
 	}
 	return err
+}
+
+// Reserve chooses the version that all attempts at one write share.
+func (s *Service) Reserve(bucket, key string) (coord.Reservation, error) {
+	return s.Records.Reserve(bucket, key)
+}
+
+// ReserveSwap is Reserve for a write with a condition.
+func (s *Service) ReserveSwap(bucket, key string, condition func(*record.Record) error) (coord.Reservation, error) {
+	return s.Records.ReserveSwap(bucket, key, condition)
 }
