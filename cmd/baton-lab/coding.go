@@ -76,7 +76,8 @@ func (c *coding) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer release()
-	settings := []string{"grace=1s", "code=" + c.code, "code-after=" + c.after.String(), "replace-after=5s"}
+	// Space is freed, and every piece is swept, within the run.
+	settings := []string{"grace=1s", "renew-every=5s", "code=" + c.code, "code-after=" + c.after.String(), "replace-after=5s"}
 	o := local.Options{Binary: program(), Servers: c.servers, Port: port, Settings: settings}
 	if o.Dir, err = os.MkdirTemp("", "baton-coding-"); err != nil {
 		return err

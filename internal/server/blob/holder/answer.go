@@ -112,12 +112,11 @@ func (h *Holder) store(p pieces.Piece) error {
 	if h.wasDropped(p.ID) {
 		return errDropped
 	}
+	put := h.Pieces.Put
 	if p.ID.IsShard() {
-		if err := h.discardOther(p); err != nil {
-			return err
-		}
+		put = h.storeShard
 	}
-	if err := h.Pieces.Put(p); err != nil {
+	if err := put(p); err != nil {
 		return err
 	}
 	h.noteArrival(p.ID)

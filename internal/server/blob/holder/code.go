@@ -107,23 +107,26 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	copies := slices.DeleteFunc(slices.Clone(page.IDs), record.BlobID.IsShard)
-	found, err := h.lookUp(g.id, copies)
-	if err != nil {
-		return 0, err
-	}
 	var jobs []job
 	codec, may := h.codecs.For(c.Code), h.mayCode(c)
-	for i, id := range copies {
-		if !found[i].Held() || !codec.Gains(found[i].Size) {
+	for i, id := range page.IDs {
+		if id.IsShard() {
 			continue
 		}
-		ready := may && h.isDue(found[i].Stored)
-		overlooked := len(jobs) == 0 && h.noteFirstInLine(g, id, found[i].Stored, ready) >= codersLead
-		if !ready || !overlooked && !h.isMineToCode(c, id) {
-			return slices.Index(page.IDs, id), nil
+		found, err := h.Pieces.LookUp(g.id, page.IDs[i:i+1])
+		if err != nil {
+			return 0, err
 		}
-		jobs = append(jobs, job{id, found[i].Size})
+		held := found[0]
+		if !held.Held() || !codec.Gains(held.Size) {
+			continue
+		}
+		ready := may && h.isDue(held.Stored)
+		overlooked := len(jobs) == 0 && h.noteFirstInLine(g, id, held.Stored, ready) >= codersLead
+		if !ready || !overlooked && !h.isMineToCode(c, id) {
+			return i, nil
+		}
+		jobs = append(jobs, job{id, held.Size})
 	}
 	if err := h.codeAll(c, jobs); err != nil {
 		return 0, err
@@ -247,7 +250,28 @@ func (h *Holder) putShard(put *wire.PutShard, data []byte) *wire.Reply {
 	}))
 }
 
-// discardOther makes room for a shard, if this server has other bytes under its id. The caller has locked the blob.
+// storedShard is a shard that has been stored during the life of a group value. While that lasts, the shard is synced,
+// or dead, or listed as lost.
+type storedShard struct {
+	group *group
+	id    record.BlobID
+}
+
+// storeShard is the store's Put for a shard. The caller has locked the blob.
+func (h *Holder) storeShard(p pieces.Piece) error {
+	stored := storedShard{id: p.ID}
+	h.locked(func() { stored.group = h.group(p.ID.Group()) })
+	if err := h.discardOther(p); err != nil {
+		return err
+	}
+	if err := h.Pieces.Put(p); err != nil {
+		return err
+	}
+	h.locked(func() { h.newShards.add(stored) })
+	return nil
+}
+
+// discardOther makes room for a shard, if this server has other bytes under its id.
 // The new one has just been decoded back to its blob, so the old one is wrong.
 func (h *Holder) discardOther(p pieces.Piece) error {
 	old, err := h.Pieces.Get(p.ID)

@@ -44,22 +44,25 @@ func (h *Holder) wasDropped(id record.BlobID) bool {
 	return h.dropped.has(id.Blob())
 }
 
-// recentDrops has at least the last limit blobs that were dropped, and at most twice as many.
+// recentDrops has the blobs that were dropped last.
 // Nothing but space depends on it: a dead blob that comes back is garbage, which the sweep finds.
-type recentDrops struct {
+type recentDrops = recent[record.BlobID]
+
+// recent has at least the last limit keys that were added, and at most twice as many.
+type recent[K comparable] struct {
 	limit        int
-	newer, older map[record.BlobID]struct{}
+	newer, older map[K]struct{}
 }
 
-func (r *recentDrops) add(id record.BlobID) {
+func (r *recent[K]) add(key K) {
 	if r.newer == nil || len(r.newer) >= r.limit {
-		r.older, r.newer = r.newer, map[record.BlobID]struct{}{}
+		r.older, r.newer = r.newer, map[K]struct{}{}
 	}
-	r.newer[id] = struct{}{}
+	r.newer[key] = struct{}{}
 }
 
-func (r *recentDrops) has(id record.BlobID) bool {
-	_, newer := r.newer[id]
-	_, older := r.older[id]
+func (r *recent[K]) has(key K) bool {
+	_, newer := r.newer[key]
+	_, older := r.older[key]
 	return newer || older
 }

@@ -116,7 +116,7 @@ func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
 // makePieces returns nil once the cursor may pass the page.
 func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 	g := c.source.group
-	lacking, err := h.lacking(g, g.mayNeed(page.Blobs))
+	lacking, err := h.lacking(g, h.mayNeed(g, page.Blobs))
 	ripe := page.Next.Epoch == c.source.ripe.Epoch && page.Next.Seq <= c.source.ripe.Seq
 	if err == nil && len(lacking) > 0 && c.finished && !ripe {
 		h.Tasks.Sleep(writerLead)
@@ -141,7 +141,8 @@ func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 }
 
 // mayNeed returns the pieces that some pieces at a member may call for here: a copy for a copy, and its shards for any shard.
-func (g *group) mayNeed(shown []record.BlobID) (ids []record.BlobID) {
+// It leaves out shards that have just been stored.
+func (h *Holder) mayNeed(g *group, shown []record.BlobID) (ids []record.BlobID) {
 	for _, id := range shown {
 		if id.IsShard() {
 			ids = piecesOf(ids, id.Blob(), g.needs.Shards())
@@ -149,7 +150,9 @@ func (g *group) mayNeed(shown []record.BlobID) (ids []record.BlobID) {
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.DeleteFunc(ids, func(id record.BlobID) bool { return h.newShards.has(storedShard{g, id}) })
 }
 
 // sortOut picks the copies that need no other member's answer: this holder lacks its shard of them too, so they are not coded.

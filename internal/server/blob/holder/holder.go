@@ -74,11 +74,13 @@ type Holder struct {
 	// storing and fetching have a latch for each blob of which a piece is on its way. It opens when the attempt ends.
 	storing, fetching map[record.BlobID]*env.Latch
 	rebuilding        map[record.GroupID]*env.Latch
-	dropped           recentDrops
-	stock             stock
-	shedding          bool // shedSurplus has a task running
-	audiences         []*audience
-	reports           uint64
+	// newShards spares the index a look for every other member that shows a shard of the same blob.
+	newShards recent[storedShard]
+	dropped   recentDrops
+	stock     stock
+	shedding  bool // shedSurplus has a task running
+	audiences []*audience
+	reports   uint64
 }
 
 // Open returns a holder that answers requests, and does no work of its own until Start.
@@ -90,6 +92,7 @@ func Open(o Options) (*Holder, error) {
 		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
 		rebuilding: map[record.GroupID]*env.Latch{},
 		dropped:    recentDrops{limit: int(o.Memory / memoryPerDrop)},
+		newShards:  recent[storedShard]{limit: int(o.Memory / memoryPerDrop / 4)},
 	}
 	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
 	return h, errors.Join(stripe.SelfTest(), h.loadInventory())

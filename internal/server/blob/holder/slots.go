@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"cmp"
+
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
@@ -31,14 +33,14 @@ func (h *Holder) hasSlotFor(c *config.Group, piece record.BlobID) bool {
 	return kindsFor(c, c.SlotsOf(h.Peers.Self)).Has(piece.Kind())
 }
 
-// kindsHere returns the kinds of piece that this server may have of a group, or may list as lost.
+// kindsHere returns the kinds of piece that this server may have of a group, or may list as lost. There is at least one.
 func (h *Holder) kindsHere(id record.GroupID) record.PieceKinds {
 	info, _ := h.Pieces.Group(id) // the caller's next call meets a failed disk
-	kinds := record.Copy.Set() | info.Kinds()
+	kinds := info.Kinds()
 	if c := h.Peers.Feed.Current().Group(id); c != nil {
 		kinds |= kindsFor(c, c.SlotsHeld(h.Peers.Self))
 	}
-	return kinds
+	return cmp.Or(kinds, record.Copy.Set())
 }
 
 // piecesOf appends the ids of some pieces of a blob.
