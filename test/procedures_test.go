@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -38,8 +39,8 @@ func (d *desk) remote(name, endpoint string, key keyPair) {
 	}
 }
 
-func (d *desk) use(c *cluster, server string, key keyPair) {
-	d.remote("baton", c.Process(server).Endpoint, key)
+func (d *desk) use(c *cluster, key keyPair) {
+	d.remote("baton", c.Endpoints()[0], key)
 	d.env = append(d.env, "BATON_CLUSTER="+c.File)
 }
 
@@ -100,7 +101,7 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	must(t, os.Rename(tree, filepath.Join(source, "designs")))
 	c, vault, d := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), newDesk(t)
 	d.otherStore("old", source)
-	d.use(c, "s1", ask[keyPair](c, "key", "create", "mover", "--admin"))
+	d.use(c, ask[keyPair](c, "key", "create", "mover", "--admin"))
 	d.follow("Move in from another S3 store")
 	root := c.user("s1")
 	root.expectAll(t, "designs", files)
@@ -115,7 +116,7 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	ask[api.Quota](c, "quota", "designs", "--bytes", "1GiB")
 	must(t, vault.user("s1").createBucket("backup"))
 	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
-	d.use(c, "s1", ask[keyPair](c, "key", "create", "backup", "--read-all"))
+	d.use(c, ask[keyPair](c, "key", "create", "backup", "--read-all"))
 	d.follow("Back up")
 	// The same size, and no MD5 to tell it by.
 	const film = "films/final cut.mov"
@@ -132,7 +133,7 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	next := c.successor()
 	c.Stop()
 	must(t, os.Remove(filepath.Join(d.dir, "teams.json")))
-	d.use(next, "s1", keyPair{next.AccessKey, next.SecretKey})
+	d.use(next, keyPair{next.AccessKey, next.SecretKey})
 	d.follow("Restore")
 	team := next.as(ink).user("s2")
 	files["mistake"] = nil
@@ -149,16 +150,18 @@ func TestLosingTwoZones(t *testing.T) {
 	tree, files := writeTree(t)
 	source := t.TempDir()
 	must(t, os.Rename(tree, filepath.Join(source, "designs")))
-	c, vault, d := startCluster(t, local.Options{Servers: 6}), startCluster(t, local.Options{Servers: 3}), newDesk(t)
+	c := startCluster(t, local.Options{Servers: 6, Settings: []string{"code=auto", "code-after=1s"}})
+	vault, d := startCluster(t, local.Options{Servers: 3}), newDesk(t)
 	d.otherStore("old", source)
-	d.use(c, "s1", keyPair{c.AccessKey, c.SecretKey})
+	d.use(c, keyPair{c.AccessKey, c.SecretKey})
 	d.follow("Move in from another S3 store")
 	must(t, vault.user("s1").createBucket("backup"))
 	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
 	d.follow("Back up")
 	files["after the backup"] = []byte("a small file is in its record")
 	must(t, c.user("s1").put("designs", "after the backup", files["after the backup"]))
-	c.awaitComplete()
+	time.Sleep(time.Second) // for every blob to be due
+	same(t, "waiting for coding", c.tries("wait --until coded"), "")
 
 	lost := []string{"s2", "s3", "s5", "s6"}
 	c.kill(append(lost, "c2", "c3")...)
@@ -174,5 +177,8 @@ func TestLosingTwoZones(t *testing.T) {
 	}
 	d.run(steps[1:])
 	c.awaitComplete()
+	if restored, err := os.ReadFile(filepath.Join(d.dir, "lost.txt")); !bytes.Contains(restored, []byte("designs/films/final cut.mov\n")) {
+		t.Errorf("the coded film should have come from the backup, but these did: %q, %v", restored, err)
+	}
 	c.user("s4").expectAll(t, "designs", files)
 }
