@@ -40,3 +40,4 @@ All of the 260 still pass. Of the 29 more, 21 are forms. Some form tests that ex
 
 mc, s3cmd, s5cmd and pyarrow run in `TestMoreClients`. **DuckDB and s3fs-fuse have not been run**, only requests like theirs. DuckDB reads S3 through an extension that it downloads,
 and it refuses conda-forge's build of that extension because it is unsigned.
+A later try met the same refusal with conda-forge's DuckDB 1.5.1, and left its check of signatures on. PyPI's `duckdb` could not be installed on that machine.

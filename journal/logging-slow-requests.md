@@ -15,3 +15,6 @@ The first draft skipped the calls that `Request.Bulk` names, taking that for bac
 
 Each kind of line has its own limit, or a flood of `SlowDown` would hide the one 500 that explains it. The line leaves out the key, because logs outlive erasing.
 The cost is a few readings of the clock for each request. It was not measured.
+
+**The metrics that came later** were shaped by their number of series. One for each pair of servers would be a million at 1,000 servers, so each server names only its slowest peer for each kind of call.
+The time spent queueing is a counter, whose rate is the queue's mean length; a gauge would miss the bursts between two scrapes. The busiest buckets appear by id, since the monitoring port has no authentication.

@@ -31,6 +31,7 @@ So the console draws the token itself, and never forwards that command.
 
 An export holds no secret, since a key's secret derives from its id and the secret file. So the keys must keep their ids, which contain the config version of their birth.
 In a new cluster that version may lie in the future. A server that has such a key uses it without asking the controller; the test stops every control member to show that.
+On four servers of a busy 32-vCPU AMD EPYC VM, `baton import` took 15 s for 5,000 buckets and 40,000 keys, and `baton export` took 1.1 s through a console. Each is one run.
 
 ## Deletions in the log
 

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -52,6 +53,8 @@ func (c *cluster) rollOut() {
 	must(c.t, run.Wait())
 	for _, member := range c.controls() {
 		must(c.t, c.Terminate(member))
+		// This takes the other two, of which one may have been restarted and one not.
+		must(c.t, c.user("s1").createBucket(strings.ToLower(rand.Text())))
 		c.restart(member)
 		c.awaitStatus(c.Process(member).Monitor+"/-/ready", 200)
 	}

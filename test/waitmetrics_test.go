@@ -23,7 +23,7 @@ func TestMetricsShowSyncsQueuesAndAPeerThatHangs(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})
 	defer c.startLoad().running.Stop()
-	c.awaitMetric(`baton_dir_sync_seconds_count{dir="`+regexp.QuoteMeta(c.Process("s1").Dir)+`"} [1-9]`)
+	c.awaitMetric(`baton_dir_sync_seconds_count{dir="` + regexp.QuoteMeta(c.Process("s1").Dir) + `"} [1-9]`)
 	c.awaitMetric(`baton_s3_queued_seconds_total (0\.|[1-9])`)
 	c.awaitMetric(`baton_background_waiting{class="repair"}`)
 	c.awaitMetric(`baton_peers_failing{call="writing records"} 0`)

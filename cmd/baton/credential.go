@@ -25,7 +25,7 @@ func createCredentialCommand() *cobra.Command {
 		Use:     "create NAME --role ROLE",
 		Short:   "Create a credential, and print a cluster file that has its token",
 		Long:    "It needs the cluster's secret. The holder's commands go through a console. No other command shows the token.",
-		Example: "  (umask 077; baton credential create ana --role operate --console https://m1:9443 > ana.json)",
+		Example: "  (umask 077; baton credential create on-call --role operate --console https://m1:9443 > on-call.json)",
 		Args:    arguments(1),
 	}
 	role := cmd.Flags().String("role", "", "the `ROLE`: watch, teams or operate")
@@ -64,7 +64,7 @@ func listCredentialsCommand() *cobra.Command {
 }
 
 func revokeCredentialCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a credential at once", Example: "  baton credential revoke ana", Args: arguments(1)}
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a credential at once", Example: "  baton credential revoke on-call", Args: arguments(1)}
 	return operate(cmd, func(client *admin.Client, args []string) (*api.Credential, error) {
 		return client.RevokeCredential(args[0])
 	},
