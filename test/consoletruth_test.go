@@ -45,6 +45,7 @@ func TestTheConsolesVerdict(t *testing.T) {
 			Status:     &api.Status{Time: now, Plans: []api.Plan{}, Servers: []api.Server{{Name: "s1", Health: api.Up}, {Name: "s2", Health: api.Up}}},
 			Boundaries: []api.Boundary{}, Changes: []api.Change{}, ByServer: map[string]api.Traffic{}, Traffic: api.Traffic{Rate: 1000},
 		}
+		o.Storage.FailuresTolerated = 2
 		(*change.Load())(&o)
 		payload, _ := json.Marshal(o) // it always marshals
 		return &wire.Reply{Payload: payload}
@@ -67,6 +68,7 @@ func TestTheConsolesVerdict(t *testing.T) {
 		"1 server not heard from yet":   func(o *api.Overview) { o.Servers[0].Health = api.Unknown },
 		"No server has been heard from": func(o *api.Overview) { o.Servers[0].Health, o.Servers[1].Health = api.Unknown, api.Unknown },
 		"No server is up":               func(o *api.Overview) { o.Servers[0].Health, o.Servers[1].Health = api.Down, api.Down },
+		"One more lost server":          func(o *api.Overview) { o.Storage.FailuresTolerated = 0 },
 	} {
 		enter(state)
 		b.see("#verdict", verdict)
