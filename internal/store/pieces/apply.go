@@ -63,7 +63,6 @@ func (v *volume) transact(change func(*txn)) error {
 	if err := rows.Commit(); err != nil {
 		return err
 	}
-	v.data.uncache(t.freed...)
 	t.publish()
 	return nil
 }

@@ -214,14 +214,9 @@ func (d *dataFiles) renew(extents []extent) error {
 	return nil
 }
 
-// uncache precedes an overwrite. The page cache holds a large write in large folios, and a later write to part of one
-// dirties, and is counted as writing, all of it.
-func (d *dataFiles) uncache(extents ...extent) {
-	for _, e := range extents {
-		f, offset := d.locate(e.Start)
-		f.Uncache(offset, e.Pages.bytes())
-	}
-}
+// uncacheLog follows the log's being written or read whole. The page cache holds that in large folios, and would count
+// each frame as a write of a whole one.
+func (d *dataFiles) uncacheLog() { d.files[0].Uncache(0, (logStart + d.LogPages).bytes()) }
 
 // sync has one caller at a time, since the kernel reports a failure to only one of several.
 func (d *dataFiles) sync(rt env.Runtime) error {

@@ -22,7 +22,7 @@ func (v *volume) open(tuning Tuning) error {
 	if err != nil {
 		return err
 	}
-	v.data.uncache(extent{0, logStart + v.data.LogPages})
+	v.data.uncacheLog()
 	var displaced []Piece
 	torn, err := v.recover(frames)
 	if errors.Is(err, ErrCorrupt) {
