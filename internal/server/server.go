@@ -232,7 +232,7 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 }
 
 func (r *running) dispatch(req *wire.Request) *wire.Reply {
-	if reply := r.holder.Handle(req); reply != nil {
+	if reply := r.blobs.Front(r.holder.Handle, req); reply != nil {
 		return reply
 	}
 	switch {

@@ -170,7 +170,7 @@ func (r *rig) read(blobs []record.Blob) (data []byte, err error) {
 	}
 	var got bytes.Buffer
 	r.do(func() {
-		stream, openErr := r.Open(AppendExtents(nil, file, 0, file.Size), false)
+		stream, openErr := r.Open(AppendExtents(nil, fileKey(), file, 0, file.Size), false)
 		if err = openErr; err == nil {
 			_, err = stream.SendTo(Into(&got))
 		}

@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"sync"
+
 	"github.com/maypok86/otter/v2"
 
 	"baton.example/baton/internal/proto/record"
@@ -9,7 +11,8 @@ import (
 // cache holds the blobs that this server's clients read most. A blob never changes, so nothing in it goes stale:
 // every read still asks the owners which blobs are the file. A nil cache holds nothing.
 type cache struct {
-	blobs *otter.Cache[record.BlobID, []byte]
+	blobs *otter.Cache[Place, *cached]
+	byID  sync.Map // record.BlobID to *cached, for the same entries
 	// ranges counts the recent reads of a range of each coded blob.
 	ranges *otter.Cache[record.BlobID, int]
 }
@@ -20,15 +23,53 @@ const (
 	countedRanges = 1 << 14
 )
 
+// Place is a position in a file, whichever blob is there now. It is the cache's key, so a new version takes over the memory
+// and the popularity of the old one. Kept by id, a hot file's dead versions would fill the cache.
+type Place struct {
+	File record.Key
+	// Number counts the full blobs from 1. It is 0 for a shorter last one, which is all that a holder can tell of it.
+	Number int
+}
+
+func placeOf(k record.Key, index int, size int64) Place {
+	if size < record.MaxBlobSize {
+		return Place{k, 0}
+	}
+	return Place{k, index + 1}
+}
+
+type cached struct {
+	place Place
+	id    record.BlobID
+	data  []byte
+	sums  record.Sums // nil unless its writer sent it to this server, as a holder
+}
+
 func newCache(bytes uint64) *cache {
 	if bytes == 0 {
 		return nil
 	}
-	return &cache{otter.Must(&otter.Options[record.BlobID, []byte]{
-		MaximumWeight: bytes,
-		Weigher:       func(_ record.BlobID, data []byte) uint32 { return uint32(cap(data)) },
-		Executor:      func(upkeep func()) { upkeep() },
-	}), otter.Must(&otter.Options[record.BlobID, int]{MaximumSize: countedRanges, Executor: func(upkeep func()) { upkeep() }})}
+	c := &cache{}
+	c.blobs = otter.Must(&otter.Options[Place, *cached]{
+		MaximumWeight:    bytes,
+		Weigher:          func(_ Place, b *cached) uint32 { return uint32(cap(b.data)) },
+		OnAtomicDeletion: func(e otter.DeletionEvent[Place, *cached]) { c.byID.CompareAndDelete(e.Value.id, e.Value) },
+		Executor:         func(upkeep func()) { upkeep() },
+	})
+	c.ranges = otter.Must(&otter.Options[record.BlobID, int]{MaximumSize: countedRanges, Executor: func(upkeep func()) { upkeep() }})
+	return c
+}
+
+func (c *cache) keep(b *cached) {
+	c.byID.Store(b.id, b) // first, so that its eviction finds it there
+	c.blobs.Set(b.place, b)
+}
+
+// find returns a blob by its id, or nil.
+func (c *cache) find(id record.BlobID) *cached {
+	entry, _ := c.byID.Load(id)
+	b, _ := entry.(*cached)
+	return b
 }
 
 // wantsWhole counts a read of a range, and reports whether the blob has become popular enough to be cached whole.
@@ -43,16 +84,19 @@ func (c *cache) wantsWhole(e Extent) bool {
 }
 
 // get returns the whole blob that an extent is part of, or nil.
-func (c *cache) get(e Extent) (data []byte) {
-	if c != nil && e.Cache {
-		data, _ = c.blobs.GetIfPresent(e.Blob.ID)
+func (c *cache) get(e Extent) []byte {
+	if c == nil || !e.Cache {
+		return nil
 	}
-	return data
+	if b, found := c.blobs.GetIfPresent(e.Place); found && b.id == e.Blob.ID {
+		return b.data
+	}
+	return nil
 }
 
 // put keeps data if it is the whole blob of an extent.
 func (c *cache) put(e Extent, data []byte) {
 	if c != nil && e.Cache && int64(len(data)) == e.Blob.Size {
-		c.blobs.Set(e.Blob.ID, data)
+		c.keep(&cached{place: e.Place, id: e.Blob.ID, data: data})
 	}
 }

@@ -14,8 +14,9 @@ type Extent struct {
 	From, To int64
 	// Written is about when the blob was, or zero. It is only a hint to whether it has been coded.
 	Written config.Time
-	// Cache says that the blob is worth keeping in memory.
+	// Cache says that the blob is worth keeping in memory, under Place.
 	Cache bool
+	Place Place
 	// Fetch and Count are set for bytes that are in no group. The one starts to read them, and the other finds their copies.
 	Fetch func() Pending
 	Count func(*Census) Count
@@ -28,10 +29,13 @@ type Pending func() ([]byte, error)
 const cachedFileBytes = 4 * record.MaxBlobSize
 
 // AppendExtents appends the extents that make up a range of a record's blobs.
-func AppendExtents(extents []Extent, r *record.Record, offset, length int64) []Extent {
-	for _, b := range r.Blobs {
+func AppendExtents(extents []Extent, k record.Key, r *record.Record, offset, length int64) []Extent {
+	for i, b := range r.Blobs {
 		if n := min(length, b.Size-offset); n > 0 {
-			extents = append(extents, Extent{Blob: b, From: offset, To: offset + n, Written: config.Time(r.Origin.Date()), Cache: r.Size <= cachedFileBytes})
+			extents = append(extents, Extent{
+				Blob: b, From: offset, To: offset + n, Written: config.Time(r.Origin.Date()),
+				Cache: r.Size <= cachedFileBytes, Place: placeOf(k, i, b.Size),
+			})
 			length -= n
 		}
 		offset = max(offset-b.Size, 0)

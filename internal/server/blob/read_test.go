@@ -72,7 +72,7 @@ func (r *wideRig) get(from, to int) (asked []record.PieceKind, took time.Duratio
 	var got []byte
 	r.do(func() {
 		began := r.world.Elapsed()
-		got, err = r.fetch(AppendExtents(nil, &r.file, int64(from), int64(to-from))[0])()
+		got, err = r.fetch(AppendExtents(nil, fileKey(), &r.file, int64(from), int64(to-from))[0])()
 		took = r.world.Elapsed() - began
 	})
 	if err == nil && !bytes.Equal(got, r.data[from:to]) {
@@ -206,7 +206,9 @@ func TestAPopularCodedBlobIsCachedWhole(t *testing.T) {
 }
 
 func (r *wideRig) count() (count Count) {
-	r.do(func() { count = (&Census{Client: r.Client}).Take(AppendExtents(nil, &r.file, 0, codedSize))[0] })
+	r.do(func() {
+		count = (&Census{Client: r.Client}).Take(AppendExtents(nil, fileKey(), &r.file, 0, codedSize))[0]
+	})
 	return count
 }
 

@@ -61,7 +61,7 @@ func (o *oldRange) check(reply *wire.Reply) error {
 func (r Reader) AppendExtents(extents []blob.Extent, entry *record.Entry, offset, length int64) []blob.Extent {
 	k, file := entry.Key, &entry.Record
 	if len(file.OldBlobs) == 0 {
-		return blob.AppendExtents(extents, file, offset, length)
+		return blob.AppendExtents(extents, entry.Key, file, offset, length)
 	}
 	origin, ranges := file.Origin, rangesOf(k, file, offset, length)
 	old := &oldFile{Reader: r, key: k, blobs: file.OldBlobs}
@@ -107,7 +107,7 @@ func (r Reader) fetchMigrated(wanted oldRange, origin record.Version) ([]byte, e
 	if now.Origin != origin || len(now.Blobs) == 0 {
 		return nil, peers.ErrNoHolder
 	}
-	body, err := r.Blobs.Open(blob.AppendExtents(nil, &now, wanted.offset, wanted.To-wanted.From), true)
+	body, err := r.Blobs.Open(blob.AppendExtents(nil, wanted.Key, &now, wanted.offset, wanted.To-wanted.From), true)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ type Layout func(extents []blob.Extent, file *record.Entry, offset, length int64
 
 // InGroups is the Layout of blobs in groups.
 func InGroups(extents []blob.Extent, file *record.Entry, offset, length int64) []blob.Extent {
-	return blob.AppendExtents(extents, &file.Record, offset, length)
+	return blob.AppendExtents(extents, file.Key, &file.Record, offset, length)
 }
 
 // New returns a Service.

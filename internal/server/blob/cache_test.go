@@ -1,0 +1,73 @@
+package blob
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+func wholeBlob(id record.BlobID, size int64) Extent {
+	return AppendExtents(nil, fileKey(), &record.Record{Size: size, Blobs: []record.Blob{{ID: id, Size: size}}}, 0, size)[0]
+}
+
+func TestANewVersionTakesTheOldOnesPlaceInTheCache(t *testing.T) {
+	c, first, second := newCache(1<<20), wholeBlob(record.NewBlobID(1, 1, 1), 3), wholeBlob(record.NewBlobID(1, 1, 2), 3)
+	c.put(first, []byte("old"))
+	if got := c.get(second); got != nil {
+		t.Errorf("the new version reads as %q", got)
+	}
+	c.put(second, []byte("new"))
+	if got := c.get(second); string(got) != "new" {
+		t.Errorf("the new version reads as %q", got)
+	}
+	if c.get(first) != nil || c.find(first.Blob.ID) != nil {
+		t.Error("the old version is still cached")
+	}
+}
+
+func TestEvictedBlobsAreNotFoundByID(t *testing.T) {
+	c := newCache(1000)
+	for i := range 100 {
+		c.keep(&cached{place: Place{Number: i}, id: record.NewBlobID(1, 1, uint64(i)), data: make([]byte, 100+i/99*5000)})
+	}
+	c.blobs.CleanUp()
+	held := 0
+	for _, b := range c.byID.Range {
+		held += len(b.(*cached).data)
+	}
+	if held == 0 || held > 1000 {
+		t.Errorf("%d bytes can be found in a cache of 1000", held)
+	}
+}
+
+func TestTheCacheAnswersForAHolderOnlyWithWhatItStored(t *testing.T) {
+	c, id, data := &Client{cache: newCache(1 << 20)}, record.NewBlobID(1, 1, 1), content(100_000)
+	put := &wire.Request{PutCopy: &wire.PutCopy{Blob: id, Key: fileKey(), Sums: record.SumBlob(id, data)}, Payload: data}
+	pass := func(req *wire.Request, holders wire.Status) *wire.Reply {
+		return c.Front(func(*wire.Request) *wire.Reply { return &wire.Reply{Status: holders} }, req)
+	}
+	get := func(to int) *wire.Reply {
+		return pass(&wire.Request{GetCopy: &wire.GetCopy{Blob: id, To: int64(to)}}, wire.Absent)
+	}
+	pass(put, wire.Full)
+	if get(len(data)).Status != wire.Absent {
+		t.Error("a refused copy is served")
+	}
+	pass(put, wire.OK)
+	if reply := get(len(data)); !bytes.Equal(reply.Payload, data) || !slices.Equal(reply.Sums, put.PutCopy.Sums) {
+		t.Errorf("a stored copy is answered with %v and %d bytes", reply.Status, len(reply.Payload))
+	}
+	if !bytes.Equal(c.cache.get(wholeBlob(id, int64(len(data)))), data) {
+		t.Error("this server's own clients do not find it")
+	}
+	if get(10).Status != wire.Absent {
+		t.Error("a range is answered with the whole blob")
+	}
+	pass(&wire.Request{Drop: &wire.Drop{Blobs: []record.BlobID{id}}}, wire.OK)
+	if get(len(data)).Status != wire.Absent {
+		t.Error("a dropped copy is served")
+	}
+}
