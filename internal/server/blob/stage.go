@@ -44,8 +44,6 @@ type staging struct {
 	group   *config.Group
 	answers *env.Mailbox[peers.Answer]
 	copies  [config.Copies]copyState
-	// shardAnswers is set while shards are on their way in place of copies.
-	shardAnswers *env.Mailbox[peers.Answer]
 
 	rounds    int
 	restUntil time.Duration
@@ -83,7 +81,7 @@ func (s *staging) send() {
 		return
 	}
 	cfg := s.Feed.Current()
-	if g, _ := s.choose(cfg, s.preferOwn); g != nil && !s.sendShards(cfg, g) {
+	if g, _ := s.choose(cfg, s.preferOwn); g != nil {
 		s.restart(cfg, g)
 	}
 }
@@ -94,7 +92,6 @@ func (s *staging) restart(cfg *config.Config, g *config.Group) {
 		s.release([]record.Blob{s.blob()})
 	}
 	s.id = record.NewBlobID(g.ID, cfg.Era(), s.Runtime.Uint64())
-	s.shardAnswers = nil
 	s.sums = record.SumBlob(s.id, s.data)
 	s.enter(g)
 }
@@ -129,9 +126,6 @@ func (s *staging) await() error {
 	began := s.Runtime.Elapsed()
 	defer s.endWaitForRoom()
 	s.send()
-	if s.shardAnswers != nil && s.awaitShards() {
-		return nil
-	}
 	for s.group == nil || !s.collect() {
 		if s.Runtime.Elapsed()-began >= patience {
 			if s.fullSince != 0 {
