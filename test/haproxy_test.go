@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,37 +47,20 @@ func TestHAProxyTakesTheShippedFile(t *testing.T) {
 }
 
 func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
-	for _, test := range []struct {
-		method, body   string
-		sent, answered int32
-	}{
-		{http.MethodGet, "", 2, 200}, {http.MethodHead, "", 2, 200}, {http.MethodOptions, "", 2, 200},
-		{http.MethodPut, "small", 1, 502}, {http.MethodPut, "", 1, 502}, {http.MethodDelete, "", 1, 502}, {http.MethodPost, "small", 1, 502},
-	} {
-		t.Run(test.method+" "+test.body, func(t *testing.T) {
-			var sent atomic.Int32
-			dropFirst := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-				if r.URL.Path == "/-/balancer" {
-					return
-				}
-				_, _ = io.Copy(io.Discard, r.Body)
-				if r.RequestURI != oddPath || r.Method != test.method {
-					t.Errorf("it arrived as %s %s", r.Method, r.RequestURI)
-				}
-				if sent.Add(1) == 1 {
-					panic(http.ErrAbortHandler)
-				}
-			})
-			first, second := httptest.NewServer(dropFirst), httptest.NewServer(dropFirst)
-			t.Cleanup(first.Close)
-			t.Cleanup(second.Close)
-			r, err := http.NewRequestWithContext(t.Context(), test.method, behindHAProxy(t, first.URL, second.URL)+oddPath, strings.NewReader(test.body))
-			must(t, err)
-			if status, _ := send(r); sent.Load() != test.sent || int32(status) != test.answered {
-				t.Errorf("it was sent %d times, and answered with %d", sent.Load(), status)
+	resendsReadsAndNoWrite(t, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
+		server := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/-/balancer" {
+				serve(w, r)
 			}
 		})
-	}
+		first, second := httptest.NewServer(server), httptest.NewServer(server)
+		t.Cleanup(first.Close)
+		t.Cleanup(second.Close)
+		r, err := http.NewRequestWithContext(t.Context(), method, behindHAProxy(t, first.URL, second.URL)+oddPath, strings.NewReader(body))
+		must(t, err)
+		status, _ := send(r)
+		return status
+	})
 }
 
 func TestHAProxyLeavesAFrozenServer(t *testing.T) {

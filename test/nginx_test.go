@@ -92,7 +92,8 @@ func throughNginx(t *testing.T, method, body string, serve http.HandlerFunc) *ht
 // oddPath is a path that nginx would normalize, unless its configuration prevents that.
 const oddPath = "/bucket//a/../b%2Fc%20d?x-id=a+b"
 
-func TestNginxResendsReadsAndNoWrite(t *testing.T) {
+// resendsReadsAndNoWrite tests a proxy. through sends it one request for oddPath, and returns the answer's status.
+func resendsReadsAndNoWrite(t *testing.T, through func(t *testing.T, method, body string, serve http.HandlerFunc) int) {
 	for _, test := range []struct {
 		method, body   string
 		sent, answered int32
@@ -102,7 +103,7 @@ func TestNginxResendsReadsAndNoWrite(t *testing.T) {
 	} {
 		t.Run(test.method+" "+test.body, func(t *testing.T) {
 			var sent atomic.Int32
-			response := throughNginx(t, test.method, test.body, func(_ http.ResponseWriter, r *http.Request) {
+			status := through(t, test.method, test.body, func(_ http.ResponseWriter, r *http.Request) {
 				_, _ = io.Copy(io.Discard, r.Body)
 				if r.RequestURI != oddPath || r.Method != test.method {
 					t.Errorf("it arrived as %s %s", r.Method, r.RequestURI)
@@ -111,12 +112,19 @@ func TestNginxResendsReadsAndNoWrite(t *testing.T) {
 					panic(http.ErrAbortHandler)
 				}
 			})
-			must(t, response.Body.Close())
-			if sent.Load() != test.sent || int32(response.StatusCode) != test.answered {
-				t.Errorf("it was sent %d times, and answered with %s", sent.Load(), response.Status)
+			if sent.Load() != test.sent || int32(status) != test.answered {
+				t.Errorf("it was sent %d times, and answered with %d", sent.Load(), status)
 			}
 		})
 	}
+}
+
+func TestNginxResendsReadsAndNoWrite(t *testing.T) {
+	resendsReadsAndNoWrite(t, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
+		response := throughNginx(t, method, body, serve)
+		must(t, response.Body.Close())
+		return response.StatusCode
+	})
 }
 
 func TestNginxKeepsETagsStrong(t *testing.T) {

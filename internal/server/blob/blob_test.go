@@ -45,7 +45,7 @@ func newRig(t *testing.T, groups ...[]config.ServerID) *rig {
 	r.process = r.world.NewProcess("s7")
 	updates := feed.New(r.process, &config.Config{})
 	r.Client = NewClient(Options{Runtime: r.process, Feed: updates, Peers: peers.New(peers.Options{
-		Runtime: r.process, Network: r, Feed: updates, Self: 7, Pacer: pace.New(r.process),
+		Runtime: r.process, Network: r, Feed: updates, Newest: updates, Self: 7, Pacer: pace.New(r.process),
 		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
 	})})
 	var d config.Delta

@@ -7,6 +7,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -73,6 +74,7 @@ func (o *op) tell(servers []config.ServerID, req wire.Request) {
 func (p *phase) ask(i int) {
 	c, req := &p.calls[i], p.request(i)
 	timeout := firstTimeout << min(c.tries, 4)
+	assert.That(!c.waiting, "server %d is asked again before it has answered, and might count twice", c.server)
 	c.tries++
 	c.waiting = true
 	p.op.Peers.Post(p.box, c.server, req, timeout)

@@ -7,6 +7,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // findings weigh the entries that servers have shown for one key.
@@ -54,6 +55,7 @@ func (t *findings) confirmed(w *config.Window) bool {
 // Once that much has been heard, done says whether it is enough.
 func (o *op) consult(request func(spare, best bool) wire.Request, take func(config.Voter, *wire.Reply), done func() verdict) error {
 	windows := o.chain.Consulted(o.window.Num)
+	assert.That(len(windows) > 0, "a request under window %d is behind the settled one, %d, and would hear from nobody", o.window.Num, o.chain.Settled)
 	servers := config.OwnersOf(windows)
 	o.Peers.Rank(servers)
 	eager := o.bringForward(servers, windows)

@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // staleAfter is how long a write may wait for its bytes, beyond the usual commit, and still go by its query. After that it may have
@@ -192,6 +193,7 @@ func (w *writer) commit() (err error) {
 		if w.Value.Blobs, err = w.Bytes.Await(w.key, w.window.OpenEra); err != nil {
 			return err
 		}
+		assert.True(len(w.Value.Blobs) > 0, "a record is sent only with the blobs that hold its bytes (rule B2)")
 		w.progressed()
 		if w.Runtime.Elapsed()-began > staleAfter+w.commits.Time() {
 			return errAgain
@@ -205,6 +207,8 @@ func (w *writer) commit() (err error) {
 	if w.exposure == unsent {
 		w.first, w.ownWindow = w.Value.Version, w.Value.Version.Window
 	}
+	assert.True(!w.Value.Version.IsZero(), "a value is sent only under a version")
+	assert.True(w.Reserved != nil || !w.first.Above(w.Value.Version), "a write's versions never fall, or it could not tell its own from a rival's")
 	w.exposure, w.pinned = inDoubt, true
 	return w.send(w.Value)
 }

@@ -29,7 +29,7 @@ const (
 type Options struct {
 	Runtime env.Runtime
 	Network wire.Network
-	// Feed has the config that is saved, which is the one that this server's messages name. Newest, if set, may be ahead of it.
+	// Feed has the config that is saved, which is the one that this server's messages name. Newest may be ahead of it.
 	Feed, Newest *feed.Feed
 	Self         config.ServerID
 	Boot         config.Version
@@ -65,7 +65,6 @@ type peer struct {
 
 // New returns Peers that know nobody yet.
 func New(o Options) *Peers {
-	o.Newest = cmp.Or(o.Newest, o.Feed)
 	p := &Peers{Options: o, known: map[config.ServerID]*peer{}}
 	p.queries.least, p.fetches.least = leastQueryHedge, leastFetchHedge
 	return p

@@ -331,8 +331,9 @@ func (r *rig) boot(s *server) {
 
 	r.change(config.Delta{Boots: []config.Boot{{Name: s.name, Address: s.name, Weight: 1, Intact: !s.wiped}}})
 	s.wiped = false
+	updates := feed.New(p, r.config)
 	calls := peers.New(peers.Options{
-		Runtime: p, Network: r.net.From(p), Feed: feed.New(p, r.config), Self: s.id, Pacer: pace.New(p),
+		Runtime: p, Network: r.net.From(p), Feed: updates, Newest: updates, Self: s.id, Pacer: pace.New(p),
 		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
 	})
 	h, err := Open(Options{
