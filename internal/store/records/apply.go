@@ -54,8 +54,8 @@ func (t *txn) apply(lane laneID, writes []*write) {
 		switch {
 		case w.batch != nil:
 			w.ticket.refused = t.applyBatch(w.batch, &w.frame)
-		case w.piece != nil:
-			t.applyPiece(w.piece, w.piece.place(lane, &w.frame))
+		case w.move != nil:
+			t.applyMove(w.move, w.move.place(lane, &w.frame))
 		}
 		if w.ticket.refused {
 			t.s.noteDrop() // the frame holds what the store never took

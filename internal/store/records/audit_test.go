@@ -26,7 +26,7 @@ func audit(s *Store) (err error) {
 	live := map[segmentID]int64{}
 	count := func(k record.Key, p place) {
 		if p.Len > 0 {
-			live[p.segment()] += int64(p.Len) + int64(len(k.Name)) + pieceOverhead
+			live[p.segment()] += int64(p.Len) + int64(len(k.Name)) + moveOverhead
 		}
 	}
 	for key, p := range readTable[place](s, chunks, func(key []byte) string { return string(key) }, &err) {

@@ -30,7 +30,7 @@ type Batch struct {
 	Essential bool
 }
 
-// Value is a named piece of state that the layers above keep here, in one order with the records.
+// Value is named state that the layers above keep here, in one order with the records.
 type Value struct {
 	Name string
 	Data []byte

@@ -3,9 +3,10 @@
 package records
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/seglog"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -678,14 +679,14 @@ func (z *missingRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z pieceKind) MarshalMsg(b []byte) (o []byte, err error) {
+func (z moveKind) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *pieceKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *moveKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	{
 		var zb0001 uint8
 		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
@@ -693,20 +694,20 @@ func (z *pieceKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err)
 			return
 		}
-		(*z) = pieceKind(zb0001)
+		(*z) = moveKind(zb0001)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z pieceKind) Msgsize() (s int) {
+func (z moveKind) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *pieceOp) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *moveOp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
 	o = append(o, 0x97)
@@ -737,7 +738,7 @@ func (z *pieceOp) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *pieceOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *moveOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -752,7 +753,7 @@ func (z *pieceOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Kind")
 				return
 			}
-			z.Kind = pieceKind(zb0002)
+			z.Kind = moveKind(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -818,7 +819,7 @@ func (z *pieceOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *pieceOp) Msgsize() (s int) {
+func (z *moveOp) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + z.Tag.Msgsize() + z.Version.Msgsize() + msgp.Uint32Size
 	return
 }

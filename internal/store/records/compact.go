@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/seglog"
 )
 
@@ -101,7 +100,7 @@ func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
 // roomForMoves leaves some room for deletes.
 func (s *Store) roomForMoves() int64 { return max(s.space.room()-s.tuning.SegmentSize/2, 0) }
 
-// compact moves a segment's live pieces to the moved lane. The next checkpoint unlinks it.
+// compact moves a segment's live bodies to the moved lane. The next checkpoint unlinks it.
 func (s *Store) compact(id segmentID) error {
 	defer s.takeSegmentTurn()()
 	// Otherwise each move would leave a row in deadBodies.
@@ -109,7 +108,7 @@ func (s *Store) compact(id segmentID) error {
 		return err
 	}
 	m := mover{s: s}
-	err := s.segmentPieces(id, m.move)
+	err := s.segmentBodies(id, m.move)
 	m.wait()
 	if m.err != nil || s.background.Stopped() || s.isEmpty(id) {
 		return m.err
@@ -117,9 +116,9 @@ func (s *Store) compact(id segmentID) error {
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	// The segment's own account of its pieces is damaged, but each piece has its checksum in the index.
+	// The segment's own account of its bodies is damaged, but each body has its checksum in the index.
 	s.log.Error("searching the index for what a damaged segment holds", "segment", id.fileName(), "error", err)
-	err = s.indexedPieces(id, m.move)
+	err = s.indexedBodies(id, m.move)
 	m.wait()
 	if m.err == nil && err == nil && !s.background.Stopped() && !s.isEmpty(id) {
 		return errors.New(id.fileName() + " counts live bytes that nothing points to")
@@ -134,8 +133,8 @@ func (s *Store) isEmpty(id segmentID) bool {
 	return r.Live == 0
 }
 
-// segmentPieces yields every piece that was ever written to a segment, live or not.
-func (s *Store) segmentPieces(id segmentID, yield func(piece) bool) error {
+// segmentBodies yields every body that was ever written to a segment, live or not.
+func (s *Store) segmentBodies(id segmentID, yield func(body) bool) error {
 	r, err := seglog.OpenReader(s.disk, id.lane().String(), id.number())
 	if err != nil {
 		return err
@@ -146,7 +145,7 @@ func (s *Store) segmentPieces(id segmentID, yield func(piece) bool) error {
 		if w, bad = decodeFrame(id.lane(), f); bad != nil {
 			return false
 		}
-		for _, p := range w.pieces(id.lane()) {
+		for _, p := range w.bodies(id.lane()) {
 			if p.place.Len > 0 && !yield(p) {
 				return false
 			}
@@ -156,10 +155,10 @@ func (s *Store) segmentPieces(id segmentID, yield func(piece) bool) error {
 	return errors.Join(err, bad, r.Close())
 }
 
-// indexedPieces yields a segment's live pieces, at the cost of reading the whole index.
-func (s *Store) indexedPieces(id segmentID, yield func(piece) bool) error {
+// indexedBodies yields a segment's live bodies, at the cost of reading the whole index.
+func (s *Store) indexedBodies(id segmentID, yield func(body) bool) error {
 	for from := []byte(nil); ; {
-		page, next, err := s.piecePage(from)
+		page, next, err := s.bodyPage(from)
 		for _, p := range page {
 			if p.place.segment() == id && !yield(p) {
 				return err
@@ -172,17 +171,17 @@ func (s *Store) indexedPieces(id segmentID, yield func(piece) bool) error {
 	}
 }
 
-func (w *write) pieces(lane laneID) (all []piece) {
-	if op := w.piece; op != nil {
-		return []piece{{op.Key, op.Kind != moveBody, op.Blob, op.Index, op.place(lane, &w.frame)}}
+func (w *write) bodies(lane laneID) (all []body) {
+	if op := w.move; op != nil {
+		return []body{{op.Key, op.place(lane, &w.frame), op.row()}}
 	}
 	for i := 0; w.batch != nil && i < len(w.batch.Entries); i++ {
-		all = append(all, piece{key: w.batch.Entries[i].Key, place: w.batch.body(i, &w.frame)})
+		all = append(all, body{w.batch.Entries[i].Key, w.batch.body(i, &w.frame), inline{}})
 	}
 	return all
 }
 
-// mover copies pieces to the moved lane, a bounded number of bytes at a time.
+// mover copies bodies to the moved lane, a bounded number of bytes at a time.
 type mover struct {
 	s       *Store
 	tickets []*Ticket
@@ -190,15 +189,15 @@ type mover struct {
 	err     error
 }
 
-// move copies a piece if it is live, and reports whether to go on.
-func (m *mover) move(p piece) bool {
+// move copies a body if it is live, and reports whether to go on.
+func (m *mover) move(p body) bool {
 	op, err := m.s.moveOf(p)
 	if op != nil {
 		var data []byte
-		if data, err = m.s.readPiece(p); err == nil {
-			m.s.space.copied.Add(int64(len(data) + pieceOverhead))
-			m.tickets = append(m.tickets, m.s.submitPiece(movedLane, op, data))
-			m.bytes += len(data) + pieceOverhead
+		if data, err = m.s.readBody(p); err == nil {
+			m.s.space.copied.Add(int64(len(data) + moveOverhead))
+			m.tickets = append(m.tickets, m.s.submitMove(movedLane, op, data))
+			m.bytes += len(data) + moveOverhead
 		} else if errors.Is(err, errMoved) || errors.Is(err, ErrCorrupt) {
 			err = nil // the index no longer points at it
 		}
@@ -217,22 +216,11 @@ func (m *mover) wait() {
 	m.tickets, m.bytes = nil, 0
 }
 
-// moveOf returns the frame that would move a piece, or nil if the index does not point at it.
-func (s *Store) moveOf(p piece) (*pieceOp, error) {
-	var at place
-	var version record.Version
-	var err error
-	kind := moveChunk
-	if p.chunk {
-		_, err = s.get(chunkKey(p.key, p.blob, p.index), &at)
-	} else {
-		// A range-deleted row counts: applying the move erases it.
-		var r entryRow
-		_, err = s.get(entries.key(p.key), &r)
-		kind, at, version = moveBody, r.Body, r.Record.Version
-	}
+// moveOf returns the frame that would move a body, or nil if the index does not point at it.
+func (s *Store) moveOf(p body) (*moveOp, error) {
+	at, op, err := p.row.lookUp(s, p.key)
 	if err != nil || at != p.place {
 		return nil, err
 	}
-	return &pieceOp{Kind: kind, Key: p.key, Blob: p.blob, Index: p.index, Version: version}, nil
+	return op, nil
 }

@@ -17,17 +17,17 @@ func (r *entryRow) lostBody() bool { return r.Record.LacksInline() && r.Body.Len
 
 // Get returns a key's entry, which is zero but for its Key if there is none.
 // If the inline body is asked for and is damaged or lost, it returns the rest of the entry with ErrCorrupt.
-func (s *Store) Get(k record.Key, inline bool) (record.Entry, error) {
+func (s *Store) Get(k record.Key, withBody bool) (record.Entry, error) {
 	for {
 		r, err := s.entryRow(k)
 		e := r.entry(k)
-		if err != nil || !inline || !e.Record.LacksInline() {
+		if err != nil || !withBody || !e.Record.LacksInline() {
 			return e, err
 		}
 		if r.lostBody() {
 			return e, fmt.Errorf("%w: the body of %q awaits repair", ErrCorrupt, k.Name)
 		}
-		if e.Record.Inline, err = s.readPiece(piece{key: k, place: r.Body}); !errors.Is(err, errMoved) {
+		if e.Record.Inline, err = s.readBody(body{k, r.Body, inline{}}); !errors.Is(err, errMoved) {
 			return e, err
 		}
 	}

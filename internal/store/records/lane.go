@@ -52,7 +52,7 @@ func finished(err error) *Ticket { return new(Ticket).finish(err) }
 type write struct {
 	frame   seglog.Frame
 	batch   *journalOp
-	piece   *pieceOp
+	move    *moveOp
 	barrier bool
 	// optional writes are turned away if the queue or the device is full.
 	optional bool
@@ -86,7 +86,7 @@ type lane struct {
 	rollAt   uint32 // a segment that is to end before it is full
 }
 
-func (id laneID) String() string { return [laneCount]string{"blobs", "journal", "moved"}[id] }
+func (id laneID) String() string { return [laneCount]string{oldLaneName, "journal", "moved"}[id] }
 
 func (l *lane) submit(w *write) *Ticket {
 	w.ticket = &Ticket{rt: l.s.rt}

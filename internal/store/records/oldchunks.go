@@ -19,19 +19,65 @@ import (
 // ErrAbsent means that the store certainly does not have the chunk. Damage is never reported this way.
 var ErrAbsent = errors.New("no such chunk")
 
+// oldLaneName starts the names of that lane's files.
+const oldLaneName = "blobs"
+
 // retired is the applied position of a lane that takes no more frames. Every segment of it has ended.
 const retired = seglog.Pos(math.MaxUint32 << 32)
 
 func chunkPrefix(k record.Key, id record.BlobID) []byte { return append(chunks.key(k), id[:]...) }
 
-func chunkKey(k record.Key, id record.BlobID, index uint32) []byte {
-	return binary.BigEndian.AppendUint32(chunkPrefix(k, id), index)
+// chunk is the bodyRow of a chunk. It points nowhere once the chunk has rotted.
+type chunk struct {
+	blob  record.BlobID
+	index uint32
 }
 
-// chunkAt returns the chunk that a row of the table points to. Its place is zero if it has rotted.
-func chunkAt(key []byte, at place) piece {
-	k, rest := parseKey(key)
-	return piece{k, true, record.BlobID(rest), binary.BigEndian.Uint32(rest[len(record.BlobID{}):]), at}
+func (c chunk) key(k record.Key) []byte {
+	return binary.BigEndian.AppendUint32(chunkPrefix(k, c.blob), c.index)
+}
+
+func (c chunk) lookUp(s *Store, k record.Key) (at place, _ *moveOp, err error) {
+	_, err = s.get(c.key(k), &at)
+	return at, &moveOp{Kind: moveChunk, Key: k, Blob: c.blob, Index: c.index}, err
+}
+
+// discard keeps the row, so that the key is still listed for migration, and a file that has rotted everywhere is reported.
+func (c chunk) discard(t *txn, b body) bool {
+	var at place
+	return t.get(c.key(b.key), &at) && at == b.place && t.pointChunk(b.key, c, place{}, false)
+}
+
+// row returns the row that a frame's body belongs to.
+func (op *moveOp) row() bodyRow {
+	if op.Kind == moveBody {
+		return inline{}
+	}
+	return chunk{op.Blob, op.Index}
+}
+
+// applyChunk is applyMove for the other kinds of frame.
+func (t *txn) applyChunk(op *moveOp, at place) {
+	switch op.Kind {
+	case stageChunk, moveChunk:
+		if !t.pointChunk(op.Key, chunk{op.Blob, op.Index}, at, op.Kind == stageChunk) {
+			t.s.noteDrop()
+		}
+	case retagBlob:
+	default:
+		t.check(fmt.Errorf("%w: a frame of kind %d", ErrCorrupt, op.Kind))
+	}
+}
+
+// chunkPage is bodyPage for the chunks.
+func (s *Store) chunkPage(from []byte) (page []body, next []byte, err error) {
+	next, err = scanPage(s.index, from, chunks.end(), func(key []byte, at *place) {
+		k, rest := parseKey(key)
+		if at.Len > 0 {
+			page = append(page, body{k, *at, chunk{record.BlobID(rest), binary.BigEndian.Uint32(rest[len(record.BlobID{}):])}})
+		}
+	})
+	return page, next, s.checked(err)
 }
 
 // retireOldLane follows the first replay of a store from format 1. Its cost does not depend on the number of chunks.
@@ -91,32 +137,21 @@ func (s *Store) forgetMissingChunks() {
 }
 
 // pointChunk points a chunk's row at a place. Unless create is set, the store must still have the chunk, and it reports whether it does.
-func (t *txn) pointChunk(p piece, create bool) bool {
-	key, old := chunkKey(p.key, p.blob, p.index), place{}
+func (t *txn) pointChunk(k record.Key, c chunk, at place, create bool) bool {
+	key, old := c.key(k), place{}
 	if !t.get(key, &old) && !create {
 		return false
 	}
-	t.put(key, &p.place)
-	t.repoint(p.key, old, p.place)
+	t.put(key, &at)
+	t.repoint(k, old, at)
 	return true
-}
-
-// discardChunk reports whether the index still pointed at a rotten chunk. Its row stays, so that the key is still listed
-// for migration, and a file that has rotted everywhere is reported.
-func (t *txn) discardChunk(p piece) bool {
-	var at place
-	if !t.get(chunkKey(p.key, p.blob, p.index), &at) || at != p.place {
-		return false
-	}
-	p.place = place{}
-	return t.pointChunk(p, false)
 }
 
 // ReadOldChunk returns a chunk, checked against its checksum.
 func (s *Store) ReadOldChunk(k record.Key, id record.BlobID, index uint32) ([]byte, error) {
 	for {
-		p := piece{key: k, chunk: true, blob: id, index: index}
-		found, err := s.get(chunkKey(k, id, index), &p.place)
+		p := body{key: k, row: chunk{id, index}}
+		found, err := s.get(chunk{id, index}.key(k), &p.place)
 		switch {
 		case err != nil:
 			return nil, err
@@ -125,7 +160,7 @@ func (s *Store) ReadOldChunk(k record.Key, id record.BlobID, index uint32) ([]by
 		case p.place.Len == 0:
 			return nil, fmt.Errorf("%w: the chunk has rotted", ErrCorrupt)
 		}
-		if data, err := s.readPiece(p); !errors.Is(err, errMoved) {
+		if data, err := s.readBody(p); !errors.Is(err, errMoved) {
 			return data, err
 		}
 	}

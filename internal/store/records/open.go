@@ -232,8 +232,8 @@ func decodeFrame(id laneID, f seglog.Frame) (*write, error) {
 	case len(f.Meta) == 0:
 		return w, nil
 	case id != journalLane:
-		w.piece = new(pieceOp)
-		return w, decode(f.Meta, w.piece)
+		w.move = new(moveOp)
+		return w, decode(f.Meta, w.move)
 	}
 	w.batch = new(journalOp)
 	err := decode(f.Meta, w.batch)

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple journalOp valueOp forgetOp pieceOp stateRow entryRow place changeRow markRow tombstoneRow
+//msgp:vartuple journalOp valueOp forgetOp moveOp stateRow entryRow place changeRow markRow tombstoneRow
 //msgp:vartuple missingRow segmentRow rangeDeleteRow sizeRow
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
 
@@ -54,27 +54,27 @@ type forgetOp struct {
 	Floor record.WindowNum
 }
 
-type pieceKind uint8
+type moveKind uint8
 
 const (
-	stageChunk pieceKind = iota + 1 // only format 1 wrote these two
+	stageChunk moveKind = iota + 1 // only format 1 wrote these two
 	retagBlob
 	moveChunk // takes effect only if the store still has the chunk
 	moveBody  // takes effect only if the key's record still has Version
 )
 
-// pieceOp is the meta of a frame in the other two lanes. The frame's data is a chunk or an inline body.
-type pieceOp struct {
-	Kind    pieceKind
+// moveOp is the meta of a frame in the other two lanes. The frame's data is one body.
+type moveOp struct {
+	Kind    moveKind
 	Key     record.Key
-	Blob    record.BlobID
+	Blob    record.BlobID // of a chunk, as is Index
 	Index   uint32
 	Tag     record.WindowNum // unused since format 1
 	Version record.Version
 	Sum     uint32
 }
 
-// place says where a chunk or an inline body is. The zero value is nowhere.
+// place says where a body is. The zero value is nowhere.
 type place struct {
 	Lane laneID
 	Pos  seglog.Pos
@@ -133,7 +133,7 @@ type sizeRow struct {
 
 type segmentRow struct {
 	Size int64
-	// Live is what it would take to move the chunks and bodies that the index points to in this segment.
+	// Live is what it would take to move the bodies that the index points to in this segment.
 	Live int64
 	// Written is the store's clock at the last append.
 	Written time.Duration

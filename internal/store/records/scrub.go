@@ -18,7 +18,7 @@ const (
 	scrubPause    = 100 * time.Millisecond
 )
 
-// runScrubber reads every piece, slowly, so that rot turns into wants while peers still have good copies.
+// runScrubber reads every body, slowly, so that rot is noticed while peers still have good copies.
 // A server may restart many times in one pass, so it starts soon after Open, from where it had got to.
 func (s *Store) runScrubber() {
 	pause := env.Jitter(s.rt, min(s.tuning.Scrub, scrubDelay))
@@ -46,12 +46,12 @@ func (s *Store) scrub() error {
 		return s.background.Sleep(rest)
 	}
 	for err == nil {
-		var page []piece
-		if page, from, err = s.piecePage(from); err != nil {
+		var page []body
+		if page, from, err = s.bodyPage(from); err != nil {
 			return err
 		}
 		for _, p := range page {
-			if _, err := s.readPiece(p); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, errMoved) {
+			if _, err := s.readBody(p); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, errMoved) {
 				s.log.Warn("the scrubber cannot read", "error", err)
 			}
 			if !pace(int64(p.place.Len) + scrubReadCost) {

@@ -7,11 +7,11 @@ import (
 	"baton.example/baton/internal/store/seglog"
 )
 
-// pieceOverhead and the length of the key's name bound what a moved piece takes beyond its bytes. Counting it as live
+// moveOverhead and the length of the key's name bound what a moved body takes beyond its bytes. Counting it as live
 // keeps a segment of tiny bodies from looking like garbage however often it is compacted.
-const pieceOverhead = seglog.FrameOverhead + 80
+const moveOverhead = seglog.FrameOverhead + 80
 
-func liveSize(k record.Key, p place) int64 { return int64(p.Len) + int64(len(k.Name)) + pieceOverhead }
+func liveSize(k record.Key, p place) int64 { return int64(p.Len) + int64(len(k.Name)) + moveOverhead }
 
 // segmentID is a lane and a segment number.
 type segmentID uint64

@@ -98,9 +98,9 @@ func (w *sweeper) sort(f seglog.Frame) bool {
 		w.err = err
 		return false
 	}
-	pieces := decoded.pieces(w.lane)
-	alone := len(pieces) == 1 && (decoded.batch == nil || len(decoded.batch.Values) == 0)
-	for _, p := range pieces {
+	bodies := decoded.bodies(w.lane)
+	alone := len(bodies) == 1 && (decoded.batch == nil || len(decoded.batch.Values) == 0)
+	for _, p := range bodies {
 		if p.place.Len == 0 {
 			continue
 		}
