@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// streamingBytes is the most that one body counts for: a longer one passes through a few chunks at a time.
+	// streamingBytes is the most that one body counts for: a longer one passes through a few blobs at a time.
 	streamingBytes = blob.HeldBlobs * record.MaxBlobSize
 	// freeBytes is the size up to which a body is not charged to a budget. Such a body takes about as much memory as its
 	// connection, so the limit on connections bounds it. Small requests therefore never queue behind large ones.

@@ -11,27 +11,27 @@ import (
 )
 
 const (
-	// A download waits for its client with its chunks in memory for at most holdFor a chunk, and holdContended if others
+	// A download waits for its client with its blobs in memory for at most holdFor a blob, and holdContended if others
 	// are waiting for memory. What the socket has not taken by then goes to the spool.
 	holdFor       = 100 * time.Millisecond
 	holdContended = 2 * time.Millisecond
-	// trialChunks is how many chunks in a row a slow client must take at once to count as quick again.
+	// trialBlobs is how many blobs in a row a slow client must take at once to count as quick again.
 	// The socket's buffer can take a few for any client.
-	trialChunks = 8
+	trialBlobs = 8
 )
 
 // outflow sends a file. It is a blob.Sink.
 //
-// A download starts with a chunk of the quick budget, and takes more to read ahead if nobody is waiting for it.
-// When its client falls behind, the chunks in hand go to the spool, and it gives the memory back before it waits.
-// From then on it fetches one chunk at a time, on the slow budget.
+// A download starts with one blob's memory from the quick budget, and takes more to read ahead if nobody is waiting for it.
+// When its client falls behind, the blobs in hand go to the spool, and it gives the memory back before it waits.
+// From then on it fetches one blob at a time, on the slow budget.
 type outflow struct {
 	q       *request
 	socket  *cork.Conn
 	memory  *share
 	left    int64 // the bytes not yet written
 	backlog backlog
-	trial   int // the chunks that the client has yet to take at once; zero while it counts as quick
+	trial   int // the blobs that the client has yet to take at once; zero while it counts as quick
 }
 
 // sendBody writes a whole response body, and may swap its memory for other memory.
@@ -76,7 +76,7 @@ func (o *outflow) KeepingUp() bool {
 
 func (o *outflow) quick() bool { return o.trial == 0 && o.backlog.spooled.Len() == 0 }
 
-// CatchUp waits until a slow client has taken all that was spooled, and then reserves memory for one chunk. While it waits it
+// CatchUp waits until a slow client has taken all that was spooled, and then reserves memory for one blob. While it waits it
 // holds no memory, not even the cork's buffer.
 func (o *outflow) CatchUp() error {
 	if o.quick() {
@@ -88,7 +88,7 @@ func (o *outflow) CatchUp() error {
 	}
 	o.memory.release()
 	if o.backlog.spooled.Len() > 0 {
-		o.trial = trialChunks
+		o.trial = trialBlobs
 	} else {
 		o.trial--
 	}

@@ -7,7 +7,6 @@ import (
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -15,19 +14,11 @@ import (
 // Silence is how long a server may go unheard before it is taken to be down. Servers report about six times as often.
 const Silence = 1500 * time.Millisecond
 
-// Heartbeat is what a server has reported under its latest boot.
+// Heartbeat is a server's last report under its latest boot, without the news on routes and groups.
 type Heartbeat struct {
-	Furthest  wire.Sender
-	at        time.Duration
-	Usage     wire.Usage
-	Disks     []wire.DiskState
-	OldestEra record.Era
-	hasNotes  bool
-	Old       *wire.OldBytes
-	Files     wire.FileReport
-	Traffic   *wire.Traffic
-	Offset    time.Duration // of its wall clock from the cluster's time
-	Backups   []wire.Backup
+	wire.Report
+	Furthest wire.Sender
+	at       time.Duration
 }
 
 // Heartbeats holds the heartbeats. It outlives terms, because the disk check wants the furthest that anyone has seen.
@@ -60,10 +51,9 @@ func (r *Heartbeats) Hear(from wire.Sender, report *wire.Report) {
 	if report.Term == 0 {
 		at = r.latest[from.Server].at
 	}
-	r.latest[from.Server] = Heartbeat{
-		from, at, report.Usage, report.Disks, report.OldestEra, report.HasNotes, report.Old, report.Files, report.Traffic, time.Duration(report.Clock - report.Time.Now),
-		report.Backups,
-	}
+	b := Heartbeat{*report, from, at}
+	b.Progress, b.Loads, b.Groups = nil, nil, nil
+	r.latest[from.Server] = b
 }
 
 // Last returns the heartbeat of the server's present boot.
@@ -91,7 +81,7 @@ func (r *Heartbeats) Witness(s *config.Server) *wire.Sender {
 // One that is down is not waited for: the sweep finds those blobs.
 func (t *Term) HasNotes(s *config.Server) bool {
 	b, _ := t.Heartbeats.Last(s)
-	return b.hasNotes && DescribeHealth(*t.Health.Load(), s.ID) == api.Up
+	return b.HasNotes && DescribeHealth(*t.Health.Load(), s.ID) == api.Up
 }
 
 // DescribeHealth returns a server's health as operators see it.

@@ -23,7 +23,7 @@ func (d *Draft) DriverSilence() time.Duration {
 	return d.Elapsed - max(d.Term.Driver.Seen, d.Term.Began)
 }
 
-// Resting reports whether a redeploy has lent the server's routes out, and still wants it kept out of new windows.
+// Resting reports whether a redeploy is about to stop a server, or has stopped it. No new window or slot may go to it.
 func (d *Draft) Resting(id config.ServerID) bool { return slices.Contains(d.AllResting(), id) }
 
 // AllResting returns the servers that are Resting.

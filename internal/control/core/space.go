@@ -1,6 +1,7 @@
 package core
 
 import (
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -43,31 +44,26 @@ func (s Space) Full() bool { return s.Known && s.Room == 0 }
 // Crowded reports whether pieces take four fifths of what they could. Garbage must not fill the rest, which repair and moves need.
 func (s Space) Crowded() bool { return s.Known && s.Room < max(s.used/4, record.MaxBlobSize) }
 
-// Spaces returns each server's space by its last report, indexed by server id.
+// Spaces returns each server's space for pieces, by server id.
 func (r *Heartbeats) Spaces(servers int) []Space {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	all := make([]Space, servers+1)
-	for id, b := range r.latest {
-		if int(id) <= servers {
-			all[id] = SpaceOf(b.Disks)
-		}
-	}
-	return all
+	return byServer(r, servers, func(b Heartbeat) Space { return SpaceOf(b.Disks) })
 }
 
-// Usages holds what each server last reported of its first disk, which has the records, by server id. One that has not reported is taken to have room.
+// Usages is indexed by server id.
 type Usages []wire.Usage
 
-// Disks returns every server's last report, even from before a restart, which frees no space.
+// Disks returns the use of each server's first disk, which has the records, by server id. One that has not reported has room.
 func (r *Heartbeats) Disks(servers int) Usages {
+	return byServer(r, servers, func(b Heartbeat) wire.Usage { return b.Usage })
+}
+
+// byServer goes by every server's last report, even from before a restart, which frees no space.
+func byServer[T any](r *Heartbeats, servers int, of func(Heartbeat) T) []T {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	all := make(Usages, servers+1)
-	for id, b := range r.latest {
-		if int(id) <= servers {
-			all[id] = b.Usage
-		}
+	all := make([]T, servers+1)
+	for id := range all {
+		all[id] = of(r.latest[config.ServerID(id)])
 	}
 	return all
 }

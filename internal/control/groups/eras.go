@@ -38,7 +38,7 @@ func (e *eraDelay) advance(present record.Era, now, span time.Duration) {
 }
 
 // CloseEras closes the eras in which no running upload began. A closed era matters only to the windows that are
-// fixed after it (rules B2 and B5), so it rides with them, and an idle cluster writes nothing for it.
+// fixed after it (rules B2 and B5), so eras close only in a change that fixes a window, and an idle cluster writes nothing.
 func (d *Draft) CloseEras() {
 	t, span := d.tracker, d.Config.Settings.GracePeriod()+EraMargin
 	t.recentEra.advance(d.Config.Era(), d.Elapsed, span)

@@ -184,18 +184,3 @@ func (s *Copysets) Clashes(owners config.Owners) (n int) {
 	}
 	return n
 }
-
-// With returns the owners with id in the slot of out, or if that is none of them, in the slot where it clashes least.
-func (s *Copysets) With(owners config.Owners, id, out config.ServerID) (best config.Owners) {
-	for slot, old := range owners {
-		next := owners
-		next[slot] = id
-		if old == out {
-			return next
-		}
-		if slot == 0 || s.Clashes(next) < s.Clashes(best) {
-			best = next
-		}
-	}
-	return best
-}

@@ -23,7 +23,7 @@ const (
 	batchShare = 10
 )
 
-// rollout is one step of a redeploy. It works from what is so, and not from what earlier steps did,
+// rollout is one step of a redeploy. It goes by the config and the reports alone, and remembers no earlier step,
 // so routes may be created, split and moved between steps, and any step may be repeated.
 type rollout struct {
 	*core.Draft
@@ -93,7 +93,7 @@ func (r *rollout) serversUp() (n int) {
 	return n
 }
 
-// record notes how restarts have ended. That a turn is over is all that it takes for its routes to go back.
+// record notes how restarts have ended. A server's hand-backs are already planned, and are fixed once its turn is over.
 func (r *rollout) record(step *api.RedeployStep) {
 	for i := range r.Turns {
 		switch t := &r.Turns[i]; {

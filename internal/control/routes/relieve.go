@@ -28,7 +28,7 @@ func (d *Draft) relieveFull() {
 		}
 		item := d.routeItem(r, start)
 		if d.writable(item.Owners) >= config.Quorum || !p.Room.Suffice(takers, item.Need) {
-			continue // help is on its way, or there is none
+			continue // its plans already give it two owners with room, or no server has room for it
 		}
 		if e == nil {
 			e = d.newEvictor(start, full)

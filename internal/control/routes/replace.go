@@ -113,7 +113,7 @@ func (e *evictor) evict(p *place.Item) bool {
 		if endsLoan(steps, i) {
 			s.Start = min(s.Start, e.start)
 		}
-		// Whoever would have made way for a server that is gone stays. So a borrower takes a lost lender's place.
+		// No plan may bring in a server that is gone, so the owner that it would replace stays. A borrower thus keeps a lost lender's place.
 		for slot, id := range s.Owners {
 			if e.gone(id) && !s.Owners.Has(s.from[slot]) {
 				s.Owners[slot] = s.from[slot]

@@ -123,7 +123,7 @@ func (d *Draft) renewPeriodically(r *config.Route) {
 		return
 	}
 	state := d.tracker.routes[r.ID]
-	// A turn that was missed is void, or all that waited for one server would be renewed together when it returns.
+	// A route that missed its turn takes a new one. Otherwise all that waited for one server would be renewed at once when it returns.
 	if state.turn == 0 || state.turn < d.Elapsed-renewalGap {
 		state.turn = d.tracker.renewals.next(d.Elapsed, min(renewalGap, every/4))
 		d.tracker.routes[r.ID] = state

@@ -16,7 +16,8 @@ func (d *Draft) spareResting(owners config.Owners) (config.Owners, bool) {
 	if r := d.Config.Redeploy; r == nil || r.Ended {
 		return owners, true
 	}
-	// The claim puts off splits, which would take the route's id, and the redeploy's next step, which cannot see the route yet.
+	// Nothing else in this draft may use the new route's id, as a split would, or overlook the route, as a redeploy's step would.
+	// Both wait for a draft in which no route is claimed.
 	route := d.Config.LastRoute + config.RouteID(len(d.Delta.CreateBuckets)) + 1
 	d.Claimed[route] = struct{}{}
 	slot := slices.IndexFunc(owners[:], d.Resting)

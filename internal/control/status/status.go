@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/groups"
@@ -34,7 +35,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 		s.Servers = append(s.Servers, api.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Weight: cmp.Or(server.Weight, 1),
-			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: b.Offset,
+			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: time.Duration(b.Clock - b.Time.Now),
 			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(),
 			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},
 		})

@@ -18,7 +18,7 @@ import (
 const (
 	// mostNamed bounds the short and the unreachable files that an audit names. It names every lost one.
 	mostNamed = 1000
-	// pageTries bounds the servers that are asked for one page, and how often it is checked for files that cannot be reached.
+	// pageTries bounds how often a page is checked for files that cannot be reached.
 	pageTries = 3
 	// statusEvery is how often an audit learns which servers are down.
 	statusEvery = 5 * time.Second
@@ -155,25 +155,14 @@ func (r *auditRun) page(preferred string, q wire.Audit) (*wire.AuditPage, error)
 		}
 	}
 	first := max(slices.IndexFunc(servers, func(s api.Server) bool { return s.Name == preferred }), 0)
-	problem, refused := errors.New("no server is up"), 0
-	for _, s := range slices.Concat(servers[first:], servers[:first]) {
-		if s.Health == api.Down || refused == pageTries {
-			continue
-		}
+	reply, err := tryEach(slices.Concat(servers[first:], servers[:first]), func(s api.Server) (*wire.Reply, error) {
 		q.ID = r.rt.Uint64()
-		reply, err := r.poll(s, q)
-		if errors.Is(err, errAuditAbandoned) {
-			return nil, err
-		}
-		if err == nil {
-			refused++
-		}
-		if err = refusal(reply, err); err == nil {
-			return reply.Audit, nil
-		}
-		problem = fmt.Errorf("through %s: %w", s.Name, err)
+		return r.poll(s, q)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return nil, problem
+	return reply.Audit, nil
 }
 
 // poll repeats a request for as long as the server says that it is at work. One that is only starting names a problem.
@@ -204,7 +193,7 @@ func (r *auditRun) currentServers() []api.Server {
 	if !due {
 		return servers
 	}
-	status, err := call[api.Status](r.Client, api.CommandStatus, struct{}{}, attempt)
+	status, err := r.pollStatus()
 	if err != nil {
 		return servers
 	}
@@ -225,7 +214,7 @@ func (r *auditRun) awaitRepair() bool {
 		if stalled {
 			break
 		}
-		s, err := call[api.Status](r.Client, api.CommandStatus, struct{}{}, attempt)
+		s, err := r.pollStatus()
 		if err != nil {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/proto/api"
@@ -89,6 +90,11 @@ func (c *Client) Status() (*api.Status, error) {
 	return call[api.Status](c, api.CommandStatus, struct{}{}, patience)
 }
 
+// pollStatus is Status for a caller that asks again anyway, so it does not wait out an election.
+func (c *Client) pollStatus() (*api.Status, error) {
+	return call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
+}
+
 // Routes lists the routes of a bucket, or of all buckets if it is empty, in order of bucket name.
 func (c *Client) Routes(bucket string) ([]api.Route, error) {
 	routes := []api.Route{}
@@ -115,7 +121,7 @@ func (c *Client) Wait(ctx context.Context, until api.State, timeout time.Duratio
 	}
 	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, waitPoll) {
 		waited := c.rt.Elapsed() - began
-		status, err := call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
+		status, err := c.pollStatus()
 		if err == nil {
 			if progress != nil {
 				progress(status)
@@ -141,4 +147,41 @@ func (c *Client) waiting(what string) {
 	if c.Waiting != nil {
 		c.Waiting(what)
 	}
+}
+
+// As returns a client whose orders are recorded under a name. The controller takes the word of whoever holds
+// the cluster's secret. A console replaces the name with that of the credential.
+func (c *Client) As(name string) *Client {
+	named := *c
+	named.by = name
+	return &named
+}
+
+// Changes returns the latest orders that changed the config.
+func (c *Client) Changes(last int) ([]api.Change, error) {
+	changes, err := call[[]api.Change](c, api.CommandChanges, api.ChangesQuery{Last: last}, patience)
+	if err != nil {
+		return nil, err
+	}
+	return *changes, nil
+}
+
+// Overview gives up sooner than other calls, as its caller asks again anyway.
+func (c *Client) Overview() (*api.Overview, error) {
+	return call[api.Overview](c, api.CommandOverview, struct{}{}, attempt)
+}
+
+// BucketNames returns the first few that start with prefix.
+func (c *Client) BucketNames(prefix string, most int) ([]string, error) {
+	page, err := call[api.RoutesPage](c, api.CommandRoutes, api.RoutesQuery{From: prefix}, attempt)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
+	for _, r := range page.Routes {
+		if r.From == 0 && len(names) < most && strings.HasPrefix(r.Bucket, prefix) {
+			names = append(names, r.Bucket)
+		}
+	}
+	return names, nil
 }

@@ -61,7 +61,7 @@ func (c *Client) retire(status *api.Status, server string, r wire.Retire) (*wire
 func (c *Client) EmptyDir(ctx context.Context, d api.DrainDir, start time.Time, show func(left int64)) error {
 	holdUp := errors.New("nothing has been moved yet")
 	for worked := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, dirPoll) {
-		status, err := call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
+		status, err := c.pollStatus()
 		if err == nil && status.Time.Before(start) {
 			err = fmt.Errorf("the drain starts at %s", start.UTC().Format(time.RFC3339))
 		}

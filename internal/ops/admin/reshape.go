@@ -84,9 +84,14 @@ func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration,
 
 // causes returns none if the controller does not answer.
 func (c *Client) causes() []string {
-	status, err := call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
+	status, err := c.pollStatus()
 	if err != nil {
 		return nil
 	}
 	return status.Causes()
+}
+
+// Salvage asks what would be lost, or goes ahead.
+func (c *Client) Salvage(s api.Salvage) (*api.Salvaged, error) {
+	return call[api.Salvaged](c, api.CommandSalvage, s, patience)
 }

@@ -19,14 +19,23 @@ const maxRefusals = 3
 
 // askAny returns the first answer of OK to a request that any server can serve.
 func (c *Client) askAny(servers []api.Server, req wire.Request) (*wire.Reply, error) {
+	return tryEach(servers, func(s api.Server) (*wire.Reply, error) {
+		req.To = s.ID
+		return wire.Call(c.rt, c.net, s.Address, new(req), attempt)
+	})
+}
+
+// tryEach asks the servers that are not down in turn, until one says OK or the caller has abandoned its audit.
+func tryEach(servers []api.Server, ask func(api.Server) (*wire.Reply, error)) (*wire.Reply, error) {
 	problem, refused := errors.New("no server is up"), 0
 	for _, s := range servers {
 		if s.Health == api.Down || refused == maxRefusals {
 			continue
 		}
-		req.To = s.ID
-		reply, err := wire.Call(c.rt, c.net, s.Address, new(req), attempt)
-		if err == nil {
+		reply, err := ask(s)
+		if errors.Is(err, errAuditAbandoned) {
+			return nil, err
+		} else if err == nil {
 			refused++
 		}
 		if err = refusal(reply, err); err == nil {

@@ -230,3 +230,32 @@ func (s *Status) Troubles() (phrases []string) {
 	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
 	return append(phrases, s.Groups.Reasons()...)
 }
+
+// Erasing says where deleted files may outlast erase-within.
+type Erasing struct {
+	// Routes counts those whose floors are too old. They keep deleted names, and their former owners keep records.
+	Routes int `json:"late_routes"`
+	// Servers names those that are up and have not erased in time what they dropped, or that keep a damaged store.
+	Servers []string `json:"late_servers,omitempty"`
+}
+
+// Late reports whether anything is.
+func (e Erasing) Late() bool { return e.Routes > 0 || len(e.Servers) > 0 }
+
+// OldBytes is what a server has yet to migrate from format 1.
+type OldBytes struct {
+	Bytes int64 `json:"bytes"` // an upper bound
+	// Stuck counts the files that could not be migrated at the last attempt, and Problem says why for one of them.
+	Stuck   int    `json:"stuck"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// MigrationTroubles has a phrase for each server that is stuck on files of format 1.
+func (s *Status) MigrationTroubles() (phrases []string) {
+	for _, server := range s.Servers {
+		if old := server.Old; old != nil && old.Stuck > 0 {
+			phrases = append(phrases, fmt.Sprintf("%s cannot migrate %d of its files, such as %s", server.Name, old.Stuck, old.Problem))
+		}
+	}
+	return phrases
+}

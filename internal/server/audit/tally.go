@@ -37,7 +37,7 @@ func (a *Auditor) Start() {
 }
 
 // Report does not block. With suspect, the server asks for an audit from now on, until HearAudited tells of one.
-// Those two are for one task.
+// Only one task may call Report and HearAudited.
 func (a *Auditor) Report(suspect bool) wire.FileReport {
 	now := config.TimeOf(a.Objects.Records.Now())
 	if suspect && a.Feed.Current().Format >= wire.AuditFormat || a.wanted > now { // the cluster's time may have been put back

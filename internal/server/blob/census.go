@@ -232,7 +232,7 @@ func (c *Count) add(g *config.Group, p place, presence wire.Presence) {
 	case presence == wire.Present:
 		c.Shards |= 1 << p.kind.Number()
 	case p.kind == record.Copy && !slots.HasCopy(), p.kind != record.Copy && !slots.Has(p.kind.Number()):
-		// A former holder owes nothing.
+		// The piece is not of a slot that this member has now, so its answer cannot make the blob short.
 	case presence == wire.Lacking:
 		c.lacking = append(c.lacking, p)
 	default:

@@ -53,7 +53,8 @@ func (c *Client) currentChoices(cfg *config.Config) *choices {
 // fitness is how good a group is for a new blob. Its worst holder decides.
 type fitness struct {
 	unfit int // holders
-	// absent are the unfit holders that a redeploy is about to stop, or that the controller has named. The others may merely be busy.
+	// absent counts the holders that are known to take no copy: a redeploy is about to stop them, or the controller has found
+	// them down or full. The other unfit ones may merely be busy.
 	absent int
 	wait   time.Duration
 	room   int64 // zero if no holder has said

@@ -72,8 +72,8 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 				return err
 			}
 		}
-		// A round calls this after it has left its promise. So whoever ends the upload and then reads the file
-		// either made this check fail, or meets the promise and settles the round. Tidy rests on that.
+		// Tidy must not delete a part that a late Complete then names. This check runs after the round has left its promise.
+		// So whoever ends the upload and then reads the file has either made it fail, or meets the promise and settles the round.
 		_, err := m.state()
 		return err
 	}})

@@ -254,7 +254,7 @@ func (w quota) claimRoom(m *meter, most growth) (charge, error) {
 			}
 		}
 		claim, rivals := w.claim(w.key.Bucket, g)
-		// If the owners serve but cannot count, the quota gives way.
+		// If no owner can count the bucket, the write is admitted unchecked: a quota must not stop a bucket that serves.
 		if seen := count(); seen.Certainty == wire.Unknown || m.admit(g, rivals, seen) {
 			return charge{func() { w.releaseOnceCounted(claim) }}, nil
 		}

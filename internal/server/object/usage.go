@@ -48,7 +48,7 @@ func (s *Service) Tally(t *wire.Tally) *wire.Reply {
 	return reply
 }
 
-// usage has doubt while the owners of a bucket's only route disagree: how far the furthest is from the figure.
+// usage is a bucket's count. While the owners of its only route disagree, each one's count is within doubt of it.
 type usage struct {
 	wire.BucketUsage
 	parts int64
@@ -141,7 +141,8 @@ func ownedShare(cfg *config.Config, held wire.Held, server config.ServerID) (sha
 	return share
 }
 
-// current keeps the amounts of those who own the latest window that any has caught up with. Earlier owners get no more writes.
+// current returns the amounts that can be up to date: those from the owners of the latest window that any server has
+// caught up with. Earlier owners get no more writes.
 func current(r *config.Route, readings []reading) (all []amount) {
 	latest := r.Floor()
 	for _, x := range readings {

@@ -234,7 +234,8 @@ type droppedChunks struct {
 	bytes  int64
 }
 
-// planHole counts the space as free at once, or compaction would set about recovering it.
+// planHole queues a dropped chunk's space to be punched out. It counts as free at once, so that compaction does not copy
+// a segment to recover it.
 func (t *txn) planHole(at place) {
 	s, from := t.s, at.Pos.Offset()
 	wholePages := (from+int64(at.Len))/disk.PageSize - (from+disk.PageSize-1)/disk.PageSize
