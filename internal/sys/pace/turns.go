@@ -12,6 +12,8 @@ const (
 	busyBytes = 2 << 20
 	// turnOverhead stands for the costs of a turn that do not depend on its size.
 	turnOverhead = 64 << 10
+	// turnBytes is what a turn may take on average, however quiet the server is. Coding a large blob takes more.
+	turnBytes = 1 << 20
 	// defaultTurns bounds the turns of a quiet server, and so their memory.
 	defaultTurns = 64
 	// starving is how long a class may go without a turn.
@@ -110,7 +112,7 @@ func (p *Pacer) admit(now time.Duration) {
 	for class := range classes {
 		allowed := load{t.most, busyBytes}
 		if class == LastCopy || !p.holdsBack(now) {
-			allowed.bytes = 1 << 60
+			allowed.bytes = int64(t.most) * (turnBytes + turnOverhead)
 		}
 		if outranked {
 			allowed.turns = max(allowed.turns/2, 1)
