@@ -5,6 +5,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/assert"
 )
 
 const (
@@ -54,6 +55,9 @@ func (v *volume) transact(change func(*txn)) error {
 	}
 	for g, row := range t.groups { // each has a key of its own, so their order changes nothing
 		if row != nil {
+			assert.That(row.Born <= row.Head && row.Head <= t.state.Head, "a group was born at %d and has come to %d, on a disk at %d",
+				row.Born, row.Head, t.state.Head)
+			assert.That(row.Lost >= 0, "a group has %d lost pieces", row.Lost)
 			rows.Set(groupTable.number(uint64(g)), encode(row))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -73,6 +74,7 @@ func (v *volume) finish(count int) {
 		return // stop has answered them
 	}
 	q := &v.queue
+	assert.That(count <= q.written, "%d changes are answered, and only %d were written", count, q.written)
 	v.space.logRefused = false
 	for _, c := range q.changes[:count] {
 		q.count(c, -1)

@@ -15,6 +15,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -339,6 +340,7 @@ func (t *Ticket) finish(err error) {
 	if t.err == nil {
 		t.err = err
 	}
+	assert.True(t.left > 0, "a ticket ends only once all its changes have")
 	t.left--
 	if t.left == 0 {
 		t.done.Open()
