@@ -224,6 +224,10 @@ func TestTwoDeadServersOfAWideGroupHealWithNoOperator(t *testing.T) {
 			c.complete()
 			equal(c, "their groups", c.memberships(1)+c.memberships(4), 0)
 			equal(c, "groups that are short", c.groupCounts().Short, 0)
+			c.store(gib)
+			c.code()
+			s := must(c.admin.Wait(c.Context(), api.Coded, time.Second, nil))(c).Storage
+			equal(c, "the code for new blobs", s.Code, map[int]string{6: "none", 7: "none", 12: "3+3", 24: "5+4"}[servers])
 		})
 	}
 }

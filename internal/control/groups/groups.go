@@ -33,7 +33,8 @@ func NewTracker(t *core.Term, c *config.Config) *Tracker {
 	tracker := &Tracker{
 		term: t, holdings: &holdings{byGroup: map[record.GroupID][]Holding{}, news: groupSet{}}, dirty: groupSet{}, inherited: c.LastGroup,
 	}
-	tracker.chosen.Store(new(chooseCode(c, place.NewCopysets(c))))
+	sets := place.NewCopysets(c)
+	tracker.chosen.Store(new(chooseCode(c, sets, sets.Servers)))
 	return tracker
 }
 
@@ -73,7 +74,7 @@ func (d *Draft) newSurvey() *survey {
 	for id, s := range space {
 		sizes[id] = float64(s.Capacity)
 	}
-	return &survey{d, d.All(), space, d.Copysets().BySize(sizes), chooseCode(d.Config, d.Copysets())}
+	return &survey{d, d.All(), space, d.Copysets().BySize(sizes), *d.tracker.chosen.Load()}
 }
 
 // group returns one that the config has.
@@ -101,6 +102,7 @@ func (d *Draft) Maintain() {
 	t.holdings.forgetDeleted(d.Config)
 	groups := d.newSurvey()
 	groups.noteServers()
+	groups.chosenCode = chooseCode(d.Config, groups.sets, slices.DeleteFunc(slices.Clone(groups.sets.Servers), d.isReplaced))
 	t.chosen.Store(new(groups.chosenCode))
 	if !groups.measured() {
 		return

@@ -98,9 +98,8 @@ func (d *survey) plannedSpace() []float64 {
 func (d *survey) usableServers() []bool {
 	_, dead := d.Departures()
 	lasting := func(id config.ServerID) bool {
-		replaced := d.Health[id] == place.Down && !d.Term.Servers[id].IsMember
 		full := d.space[id].Full() && d.Elapsed-d.Term.Servers[id].HadRoom >= FullAfter
-		return !dead[id] && !replaced && !full
+		return !dead[id] && !d.isReplaced(id) && !full
 	}
 	working := func(id config.ServerID) bool {
 		return lasting(id) && (d.Health[id] != place.Down || d.Elapsed-d.Term.Servers[id].DownSince < avoidAfter)
@@ -127,6 +126,11 @@ func (d *survey) usableServers() []bool {
 		return usable
 	}
 	return nil
+}
+
+// isReplaced reports whether a server is down, and no group needs it any more.
+func (d *Draft) isReplaced(id config.ServerID) bool {
+	return d.Health[id] == place.Down && !d.Term.Servers[id].IsMember
 }
 
 // movesForFree reports whether a group is healthy and empty. A blob that arrives meanwhile is repaired like any other.

@@ -30,19 +30,20 @@ type chosenCode struct {
 	whyNone string // if the operator wants one
 }
 
-// chooseCode goes by the servers that are not leaving. The defaults can spare a shard for each row, which is a zone's, and one more.
-func chooseCode(c *config.Config, sets *place.Copysets) chosenCode {
+// chooseCode needs a place for each shard on the servers that are left. The defaults can spare a shard for each row, which is a zone's,
+// and one more. A dead server counts toward the cluster's size until it is drained, or each death among twelve would change the code.
+func chooseCode(c *config.Config, sets *place.Copysets, left []config.ServerID) chosenCode {
 	if c.Settings.Code == config.NoCode || c.Format < config.CodingFormat {
 		return chosenCode{}
 	}
 	code := c.Settings.Code.Code()
 	if code.IsZero() {
 		code = config.NewCode(5, 4)
-		if len(sets.Servers) < wideCluster || !sets.HasRoomFor(code, sets.Servers) {
+		if len(sets.Servers) < wideCluster || !sets.HasRoomFor(code, left) {
 			code = config.NewCode(3, 3)
 		}
 	}
-	if !sets.HasRoomFor(code, sets.Servers) {
+	if !sets.HasRoomFor(code, left) {
 		return chosenCode{whyNone: fmt.Sprintf("%s needs %d servers, with at most %d of them in one zone", code, code.Width(), code.Rows())}
 	}
 	return chosenCode{code: code}

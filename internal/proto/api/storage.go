@@ -52,5 +52,5 @@ func (s *Status) CodingHoldUp(ago time.Duration) error {
 	if len(causes) == 0 {
 		causes = []string{"coding is under way"}
 	}
-	return fmt.Errorf("about %d bytes are not coded yet (%s)", s.Storage.BacklogBytes, strings.Join(causes, "; "))
+	return fmt.Errorf("blobs that are due are not coded yet (%s)", strings.Join(causes, "; "))
 }

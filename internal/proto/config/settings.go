@@ -44,7 +44,7 @@ func DefaultSettings() Settings {
 	return Settings{
 		LookBack: 2 * time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: 10 * time.Minute,
 		ReplaceRoutes: 256, SplitBytes: 64 << 30, SplitOps: 5000, UploadExpiry: 7 * 24 * time.Hour,
-		EraseWithin: defaultEraseWithin,
+		EraseWithin: defaultEraseWithin, Code: AutoCode,
 	}
 }
 
