@@ -28,8 +28,13 @@ func (c *cluster) watch(span time.Duration, also func()) {
 	for range span / reportEvery {
 		time.Sleep(reportEvery)
 		for g := range c.config().Groups() {
-			if len(g.GivenUp) > 1 {
+			if len(g.GivenUp) > 1 && !g.IsWide() {
 				c.Fatalf("two members are given up: %+v", g)
+			}
+		}
+		for _, g := range c.groups((*config.Group).IsWide) {
+			if len(g.GivenUp) > 1 && !g.Survives(g.GivenUp) {
+				c.Fatalf("too many members are given up: %+v", g)
 			}
 		}
 		if also != nil {

@@ -19,6 +19,7 @@ type Tracker struct {
 	term        *core.Term
 	holdings    *holdings
 	noSuccessor atomic.Int64 // how many groups have a slot that no server can take
+	unsettled   atomic.Bool  // the last decisions spread or widened groups, so more may follow once those are complete
 	chosen      atomic.Pointer[chosenCode]
 	repair      repairMeter
 	inherited   record.GroupID // the last group of earlier terms
@@ -116,6 +117,7 @@ func (d *Draft) Maintain() {
 		}
 		slots.widenGroups()
 	}
+	t.unsettled.Store(slots.spreading || len(d.Delta.WidenGroups) > 0)
 	groups.deleteEmptyGroups()
 }
 

@@ -34,6 +34,7 @@ type slotMover struct {
 	moving        []int     // how many of its groups are changing hands
 	lacking       []float64 // the bytes that it has yet to fetch
 	noSuccessor   groupSet  // those with a slot that no server can take
+	spreading     bool      // some group is being spread, or waits for its turn
 	layout        *place.Layout
 }
 
@@ -186,13 +187,22 @@ func (m *slotMover) evict(g Group, mustGo func(config.ServerID) bool, limit int)
 // separate mends a group that was opened, or moved, while a zone or the whole cluster had no server to spare.
 func (m *slotMover) separate(g Group) {
 	absent := func(id config.ServerID) bool { return m.Health[id] != place.Up || m.Leaving(id) }
-	if slices.ContainsFunc(g.Holders, absent) || !m.mayMove(g, g.Holders, MaxPlannedMoves) {
+	if slices.ContainsFunc(g.Holders, absent) {
+		return
+	}
+	if !m.mayMove(g, g.Holders, MaxPlannedMoves) {
+		m.spreading = true
 		return
 	}
 	stripe := g.stripe(nil)
-	for _, item := range slices.Backward(stripe) { // a slot for shards alone has the least to copy
-		m.groupLayout().SeparateZones(item)
+	// Each change lowers the risk, and may allow another.
+	for before := []config.ServerID(nil); !slices.Equal(before, stripe.Holders()); {
+		before = stripe.Holders()
+		for _, item := range slices.Backward(stripe) { // a slot for shards alone has the least to copy
+			m.groupLayout().SeparateZones(item)
+		}
 	}
+	m.spreading = m.spreading || !slices.Equal(g.Holders, stripe.Holders())
 	if m.mayMove(g, stripe.Holders(), MaxPlannedMoves) {
 		m.handOver(g, stripe.Holders())
 	}

@@ -52,6 +52,7 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 		s.Awaited.GroupsSettled += core.OneIf(hasPlan && !isDue)
 		s.Awaited.GroupsComplete += core.OneIf(hasPlan || !g.IsComplete() || slices.ContainsFunc(g.Holders, lacking))
 	}
+	s.Awaited.GroupsComplete = max(s.Awaited.GroupsComplete, core.OneIf(t.unsettled.Load()))
 	s.Groups.NoSuccessor = int(t.noSuccessor.Load())
 }
 
