@@ -122,6 +122,17 @@ func TestWaitsStayBoundedPastTheBudget(t *testing.T) {
 	}
 }
 
+func TestAnOverloadIsShedSoonThoughCheaperWorkSetAHigherPeak(t *testing.T) {
+	load := everyone(0.3)
+	m := newModel(load)
+	m.run(2 * second)
+	m.speed, load.rate = 0.1, 0.2*capacity
+	m.run(2 * second)
+	if load.refused == 0 {
+		t.Fatalf("nothing was refused, and up to %d waited", m.longestQueue)
+	}
+}
+
 func TestASlightOverloadIsShedToo(t *testing.T) {
 	load := everyone(1.1)
 	m := newModel(load)
@@ -311,7 +322,7 @@ func TestUnderOverloadABucketWithinItsShareIsNotRefused(t *testing.T) {
 
 func TestTheGateMovesWithNobodyComingOrGoing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, began := New(1), time.Now()
+		g, began := New(4), time.Now()
 		for range limit {
 			g.Enter(t.Context(), new(Ticket), "slow")
 		}

@@ -45,7 +45,7 @@ func (d *door) init(cores int, admitted func(*Ticket)) {
 	d.admitted, d.buckets, d.readWeight = admitted, map[uint64]*bucket{}, 1
 	d.refusalGap = time.Second / time.Duration(refusalsPerCore*cores)
 	for id := range d.lanes {
-		d.lanes[id].id = id
+		d.lanes[id].id, d.lanes[id].limit = id, min(limitPerCore*cores, limit)
 	}
 }
 
@@ -100,10 +100,10 @@ func (d *door) forget(t *Ticket) {
 	}
 }
 
-// mayStart holds back a flood, but not for so long that its requests would be refused for waiting.
+// mayStart holds back a flood, but not for so long that a closed loop would be refused for waiting.
 func (d *door) mayStart(t *Ticket) bool {
 	l := t.lane
-	return l.hasRoom(d.now) && (l.id != floods || d.restraint.allows(l.running.len, d.now) || d.now-t.arrived > maxWait/2)
+	return l.hasRoom(d.now) && (l.id != floods || d.restraint.allows(l.running.len, d.now) || d.now-t.arrived > maxWait/2 && !l.overloaded())
 }
 
 // leave is for a ticket that was not refused on arrival, whether it has run or has given up waiting.

@@ -14,8 +14,11 @@ const (
 	surge, leastFlood             = 3, 8
 	recentArrivals, habitArrivals = 256, 16384
 
-	// The floods get as much as leaves all but one in harmOdds of the other requests within harm times their usual 90th percentile.
-	harm, harmOdds = 1.5, 20
+	// The floods get as much as leaves all but one in harmOdds of the other requests within harm times their usual 98th percentile.
+	harm, harmOdds = 1.5, 50
+	leastWaits     = 20
+	// Until the floods have done harm, their allowance rises so many times as fast.
+	trialSpeed = 4
 	// The allowance is a number of requests. Below 1, it is the share of the time for which one may be running.
 	firstAllowance, leastAllowance = 1, 0.2
 	// Once the other buckets have been silent for this long, one more may run with each millisecond.
@@ -52,6 +55,7 @@ type restraint struct {
 	seen  int
 
 	floods    []*bucket
+	began     time.Duration
 	allowance float64
 	trial     bool // the floods have done no harm yet, so the allowance rises quickly
 	// usual is the longest harmless wait. bearable is higher while something else makes the other buckets slow.
@@ -68,13 +72,15 @@ func (r *restraint) arrive(b *bucket, now time.Duration) {
 	if !b.floods {
 		r.heard = now
 	}
-	if b.floods || r.usual == 0 || float64(b.present) < leastFlood+surge*r.usualPresent || !h.surges(r.all) {
+	// Of buckets that surge together, the last would not pile up, since the first are restrained by then.
+	piled := float64(b.present) >= leastFlood+surge*r.usualPresent || len(r.floods) > 1 && now-r.began < tick
+	if b.floods || r.usual == 0 || !piled || !h.surges(r.all) {
 		return
 	}
 	b.floods, b.heldBack = true, now
 	r.floods = append(r.floods, b)
 	if len(r.floods) == 1 {
-		r.allowance, r.trial, r.bearable = firstAllowance, true, r.usual
+		r.began, r.allowance, r.trial, r.bearable = now, firstAllowance, true, r.usual
 	}
 }
 
@@ -82,13 +88,13 @@ func (r *restraint) arrive(b *bucket, now time.Duration) {
 func (r *restraint) learn(running int) {
 	follow := func(usual *float64, now float64) { *usual += max((now-*usual)/16, 0) + min((now-*usual)/2, 0) }
 	follow(&r.usualPresent, float64(running))
-	if len(r.floods) > 0 || r.seen < harmOdds {
+	if len(r.floods) > 0 || r.seen < leastWaits {
 		return
 	}
 	all := r.waits
 	sorted := all[:min(r.seen, len(all))]
 	slices.Sort(sorted)
-	wait := harm * float64(sorted[len(sorted)*9/10])
+	wait := harm * float64(sorted[len(sorted)*(harmOdds-1)/harmOdds])
 	r.usual = cmp.Or(r.usual, wait)
 	follow(&r.usual, min(wait, harm*r.usual))
 }
@@ -109,14 +115,14 @@ func (r *restraint) rest(now, ran time.Duration) {
 // judge takes the wait of a request from a bucket that does not flood.
 func (r *restraint) judge(now, wait time.Duration) {
 	// Rare requests take larger steps, so that the allowance moves about as fast.
-	step := min(max((now-r.judged).Seconds(), 0.002), 0.05)
+	step := min(max((now-r.judged).Seconds(), 0.002), 0.03)
 	r.heard, r.judged = now, now
 	switch {
 	case len(r.floods) == 0:
 		r.waits[r.seen%len(r.waits)] = wait
 		r.seen++
 	case float64(wait) <= r.bearable && r.trial:
-		r.ease(r.allowance * step * harmOdds / 2)
+		r.ease(r.allowance * step * trialSpeed)
 	case float64(wait) <= r.bearable:
 		r.ease(r.allowance * step)
 		r.bearable = max(r.bearable*(1-step), r.usual)

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// limit is the weight that a lane runs at once: 384 small requests, or 38 of 300 KB. That fills the batches of disks and networks.
-	limit = 384
+	// A lane runs a weight of limitPerCore for each core, and at most limit: 384 small requests, or 38 of 300 KB.
+	// That fills the batches of disks and networks.
+	limitPerCore = 96
+	limit        = 384
 	// A request loses its place once a like one has ended that began hungAfter mean requests later, or leastPatience later.
 	// So routes whose owners are down cannot shut out the rest. When every request is slow, as behind a full queue at the disks,
 	// none is overtaken, and the limit holds.
@@ -54,10 +56,10 @@ func (q *line) Pop() any {
 
 // lane runs requests up to the limit, and takes the others from their buckets in turn.
 type lane struct {
-	id      int
-	running queue
-	waiting line
-	turn    int64 // of the last request that had to wait
+	id, limit int
+	running   queue
+	waiting   line
+	turn      int64 // of the last request that had to wait
 	// waitingWeight and waitingBuckets describe waiting.
 	waitingWeight, waitingBuckets int
 	lastStart, meanRun            time.Duration
@@ -66,7 +68,7 @@ type lane struct {
 
 // hasRoom also lets one more in now and then, to find out whether those that run have hung. That must be rarer than they end.
 func (l *lane) hasRoom(now time.Duration) bool {
-	return l.running.weight < limit || now-l.lastStart >= min(max(l.meanRun/4, leastPatience), mostPatience)
+	return l.running.weight < l.limit || now-l.lastStart >= min(max(l.meanRun/4, leastPatience), mostPatience)
 }
 
 func (l *lane) start(t *Ticket, now time.Duration) {

@@ -8,9 +8,11 @@ const (
 	// An overloaded lane refuses the requests that would wait behind more than this weight.
 	mostAhead = 256
 	// A crowded lane is overloaded once it has been offered clearly more than its peak for riseFor.
+	// So it is if it has been offered clearly more than it serves, and its queue would take longWait: the peak may be of cheaper work.
 	// Otherwise it is once its queue has failed to drain for standFor.
 	clearly  = 1.25
 	riseFor  = 400 * time.Millisecond
+	longWait = time.Second
 	standFor = 4 * time.Second
 	// An overload ends when nothing has been refused for this long.
 	calmFor = time.Second
@@ -41,18 +43,21 @@ func (l *lane) crowded() bool { return l.running.weight+l.waitingWeight >= crowd
 // endTick judges the span that has passed.
 func (l *lane) endTick(now, span time.Duration) {
 	seconds := span.Seconds()
-	excess := max(float64(l.arrivals)-clearly*max(l.peak*seconds, float64(l.completions)), 0)
+	arriving, serving := float64(l.arrivals)/seconds, float64(l.completions)/seconds
+	excess := max(arriving-clearly*max(l.peak, serving), 0) * seconds
 	risen := excess > l.excused
 	l.excused = max(l.excused-excess, 0) * peakKept
 	if span > 2*tick {
 		l.excused += l.offered * min(span, maxWait).Seconds()
 	}
-	l.offered += (float64(l.arrivals)/seconds - l.offered) / 3
-	l.served += (float64(l.completions)/seconds - l.served) / 3
+	l.offered += (arriving - l.offered) / 3
+	l.served += (serving - l.served) / 3
 	l.peak = max(l.peak, l.served)
 	l.arrivals, l.completions = 0, 0
 
 	stalled := l.served < min(l.peak, l.offered)/4
+	swamped := !stalled && l.excused < crowded && min(l.offered, arriving) > clearly*max(l.served, serving) &&
+		float64(l.waitingWeight) > l.served*longWait.Seconds()
 	// The queue of a closed loop does not grow. It may stand for ever, unless the clients are very many.
 	growing := l.offered > 1.05*l.served
 	standing := l.offered > 0.85*l.served && len(l.waiting) >= crowded
@@ -63,7 +68,7 @@ func (l *lane) endTick(now, span time.Duration) {
 		l.strain, l.peak = 0, l.peak*peakKept
 	case !l.crowded():
 		l.strain = 0
-	case risen && l.offered > clearly*l.peak:
+	case risen && l.offered > clearly*l.peak, swamped:
 		l.strain += float64(tick) / float64(riseFor)
 	case !stalled && (growing || standing):
 		l.strain += float64(tick) / float64(standFor)
