@@ -21,7 +21,11 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	var term uint64
 	var unanswered int
 	measured, allLoads := s.Runtime.Elapsed(), true
-	for all := true; s.tasks.Sleep(reportGap); {
+	// The next report goes at the next tick, or soon after there is progress.
+	var soon bool
+	wait := func() { soon = progressed.Wait(env.UntilTick(s.Runtime, reportEvery)) }
+	for all := true; !soon && !s.tasks.Stopped() || s.tasks.Sleep(reportGap); {
+		soon = true
 		progress, err := r.owner.Progress(all)
 		if err != nil {
 			s.Log.Error("cannot report progress", "error", err)
@@ -55,7 +59,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			s.askTime(r.peers.Self, unanswered, func() {})
 			unanswered++
 			r.peers.HearUnfit(nil)
-			progressed.Wait(reportEvery - reportGap)
+			wait()
 			continue
 		}
 		s.clock.Hear(reply.Time, asked)
@@ -65,7 +69,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		r.reclaim.HearRoomy(reply.Report.Roomy)
 		all, term = reply.Report.Term != term, reply.Report.Term
 		if !all {
-			progressed.Wait(reportEvery - reportGap)
+			wait()
 		}
 	}
 }

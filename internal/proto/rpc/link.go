@@ -70,8 +70,9 @@ func (l *link) greet() error {
 	return l.socket.SetDeadline(time.Time{})
 }
 
-// everyTick calls f at each tick, until stop is closed.
+// everyTick calls f at each tick, until stop is closed. A process's clients and servers tick together, so that it wakes once.
 func everyTick(stop <-chan struct{}, f func()) {
+	time.Sleep(time.Until(time.Now().Truncate(tick).Add(tick)))
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {

@@ -159,6 +159,10 @@ func (s *session) check() {
 	} else {
 		s.silence++
 	}
+	if len(s.calls.byID) == 0 && s.armed != never {
+		s.armed = never
+		s.timer.Stop() // or it would wake the process for nothing
+	}
 	silent := s.silence == silentTicks
 	s.mu.Unlock()
 	if silent {

@@ -30,7 +30,7 @@ func (a *Auditor) Start() {
 				if count() != nil {
 					return // the store has failed, which ends the server
 				}
-				pause = max(countEvery, countShare*(a.Runtime.Elapsed()-began))
+				pause = (countShare * (a.Runtime.Elapsed() - began)).Truncate(countEvery) + env.UntilTick(a.Runtime, countEvery)
 			}
 		})
 	}

@@ -81,7 +81,7 @@ func (h *Handover) Start() {
 	h.Tasks.Go(h.healBodies)
 	h.Tasks.Go(h.finish)
 	h.Tasks.Go(func() {
-		for h.Tasks.Sleep(saveCursorsEvery) {
+		for h.Tasks.Tick(saveCursorsEvery) {
 			h.Owner.SaveCursors()
 		}
 	})
@@ -121,7 +121,7 @@ func (h *Handover) noteStarts() time.Duration {
 			return env.Forever
 		}
 		if next.at > now {
-			return min(time.Duration(next.at-now), clockCheck)
+			return min(time.Duration(next.at-now), env.UntilTick(h.Runtime, clockCheck))
 		}
 		h.starts.Delete(next)
 		h.Changed.Add(next.route)

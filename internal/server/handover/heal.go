@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// healEvery is the least pause between two walks over the keys that lack their inline bodies.
+	// healEvery is how often, at most, the keys that lack their inline bodies are walked.
 	healEvery   = 250 * time.Millisecond
 	healers     = 8
 	missingPage = 256
@@ -23,10 +23,10 @@ const (
 // healBodies gets back from other owners the inline bodies that have rotted here, or that a full disk had no room for.
 func (h *Handover) healBodies() {
 	var nextWarning atomic.Int64
-	for pause := healEvery; h.Tasks.Sleep(pause); {
+	for pause := time.Duration(0); h.Tasks.Sleep(pause) && h.Tasks.Tick(healEvery); {
 		if h.Owner.Full() {
 			h.behind.Store(true)
-			pause = healEvery
+			pause = 0
 			continue
 		}
 		var walking time.Duration
@@ -52,7 +52,7 @@ func (h *Handover) healBodies() {
 			h.behind.Store(false)
 		}
 		// A former owner's keys stay until the floor rises. Walking past them takes a tenth of a core at most.
-		pause = max(healEvery, 10*walking)
+		pause = max(10*walking-healEvery, 0)
 	}
 }
 

@@ -32,8 +32,10 @@ type pinger struct {
 func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
 	p, mine := &s.pinger, h.Owner.LastChange()
 	busy := mine != p.mine
-	if !p.changing.Swap(false) && !busy && now-p.pinged < quietPingEvery {
-		return now.Truncate(repairEvery) + repairEvery // the quiet sources share one wake-up
+	// The quiet sources share their wake-ups, and their pings.
+	quiet, nextTick := !p.changing.Swap(false) && !busy, now.Truncate(repairEvery)+repairEvery
+	if quiet && now.Truncate(quietPingEvery) <= p.pinged {
+		return nextTick
 	}
 	refresh := now-p.refreshed >= min(refreshEvery, h.Feed.Current().Settings.EraseDeadline()/refreshShares)
 	p.mine, p.pinged = mine, now
@@ -60,6 +62,9 @@ func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
 			return true
 		})
 	})
+	if quiet {
+		return nextTick
+	}
 	return now + env.Jitter(h.Runtime, repairEvery)
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// tick is the least time between passes, and how soon a change to the grace period is noticed.
+	// tick is how often passes begin, and how soon a change to the grace period is noticed.
 	tick        = 500 * time.Millisecond
 	callTimeout = 2 * time.Second
 	// readers is how many keys or pieces are read at once.
@@ -76,7 +76,7 @@ func New(o Options) *Reclaimer {
 func (r *Reclaimer) Start() {
 	for _, pass := range []func() error{(&releaser{Reclaimer: r}).pass, (&sweeper{Reclaimer: r}).pass, r.tidyPass(), r.forgetPass()} {
 		r.Tasks.Go(func() {
-			for r.Tasks.Sleep(min(tick, r.Feed.Current().Settings.LongestGrace()/4)) {
+			for r.Tasks.Tick(min(tick, r.Feed.Current().Settings.LongestGrace()/4)) {
 				if err := pass(); err != nil && !r.Tasks.Stopped() {
 					r.Log.Error("reclaiming space failed", "error", err)
 				}

@@ -38,9 +38,10 @@ type sweeper struct {
 	cursors, stored map[record.GroupID]owner.SweepCursor
 	// waitsFor has the era of the piece at which each group's first pass has stopped.
 	waitsFor map[record.GroupID]record.Era
-	// below is the first era whose pieces are too young to be tested, as of belowAt.
+	// below is the first era whose pieces are too young to be tested, as of belowAt and the config belowBy.
 	below        record.Era
 	belowAt      time.Duration
+	belowBy      config.Version
 	nextSlowPage time.Duration
 }
 
@@ -78,8 +79,8 @@ func (s *sweeper) pass() (err error) {
 
 // review brings the cursors into line with the disks, and returns the groups that those hold.
 func (s *sweeper) review(cfg *config.Config) (held []record.GroupID) {
-	if now := s.Runtime.Elapsed(); s.below == 0 || now-s.belowAt >= cfg.Settings.RenewalPeriod()/sweepsPerRenewal {
-		s.below, s.belowAt = closedEverywhere(cfg), now
+	if now := s.Runtime.Elapsed(); s.below == 0 && cfg.Version != s.belowBy || now-s.belowAt >= cfg.Settings.RenewalPeriod()/sweepsPerRenewal {
+		s.below, s.belowAt, s.belowBy = closedEverywhere(cfg), now, cfg.Version
 		maps.DeleteFunc(s.waitsFor, func(_ record.GroupID, era record.Era) bool { return era < s.below })
 	}
 	now, lost := max(s.Owner.NoteClock(), 1), cfg.Server(s.Self).Lost

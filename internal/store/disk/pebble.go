@@ -66,6 +66,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 			},
 		},
 	}
+	o.Experimental.CompactionScheduler = newQuietScheduler()
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
 	db, err := pebble.Open(dir, o)
 	if err != nil {

@@ -113,7 +113,7 @@ func (v *volume) checked(indexErr error) error {
 }
 
 func (v *volume) runWatchdog() {
-	for v.tasks.Sleep(tick) {
+	for v.tasks.Tick(tick) {
 		v.mu.Lock()
 		v.calls.ticks++
 		age := v.calls.ticks - v.calls.oldest().began

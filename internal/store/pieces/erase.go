@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/env"
 )
 
 // punchPages is the most that one call punches, since writes to the file wait for it.
@@ -26,7 +27,7 @@ func (v *volume) runEraser() error {
 		if v.isVacant() {
 			return v.leave()
 		}
-		v.wakeEraser.Wait(min(max(within/8, 10*time.Millisecond), tick))
+		v.wakeEraser.Wait(env.UntilTick(v.rt, min(max(within/8, 10*time.Millisecond), tick)))
 	}
 	return nil
 }

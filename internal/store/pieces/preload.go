@@ -22,6 +22,7 @@ func Preload(dir string, count int, log *slog.Logger) (err error) {
 	defer func() { err = errors.Join(err, v.index.Flush(), v.index.Close(), v.data.close(), v.dir.Close()) }()
 	const batch, groupPieces, run = 1 << 12, 1 << 18, 4
 	room := v.data.unwritten(v.state.Files - 1)
+	err = v.index.Flush() // until then it deletes no file
 	for n := 0; n < count && err == nil; n += batch {
 		if room.Pages < batch*1024 {
 			f, err := v.dir.Create(dataName(v.state.Files))

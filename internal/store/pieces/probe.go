@@ -13,7 +13,7 @@ const probeEvery = 2 * time.Second
 // runProbe fails a disk that no longer has its files, or takes no writes.
 func (v *volume) runProbe() error {
 	var seen uint64
-	for v.tasks.Sleep(probeEvery) {
+	for v.tasks.Tick(probeEvery) {
 		var applied uint64
 		v.locked(func() { applied = v.state.Applied })
 		idle := applied == seen

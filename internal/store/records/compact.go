@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/store/seglog"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (
@@ -43,7 +44,7 @@ func (s *Store) runCompactor() {
 			err = s.checkpoint()
 		case p.victim == 0:
 			err = s.space.keepBallast()
-			s.wakePack.Wait(packInterval)
+			s.wakePack.Wait(env.UntilTick(s.rt, packInterval))
 		case !p.ended:
 			err = s.lanes[p.victim.lane()].roll(p.victim.number()).Wait()
 		default:

@@ -34,6 +34,13 @@ type Signal interface {
 // Sleep blocks the calling task for d.
 func Sleep(rt Runtime, d time.Duration) { rt.NewSignal().Wait(d) }
 
+// UntilTick returns how long it is until the monotonic clock next shows a multiple of period.
+// Tasks that look at something regularly wait for that, so that they wake together. Waking is most of what an idle process costs.
+func UntilTick(rt Runtime, period time.Duration) time.Duration {
+	period = max(period, 1)
+	return period - (rt.Elapsed()%period+period)%period
+}
+
 // Jitter returns a random duration in [d/2, d].
 func Jitter(rt Runtime, d time.Duration) time.Duration {
 	return d/2 + time.Duration(rt.Uint64()%uint64(d/2+1))

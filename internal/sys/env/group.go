@@ -55,6 +55,9 @@ func (g *Group) Sleep(d time.Duration) bool {
 	return !g.stopped.Wait(g.rt, d)
 }
 
+// Tick is Sleep for UntilTick.
+func (g *Group) Tick(period time.Duration) bool { return g.Sleep(UntilTick(g.rt, period)) }
+
 // Stopped reports whether Stop has been called.
 func (g *Group) Stopped() bool { return g.stopped.IsOpen() }
 
