@@ -15,20 +15,23 @@ import (
 
 const (
 	// healEvery is how often, at most, the keys that lack their inline bodies are walked.
-	healEvery   = 250 * time.Millisecond
-	healers     = 8
-	missingPage = 256
+	healEvery = 250 * time.Millisecond
+	// quietHealEvery is the same while there are none.
+	quietHealEvery = time.Second
+	healers        = 8
+	missingPage    = 256
 )
 
 // healBodies gets back from other owners the inline bodies that have rotted here, or that a full disk had no room for.
 func (h *Handover) healBodies() {
 	var nextWarning atomic.Int64
-	for pause := time.Duration(0); h.Tasks.Sleep(pause) && h.Tasks.Tick(healEvery); {
+	for pause, every := time.Duration(0), healEvery; h.Tasks.Sleep(pause) && h.Tasks.Tick(every); {
 		if h.Owner.Full() {
 			h.behind.Store(true)
-			pause = 0
+			pause, every = 0, healEvery
 			continue
 		}
+		every = quietHealEvery
 		var walking time.Duration
 		var failed atomic.Bool
 		for from, more := (record.Key{}), true; more && !h.Tasks.Stopped(); {
@@ -36,6 +39,9 @@ func (h *Handover) healBodies() {
 			var keys []record.Key
 			keys, from, more = h.missingKeys(from)
 			walking += h.Runtime.Elapsed() - began
+			if len(keys) > 0 {
+				every = healEvery
+			}
 			env.Each(h.Runtime, keys, healers, func(k record.Key) {
 				err := h.healKey(k)
 				if err == nil {
