@@ -179,7 +179,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
-		Domains: domains, SecretDigest: self.Secret,
+		Busy: new(monitor.Busy).Share, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		Unsupported: exitWith(log),
 	})

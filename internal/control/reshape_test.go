@@ -146,6 +146,39 @@ func TestOutgrownRoutesSplitWithinBounds(t *testing.T) {
 	}
 }
 
+func TestARouteSplitsByWhatItsOwnersCanCarry(t *testing.T) {
+	for _, test := range []struct {
+		servers         int
+		ops, capacity   float64
+		seconds, routes int
+	}{
+		{24, 2000, 50_000, 60, 1}, // large servers
+		{24, 2000, 4000, 60, 4},
+		{24, 2000, 4000, 4, 1},  // a burst
+		{24, 2000, 2100, 19, 8}, // one pause for all three halvings
+		{24, 150, 160, 60, 1},   // something else keeps them busy
+		{3, 2000, 2100, 60, 1},
+	} {
+		withCluster(t, test.servers, Options{}, func(c *cluster) {
+			c.create(1)
+			c.work(true)
+			for range test.seconds {
+				cfg := c.config()
+				for r := range cfg.Routes() {
+					ops := test.ops * r.Span.Share()
+					loads := []wire.RouteLoad{{Route: r.ID, Ops: ops, Strain: float32(ops / test.capacity)}}
+					id := r.Last().Owners[0]
+					c.call(&wire.Request{From: wire.Sender{Server: id, Boot: cfg.Server(id).Boot}, Report: &wire.Report{Loads: loads}})
+				}
+				time.Sleep(time.Second)
+			}
+			if len(c.routes()) != test.routes {
+				c.Errorf("%+v: %d routes", test, len(c.routes()))
+			}
+		})
+	}
+}
+
 func TestADrainedServerLeavesAndItsNameComesBack(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(40)

@@ -39,7 +39,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.OldestEra = r.blobs.OldestEra()
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
-			report.Loads = r.owner.Loads(now-measured, allLoads)
+			report.Loads = r.owner.Loads(now-measured, allLoads, s.Busy)
 			measured, allLoads = now, false
 		}
 		s.Store.Measure() // or a report could call a disk full for pieces, and still offer its room to routes

@@ -56,6 +56,8 @@ type Options struct {
 	Diskless func(error)
 	// Traffic, if set, tells what the front end has lately served, for the controller to show.
 	Traffic func() *wire.Traffic
+	// Busy, if set, returns the share of its cores that the process has wanted since the last call.
+	Busy func() float64
 
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
 	ScanPage int

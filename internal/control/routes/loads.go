@@ -15,6 +15,10 @@ const (
 	// outgrownFor is how long a route must stay too large or too hot. A burst is over before a split could help,
 	// and the estimates for a bucket's routes are too high for a moment when a server drops one of them.
 	outgrownFor = 5 * time.Second
+	// A route is too hot once it takes hotStrain of an owner's cores, which leaves time to split it before they run out.
+	// Below leastHotOps it is more likely that something else keeps the owner busy.
+	hotStrain   = 0.2
+	leastHotOps = 200
 )
 
 // Load is a route's size and traffic.
@@ -24,6 +28,8 @@ type Load struct {
 	// Bytes is the size of the route's files. But for inline bodies, they are in groups, and stay there when the route moves.
 	Bytes float64
 	Ops   float64
+	// Strain is the largest share of an owner's cores that it takes.
+	Strain float64
 }
 
 // reading is the last load that one server reported for a route.
@@ -51,7 +57,7 @@ func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.Ro
 		owners := config.OwnersOf(r.Windows)
 		l.readings[r.ID] = append(
 			slices.DeleteFunc(l.readings[r.ID], func(old reading) bool { return old.server == server || !slices.Contains(owners, old.server) }),
-			reading{server, Load{Records: float64(news.Records), Bytes: float64(news.Bytes), Ops: news.Ops}})
+			reading{server, Load{Records: float64(news.Records), Bytes: float64(news.Bytes), Ops: news.Ops, Strain: float64(news.Strain)}})
 
 		_, listed := l.outgrown[r.ID]
 		if !hasOutgrown(c, r, l.combine(r)) {
@@ -67,7 +73,12 @@ func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.Ro
 func hasOutgrown(c *config.Config, r *config.Route, l Load) bool {
 	s := c.Settings
 	return r.CanSplit() && (s.SplitBytes > 0 && max(l.Bytes, l.Records) > float64(s.SplitBytes) ||
-		s.SplitOps > 0 && l.Ops > float64(s.SplitOps) && r.Span.Share()*float64(c.ServerCount()) > 1)
+		s.SplitOps > 0 && (l.Ops > float64(s.SplitOps) || isStraining(c, l)) && r.Span.Share()*float64(c.ServerCount()) > 1)
+}
+
+// isStraining is false where every server owns every route.
+func isStraining(c *config.Config, l Load) bool {
+	return l.Strain > hotStrain && l.Ops > leastHotOps && c.ServerCount() > config.Copies
 }
 
 // combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
@@ -79,7 +90,7 @@ func (l *loads) combine(r *config.Route) (sum Load) {
 			sizes = append(sizes, reading.Load)
 		}
 		if r.Last().Owners.Has(reading.server) {
-			sum.Ops = max(sum.Ops, reading.Ops)
+			sum.Ops, sum.Strain = max(sum.Ops, reading.Ops), max(sum.Strain, reading.Strain)
 		}
 	}
 	slices.SortFunc(sizes, func(a, b Load) int {
@@ -112,12 +123,17 @@ func (l *loads) due(now time.Duration) []config.RouteID {
 }
 
 // forget drops a route that has gone. If it was split, its halves share its readings until they have their own.
-func (l *loads) forget(id config.RouteID, halves []*config.Route) {
+// Those that would still strain an owner split again at once, since its requests may be failing.
+func (l *loads) forget(c *config.Config, id config.RouteID, halves []*config.Route) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, half := range halves {
 		for _, r := range l.readings[id] {
-			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, Load{Records: r.Records / 2, Bytes: r.Bytes / 2, Ops: r.Ops / 2}})
+			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, Load{Records: r.Records / 2, Bytes: r.Bytes / 2, Ops: r.Ops / 2, Strain: r.Strain / 2}})
+		}
+		at, listed := l.outgrown[id]
+		if load := l.combine(half); listed && isStraining(c, load) && hasOutgrown(c, half, load) {
+			l.outgrown[half.ID] = at
 		}
 	}
 	delete(l.readings, id)

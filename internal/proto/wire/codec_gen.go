@@ -10477,8 +10477,8 @@ func (z *RouteFinding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RouteLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -10488,6 +10488,7 @@ func (z *RouteLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.Ops)
 	o = msgp.AppendInt64(o, z.Records)
+	o = msgp.AppendFloat32(o, z.Strain)
 	return
 }
 
@@ -10540,6 +10541,14 @@ func (z *RouteLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Strain, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Strain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10554,7 +10563,7 @@ func (z *RouteLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RouteLoad) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Int64Size
+	s = 1 + z.Route.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Int64Size + msgp.Float32Size
 	return
 }
 

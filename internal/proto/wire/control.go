@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -64,6 +65,9 @@ type Backup struct {
 	Files    int64            // of the route's whole bucket
 }
 
+// StrainFormat is the format from which servers report a route's Strain.
+const StrainFormat format.Level = 3
+
 // RouteLoad is what one server holds and serves of a route.
 type RouteLoad struct {
 	Route config.RouteID
@@ -73,6 +77,8 @@ type RouteLoad struct {
 	Ops float64
 	// Records is about what those records take on disk, with their inline bodies. It is all that a handover copies.
 	Records int64
+	// Strain is about the share of the server's cores that the route takes. It is zero below StrainFormat.
+	Strain float32
 }
 
 // RouteProgress names the last window for which the server ended its pull, and the last one that it finished.

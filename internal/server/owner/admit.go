@@ -100,6 +100,7 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 	a.counts = window.Counts(o.Self, a.Since)
 	if how == serve {
 		v.served++
+		o.served.Add(1)
 		if a.counts && o.catchingUp(v) {
 			a.Status = wire.NotReady
 		}

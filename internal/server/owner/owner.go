@@ -53,6 +53,8 @@ type Owner struct {
 	mayHaveBackups atomic.Bool
 	// syncs is how long queries and commits wait for what they write.
 	syncs env.Usual
+	// served is the sum of the holdings' own.
+	served atomic.Int64
 }
 
 // Open loads the routes' states. A floor that has risen meanwhile is applied before the next decision on its route.

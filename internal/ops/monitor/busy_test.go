@@ -1,0 +1,21 @@
+package monitor
+
+import (
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestAProcessThatWantsItsOnlyCoreIsBusy(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var b Busy
+	if first := b.Share(); first != 0 {
+		t.Fatalf("the first share is %v", first)
+	}
+	for began := time.Now(); time.Since(began) < 300*time.Millisecond; {
+		runtime.Gosched()
+	}
+	if share := b.Share(); share < 0.5 || share > 1 {
+		t.Fatalf("the share is %v", share)
+	}
+}
