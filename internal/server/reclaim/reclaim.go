@@ -23,7 +23,9 @@ import (
 
 const (
 	// tick is how often passes begin, and how soon a change to the grace period is noticed.
-	tick        = 500 * time.Millisecond
+	tick = 500 * time.Millisecond
+	// idlePass is more than a pass takes that finds no work.
+	idlePass    = time.Millisecond
 	callTimeout = 2 * time.Second
 	// readers is how many keys or pieces are read at once.
 	readers = 8
@@ -76,13 +78,24 @@ func New(o Options) *Reclaimer {
 func (r *Reclaimer) Start() {
 	for _, pass := range []func() error{(&releaser{Reclaimer: r}).pass, (&sweeper{Reclaimer: r}).pass, r.tidyPass(), r.forgetPass()} {
 		r.Tasks.Go(func() {
-			for r.Tasks.Tick(min(tick, r.Feed.Current().Settings.LongestGrace()/4)) {
+			for began := r.Runtime.Elapsed(); r.rest(began); {
+				began = r.Runtime.Elapsed()
 				if err := pass(); err != nil && !r.Tasks.Stopped() {
 					r.Log.Error("reclaiming space failed", "error", err)
 				}
 			}
 		})
 	}
+}
+
+// rest follows a pass, and reports whether the server still runs. A pass that had work is repeated after a random time.
+// On the tick it could keep in step with the renewals, and always find a floor too young.
+func (r *Reclaimer) rest(began time.Duration) bool {
+	period := min(tick, r.Feed.Current().Settings.LongestGrace()/4)
+	if r.Runtime.Elapsed()-began < idlePass {
+		return r.Tasks.Tick(period)
+	}
+	return r.Tasks.Sleep(env.Jitter(r.Runtime, period))
 }
 
 // Late reports whether some loop lags by so much that deleted files may outlast erase-within.
