@@ -30,5 +30,11 @@ func piecesMutants() []scriptedMutant {
 			one(pkg+"/cut.go", "if count == 0 {", "if count < 0 {")},
 		{"disks-commit-puts-that-a-refused-sync-lost", pkg, "TestADeviceThatRefusesAnythingForRoomCostsOnlyPuts", "piece ",
 			one(pkg+"/commit.go", "v.shedPuts()", "")},
+		{"disks-refill-from-under-a-reader", pkg, "TestASearchOfTheIndexLeavesAReadersPagesAlone", "has two users",
+			one(pkg+"/refill.go", "range v.space.busy.outside(e) {", "range []extent{e} {")},
+		{"disks-never-erase-strays", pkg, "TestFreeExtentsBeyondTheLimitAreErasedAndUsedAgain", "is free and not erased",
+			one(pkg+"/space.go", "s.strays.add(freedAt)", "")},
+		{"disks-never-refill", pkg, "TestFreeExtentsBeyondTheLimitAreErasedAndUsedAgain", "the file has grown",
+			one(pkg+"/refill.go", "if warm || knowsAll ||", "if warm || knowsAll || cold ||")},
 	}
 }
