@@ -80,7 +80,7 @@ func (c *calls) wait(now time.Duration) time.Duration {
 	if c.waiting > 0 {
 		return max(c.usual, now-c.heard)
 	}
-	return c.usual >> min((now-c.heard)/forgetAfter, 32)
+	return c.usual >> min(max(now-c.heard, 0)/forgetAfter, 32) // now may have been read before the lock was taken
 }
 
 func (c *calls) begin(now time.Duration) {
