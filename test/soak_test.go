@@ -32,6 +32,11 @@ func TestSoak(t *testing.T) {
 	soak(t, startCluster, 1)
 }
 
+func TestSoakWhileCoding(t *testing.T) {
+	share(t)
+	whileCoding(t, "code-after=5s", func(start func(*testing.T, local.Options) *cluster) { soak(t, start, 1) })
+}
+
 // soak adds that many servers before it takes two away.
 func soak(t *testing.T, start func(*testing.T, local.Options) *cluster, additions int) {
 	next := filepath.Join(t.TempDir(), "baton")
@@ -146,13 +151,14 @@ func (c *cluster) expectThreeCopies(buckets []string) {
 				files++
 				at, err := c.operator.Locate(bucket, *file.Key)
 				must(c.t, err)
-				if len(at.Record) < 3 || at.Copies < 3 {
-					c.t.Fatalf("fewer than three copies: %+v", at)
+				short := func(b admin.BlobLocation) bool { return len(b.Copies) < 3 && !hasEveryShard(b) }
+				if len(at.Record) < 3 || len(at.Blobs) == 0 || slices.ContainsFunc(at.Blobs, short) {
+					c.t.Fatalf("neither three copies nor every shard: %+v", at)
 				}
 			}
 		}
 	}
-	c.logf("%d files have three copies", files)
+	c.logf("%d files have three copies, or every shard", files)
 	if files < len(buckets) {
 		c.t.Error("too few files were listed")
 	}

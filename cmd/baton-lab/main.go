@@ -25,7 +25,7 @@ func main() {
 	}
 	root.AddCommand(
 		untilSignal(compare.Command()), untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
-		untilSignal(codingCommand()), scale.Command(), slow.Command(), uploads.Command())
+		untilSignal(codingCommand()), untilSignal(codedReadsCommand()), scale.Command(), slow.Command(), uploads.Command())
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "baton-lab:", err)
 		os.Exit(1)

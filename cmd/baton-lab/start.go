@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"baton.example/baton/internal/check/bench"
 )
 
 const (
@@ -53,7 +55,7 @@ func startCommand() *cobra.Command {
 				return err
 			}
 			up.Env = append(os.Environ(), "BATON_CACHE=0")
-			go keepEvicting(dir)
+			go keepEvicting(ctx, dir)
 		}
 		if err := up.Run(); err != nil && ctx.Err() == nil {
 			return err
@@ -63,9 +65,9 @@ func startCommand() *cobra.Command {
 	return cmd
 }
 
-// keepEvicting runs until the process ends. It ignores errors, because files come and go.
-func keepEvicting(dir string) {
-	for range time.Tick(evictEvery) {
+// keepEvicting runs until ctx ends. It ignores errors, because files come and go.
+func keepEvicting(ctx context.Context, dir string) {
+	for bench.Sleep(ctx, evictEvery) {
 		_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 			if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() > evictAbove {
 				_ = evict(path)

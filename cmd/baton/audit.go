@@ -20,12 +20,12 @@ func auditCommand() *cobra.Command {
 		Short: "Check every file against what the disks hold, repair the short ones, and name the lost ones",
 		Long: `Check every file against what the disks hold, repair the short ones, and name the lost ones.
 
-It runs at the pace of background work, and deletes nothing. It fails if a file is lost, or has no copy on a server that answers.`,
+It runs at the pace of background work, and deletes nothing. It fails if a file is lost, or cannot be had from the servers that answer.`,
 		Example: "  baton audit\n  baton audit --bucket designs --read",
 		Args:    cobra.NoArgs,
 	}
 	bucket := cmd.Flags().String("bucket", "", "check only the files of this `BUCKET`")
-	read := cmd.Flags().Bool("read", false, "read every copy, and verify its bytes too")
+	read := cmd.Flags().Bool("read", false, "read every piece, and verify its bytes too")
 	var found *api.Audited
 	operate(cmd, func(client *admin.Client, _ []string) (_ *api.Audited, err error) {
 		found, err = client.Audit(admin.Audit{Bucket: *bucket, Read: *read, Progress: auditProgress(cmd.ErrOrStderr())})
@@ -73,7 +73,7 @@ func showAudited(w io.Writer, a *api.Audited) {
 	list("lost", a.Lost, len(a.Lost))
 	fmt.Fprintf(w, "%s.\n", auditText(a))
 	if a.Short > 0 {
-		fmt.Fprintln(w, "Short files have been given to repair. A copy that belongs on a server which is down or full has to wait for it, or for its replacement.")
+		fmt.Fprintln(w, "Short files have been given to repair. A piece that belongs on a server which is down or full has to wait for it, or for its replacement.")
 	}
 }
 

@@ -13,7 +13,7 @@ type File struct {
 // Audited is what an audit has found. The lists are in order.
 type Audited struct {
 	Checked int    `json:"checked"`
-	Short   int    `json:"short"` // had a blob with fewer than three copies, and have been given to repair
+	Short   int    `json:"short"` // had a blob short of copies or shards, and have been given to repair
 	Lost    []File `json:"lost"`
 	// Unreachable counts the files that could be neither found nor proved lost, since a server is down or a group is incomplete.
 	Unreachable      int    `json:"unreachable"`
@@ -27,7 +27,7 @@ func (a *Audited) Err() error {
 	case len(a.Lost) > 0:
 		return fmt.Errorf("lost files: %d; write each again from another source, or delete it", len(a.Lost))
 	case a.Unreachable > 0:
-		return fmt.Errorf("files with no copy on a server that answers: %d; start the servers that are down, or salvage", a.Unreachable)
+		return fmt.Errorf("files that cannot be had from the servers that answer: %d; start the servers that are down, or salvage", a.Unreachable)
 	}
 	return nil
 }
