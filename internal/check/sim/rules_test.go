@@ -66,7 +66,7 @@ func TestAWriteBackBringsTheBytes(t *testing.T) {
 	s := newScript(t)
 	a, _, c := s.owners()
 	noRepair := s.block(repairs())
-	s.plan(api.Move{Replace: 3})
+	heirs := s.plan(api.Move{Replace: 3})
 	s.put()
 	lone := s.putLone(a, false)
 	s.block(queries().from(a)) // or its own reclaiming would write the record back
@@ -74,17 +74,13 @@ func TestAWriteBackBringsTheBytes(t *testing.T) {
 	settle := s.openUnsettled()
 
 	reader := s.outsider()
-	lateWriteBack := s.block(commits().from(reader))
-	s.beginGet(reader, c)
-	s.wait(time.Second)
-	reader.process.Pause()
+	writeBack := s.intercept(reader, func() { s.beginGet(reader, c) })
 	noRepair()
 	settle()
 	s.awaitComplete()
 	s.wait(aWhile)
 
-	lateWriteBack()
-	reader.process.Resume()
+	s.mustDeliver(writeBack, heirs...)
 	s.wait(aWhile)
 	s.mustRead(lone)
 }
