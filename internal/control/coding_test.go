@@ -158,6 +158,20 @@ func TestWaitingUntilCodedEndsWithTheBacklog(t *testing.T) {
 	})
 }
 
+func TestTheMarginCountsAHolderThatHasLongLackedPieces(t *testing.T) {
+	for _, code := range []config.CodeChoice{config.NoCode, config.AutoCode} {
+		withCodedGroups(t, 6, code, func(c *cluster) {
+			c.store(gib)
+			equal(c, "failures that a new blob can take", c.storage().FailuresTolerated, 2)
+			c.setCapacity(c.usedOn(1), 1)
+			c.store(10 * mib)
+			quiesce()
+			equal(c, "failures that it can take with a holder full", c.storage().FailuresTolerated, 1)
+			equal(c, "groups are short", c.groupCounts().Short > 0, true)
+		})
+	}
+}
+
 func TestAGrownClusterPutsNewBlobsInGroupsWithItsNewCode(t *testing.T) {
 	withCodedGroups(t, 6, config.AutoCode, func(c *cluster) {
 		old := c.groups((*config.Group).IsWide)

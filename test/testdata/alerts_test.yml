@@ -47,6 +47,20 @@ tests:
           - {labels: '{alertname="BatonPiecesDamaged", dir="/rots"}', value: 1}
           - {labels: '{alertname="BatonScrubberStuck", dir="/stops"}', value: 1}
 
+  - name: coding falls behind, and a blob has no server to spare
+    interval: 1m
+    input_series:
+      - {series: 'baton_cluster_coding_overdue_seconds{job="a"}', values: 30000x70}
+      - {series: 'baton_cluster_coding_overdue_seconds{job="b"}', values: 600x70}
+      - {series: 'baton_cluster_failures_tolerated{job="a"}', values: 0x70}
+      - {series: 'baton_cluster_failures_tolerated{job="b"}', values: 1x70}
+    promql_expr_test:
+      - expr: group by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="BatonCodingBehind", job="a"}', value: 1}
+          - {labels: '{alertname="BatonNoFailureTolerated", job="a"}', value: 1}
+
   - name: all else goes wrong
     interval: 1m
     input_series:

@@ -26,7 +26,8 @@ func (t *Tracker) describeStorage(c *config.Config, groups []Group, alive func(c
 			s.StoredBytes += g.On(id).Bytes
 		}
 		if g.Bytes > 0 {
-			weakest = min(weakest, g.margin(alive))
+			// Holders that each lack a few pieces seldom lack the same ones.
+			weakest = min(weakest, max(g.margin(g.sound(alive, now)), min(g.margin(alive), 0)))
 		}
 		if g.ShardBytes > 0 && (s.CodedFailuresTolerated == nil || g.codedMargin(alive) < *s.CodedFailuresTolerated) {
 			margin := g.codedMargin(alive)

@@ -3,12 +3,24 @@ package groups
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
 )
 
 // This file works out how many more servers a group can lose. It orders repair and informs operators, and no blob's safety rests on it.
+
+// stalledAfter is how long a holder may miss pieces, and gain none, before they are taken to be more than the latest writes'.
+const stalledAfter = 5 * time.Second
+
+// sound returns a test for the members that are alive, and lack at most the pieces that are being written or coded.
+func (g Group) sound(alive func(config.ServerID) bool, now time.Duration) func(config.ServerID) bool {
+	return func(id config.ServerID) bool {
+		r := g.On(id)
+		return alive(id) && (r.Missing == 0 || r.Finished == g.Epoch && now-r.progressed < stalledAfter)
+	}
+}
 
 // margin returns how many more servers may fail, besides those that are not alive, without the loss of the group's weakest blob.
 // It is negative if that blob cannot be read now.
@@ -28,8 +40,14 @@ func (g Group) wholeCopies(alive func(config.ServerID) bool) int {
 		// The holders drop their copies at different times, so their bytes say little.
 		return len(slices.DeleteFunc(g.keepers(alive)[:config.Copies], func(id config.ServerID) bool { return id == 0 }))
 	}
-	return core.CountFunc(g.Members(), func(id config.ServerID) bool { return alive(id) && g.On(id).Bytes >= g.Bytes*9/10 })
+	return core.CountFunc(g.Members(), func(id config.ServerID) bool {
+		// Reports come at different times, so those of a small group that is being written to differ widely.
+		settled := g.HasHolder(id) && !g.isWiped(id) && (!g.isMoving() || g.On(id).Finished == g.Epoch)
+		return alive(id) && (settled || g.hasMostBytes(id))
+	})
 }
+
+func (g Group) hasMostBytes(id config.ServerID) bool { return g.On(id).Bytes >= g.Bytes*9/10 }
 
 // codedMargin is the margin of the coded blobs, if the servers with the most shards fail first.
 func (g Group) codedMargin(alive func(config.ServerID) bool) (servers int) {
@@ -72,14 +90,16 @@ func (g Group) keepers(alive func(config.ServerID) bool) []config.ServerID {
 	return keepers
 }
 
-// isShort reports whether a group lacks copies or shards on the servers that pass the test.
-func (g Group) isShort(alive func(config.ServerID) bool) bool {
-	if g.ShardBytes > 0 {
-		return slices.Contains(g.keepers(alive), 0)
+// isShort reports whether a group lacks copies or shards on the servers that are alive.
+func (g Group) isShort(alive func(config.ServerID) bool, now time.Duration) bool {
+	switch {
+	case g.ShardBytes > 0:
+		return slices.Contains(g.keepers(g.sound(alive, now)), 0)
+	case g.IsWide():
+		return g.Bytes > 0 && g.wholeCopies(g.sound(alive, now)) < config.Copies
 	}
-	// Coding leaves a holder of a wide group missing shards all the time, of blobs that still have their copies.
-	whole := func(id config.ServerID) bool { return alive(id) && (g.IsWide() || g.On(id).Missing == 0) }
-	return g.Bytes > 0 && g.wholeCopies(whole) < config.Copies
+	whole := func(id config.ServerID) bool { return alive(id) && g.On(id).Missing == 0 && g.hasMostBytes(id) }
+	return g.Bytes > 0 && core.CountFunc(g.Members(), whole) < config.Copies
 }
 
 // isUnreadable reports whether no member for copies is alive, or too few for shards.

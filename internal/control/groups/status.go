@@ -46,7 +46,7 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 		counts.Writable += core.OneIf(!g.Closed && core.CountFunc(g.Holders[:config.Copies], writable) >= config.Quorum)
 		counts.Incomplete += core.OneIf(!g.IsComplete())
 		counts.Planned += core.OneIf(hasPlan)
-		counts.Short += core.OneIf(lostDisk || g.isShort(alive))
+		counts.Short += core.OneIf(lostDisk || g.isShort(alive, t.term.Rt.Elapsed()))
 		counts.Unreadable += core.OneIf(g.isUnreadable(alive))
 		counts.TwoFaults += core.OneIf(g.hasTwoFaults(alive))
 		s.Awaited.GroupsSettled += core.OneIf(hasPlan && !isDue)
