@@ -16,6 +16,7 @@ func TestEveryCommandHasExamplesThatParse(t *testing.T) {
 		for line := range strings.Lines(strings.ReplaceAll(cmd.Example, "\\\n", "")) {
 			_, typed, _ := strings.Cut(line, "baton ")
 			typed, _, _ = strings.Cut(typed, " #")
+			typed, _, _ = strings.Cut(typed, " > ") // the shell takes a redirection
 			before, _, quoted := strings.Cut(typed, "'")
 			words := strings.Fields(before)
 			if quoted {
