@@ -26,6 +26,7 @@ import (
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/nonblock"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -186,7 +187,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	erasure.Follow(node)
 	watch.RefusesWhile(node.Deposed)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer peerLimits.Serve(netutil.LimitListener(peerListener, f.connections.Peers), key.TLS(), node.Handle).Close()
+	defer peerLimits.Serve(netutil.LimitListener(nonblock.Listener(peerListener), f.connections.Peers), key.TLS(), node.Handle).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton.example/baton/internal/sys/cork"
+	"baton.example/baton/internal/sys/nonblock"
 )
 
 // writeStep is how much of a response a client must take within each idle timeout.
@@ -56,7 +57,9 @@ func (q *request) Write(p []byte) (int, error) {
 }
 
 // Corkable wraps a TCP listener, under any TLS, so that a file's header and body leave in few system calls.
-func Corkable(l net.Listener) net.Listener { return cork.NewBuffers(corkBytes).Listener(l) }
+func Corkable(l net.Listener) net.Listener {
+	return cork.NewBuffers(corkBytes).Listener(nonblock.Listener(l))
+}
 
 // socket returns the connection under any TLS.
 func (q *request) socket() net.Conn {

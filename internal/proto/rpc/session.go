@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/nonblock"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *session) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := newLink(conn, tls.Client, s.client.config, s.client.buffers)
+	l := newLink(nonblock.Wrap(conn), tls.Client, s.client.config, s.client.buffers)
 	context.AfterFunc(ctx, l.close)
 	if err := l.greet(); err != nil {
 		return err
