@@ -111,10 +111,21 @@ func (d *realDisk) openIndex(discard bool, user indexUser) (disk.Index, error) {
 		}
 	}
 	cache := max(cmp.Or(d.all.IndexCache, defaultIndexCache)/int64(len(d.all.Paths)), leastIndexCache)
-	return disk.OpenPebble(disk.AwaitingRoom(vfs.Default, user.awaitRoom), path, cache, user.log, func(err error) {
+	index, err := disk.OpenPebble(disk.AwaitingRoom(vfs.Default, user.awaitRoom), path, cache-cache/rowShare, user.log, func(err error) {
 		user.fail(err)
 		if !errors.Is(err, ErrCorrupt) {
 			select {} // Pebble would panic if this returned, and the other disks must go on
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	return disk.CacheRows(index, cache/rowShare/disk.CachedRowBytes, isCached), nil
 }
+
+// rowShare is the inverse of the part of an index's cache that holds single rows.
+const rowShare = 8
+
+// isCached picks the pieces' rows: a put looks for its own twice, and a read or a drop often follows soon.
+// Only a dropped group's are deleted by range, and no later group has its keys.
+func isCached(key []byte) bool { return table(key[0]) == pieceTable }

@@ -73,7 +73,7 @@ func (s *Store) recover(tuning Tuning) error {
 		return err
 	}
 	s.tuning = tuning.withDefaults(capacity)
-	s.index = newRowCache(s.index, s.tuning.cachedRows())
+	s.index = disk.CacheRows(s.index, s.tuning.cachedRows(), isCached)
 	if err := checkNotCondemned(s.disk); err != nil {
 		return err
 	}
@@ -242,3 +242,6 @@ func decodeFrame(id laneID, f seglog.Frame) (*write, error) {
 	}
 	return w, err
 }
+
+// isCached picks the rows of files, which are never deleted by range.
+func isCached(key []byte) bool { return table(key[0]) == entries || table(key[0]) == missingRows }

@@ -85,7 +85,7 @@ func (t Tuning) withDefaults(capacity int64) Tuning {
 }
 
 // cachedRows and recentChanges are 131,072 and 65,536 with plenty of memory.
-func (t Tuning) cachedRows() int64  { return max(t.RowCache/512, 1) }
+func (t Tuning) cachedRows() int64  { return max(t.RowCache/disk.CachedRowBytes, 1) }
 func (t Tuning) recentChanges() int { return int(max(t.RowCache/1024, 1)) }
 
 // Store is safe for concurrent use.

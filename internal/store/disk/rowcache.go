@@ -1,4 +1,4 @@
-package records
+package disk
 
 import (
 	"bytes"
@@ -6,18 +6,21 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-
-	"baton.example/baton/internal/store/disk"
 )
 
-// slotBytes makes a slot 512 bytes. A row that does not fit with its key is not cached.
-const slotBytes = 492
+const (
+	// CachedRowBytes is what each row takes in the cache of CacheRows.
+	CachedRowBytes = 512
+	// slotBytes is the room in that for a key and its value. A longer row is not cached.
+	slotBytes = CachedRowBytes - 20
+)
 
-// rowCache is an index that keeps the rows of files at hand, absent ones too. It shows exactly what the index
+// rowCache is an index that keeps recently used rows at hand, absent ones too. It shows exactly what the index
 // under it would. Each row has one slot, by its hash, and the slots hold no pointers for the collector to follow.
 type rowCache struct {
-	disk.Index
-	slots []slot
+	Index
+	wanted func(key []byte) bool
+	slots  []slot
 	// written is what the open transaction has set or deleted, in order, and the bytes that those rows point into.
 	written []writtenRow
 	arena   []byte
@@ -40,13 +43,15 @@ type writtenRow struct {
 	found      bool
 }
 
-func newRowCache(index disk.Index, slots int64) *rowCache {
-	return &rowCache{Index: index, slots: make([]slot, slots)}
+// CacheRows puts a cache of so many rows in front of an index, for the keys that are wanted.
+// DeleteRange passes the cache by, so a wanted key that it has deleted must never be read again.
+func CacheRows(index Index, rows int64, wanted func(key []byte) bool) Index {
+	return &rowCache{Index: index, wanted: wanted, slots: make([]slot, rows)}
 }
 
-// slot returns nil for the tables that are not cached. No cached one is ever deleted by range.
+// slot returns nil for a key that is not wanted.
 func (c *rowCache) slot(key []byte) *slot {
-	if t := table(key[0]); t != entries && t != missingRows {
+	if !c.wanted(key) {
 		return nil
 	}
 	return &c.slots[xxhash.Sum64(key)%uint64(len(c.slots))]
@@ -63,7 +68,7 @@ func (s *slot) fill(key, value []byte, found bool) {
 func (c *rowCache) Get(key []byte, use func([]byte)) error { return c.get(c.Index, key, use) }
 
 // get serves a transaction's reads as well: a row that it has written has an empty slot.
-func (c *rowCache) get(from disk.Rows, key []byte, use func([]byte)) error {
+func (c *rowCache) get(from Rows, key []byte, use func([]byte)) error {
 	s := c.slot(key)
 	if s == nil {
 		return from.Get(key, use)
@@ -96,13 +101,13 @@ func (c *rowCache) get(from disk.Rows, key []byte, use func([]byte)) error {
 	return err
 }
 
-func (c *rowCache) Begin() (disk.Txn, error) {
+func (c *rowCache) Begin() (Txn, error) {
 	t, err := c.Index.Begin()
 	return cachedTxn{t, c}, err
 }
 
 type cachedTxn struct {
-	disk.Txn
+	Txn
 	cache *rowCache
 }
 

@@ -1,4 +1,4 @@
-package records
+package disk
 
 import (
 	"encoding/binary"
@@ -8,20 +8,17 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/store/disk"
 )
 
 // Three keys fight over two slots while a writer counts up in each, twice in every transaction. No reader may see a
 // number below one that has been committed or that it has seen, nor an odd one, which was overwritten before its commit.
 func TestRowCacheNeverShowsAnOldRow(t *testing.T) {
-	index, err := disk.OpenPebble(vfs.NewMem(), "index", 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	index, err := OpenPebble(vfs.NewMem(), "index", 1<<28, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	must(t, err)
-	cache := newRowCache(index, 2)
+	cache := CacheRows(index, 2, func([]byte) bool { return true })
 	defer func() { must(t, cache.Close()) }()
-	keys := [][]byte{entries.key(record.Key{Name: "a"}), entries.key(record.Key{Name: "b"}), entries.key(record.Key{Name: "c"})}
-	number := func(rows disk.Rows, key []byte) (n uint64) {
+	keys := [][]byte{[]byte("a"), []byte("b"), []byte("c")}
+	number := func(rows Rows, key []byte) (n uint64) {
 		if err := rows.Get(key, func(value []byte) { n = binary.BigEndian.Uint64(value) }); err != nil {
 			t.Error(err)
 		}
