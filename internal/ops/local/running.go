@@ -143,9 +143,9 @@ func (r *Running) grow() (string, error) {
 
 // start needs mu.
 func (r *Running) start(p *Process) error {
-	// Processes that each plan for the whole machine spend a fifth of their time looking for work.
+	// Each idle thread is woken to look for work, so a process gets no more than its share of the cores.
 	cores := runtime.GOMAXPROCS(0)
-	threads := min(cores, max(4, 3*cores/(2*len(r.Servers))))
+	threads := min(cores, max(4, cores/len(r.Servers)))
 	share := max(r.memory/int64(len(r.processes())), memory.Least)
 	c, err := startChild(*p, threads, share, func(err error) {
 		r.mu.Lock()
