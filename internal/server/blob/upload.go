@@ -84,9 +84,6 @@ func (u *Upload) next(body Body, size int64) ([]byte, error) {
 
 // share returns how many blobs the upload may have on their way at once.
 func (u *Upload) share() int {
-	if record.IsPart(u.key.Name) {
-		return 1 // clients send many parts at once, and spread them over servers that cannot see each other's
-	}
 	return max(1, sharedBlobs/(1+int(u.heldUp.Load())))
 }
 
