@@ -127,7 +127,7 @@ func (c *cluster) failAppends(faults ...appendFault) {
 
 func (c *cluster) registration(id config.ServerID, intact bool) *wire.Request {
 	req := &wire.Register{Boot: config.Boot{
-		Name: fmt.Sprint("s", id), Zone: fmt.Sprint("z", id%3), Intact: intact, Log: record.Position{Epoch: record.Epoch(c.rt.Uint64())},
+		Name: fmt.Sprint("s", id), Zone: fmt.Sprint("z", id%3), Intact: intact, Log: record.Position{Run: record.Run(c.rt.Uint64())},
 	}}
 	if s := c.config().Server(id); s != nil {
 		req.Previous = s.Boot

@@ -111,8 +111,8 @@ func TestWitnessIsTheFurthestReportOfThePresentBoot(t *testing.T) {
 		c.silence(true, 1)
 		witness := func() *wire.Sender { return c.call(&wire.Request{Witness: &wire.Witness{Server: 1}}).Witness }
 		equal(c, "before any report", witness(), nil)
-		far := wire.Sender{Server: 1, Boot: 2, Config: 4, Log: record.Position{Epoch: 1, Seq: 9}}
-		near := wire.Sender{Server: 1, Boot: 2, Config: 3, Log: record.Position{Epoch: 1, Seq: 5}}
+		far := wire.Sender{Server: 1, Boot: 2, Config: 4, Log: record.Position{Run: 1, Seq: 9}}
+		near := wire.Sender{Server: 1, Boot: 2, Config: 3, Log: record.Position{Run: 1, Seq: 5}}
 		for _, from := range []wire.Sender{far, near} {
 			c.call(&wire.Request{From: from, Report: &wire.Report{}})
 		}

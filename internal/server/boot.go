@@ -31,7 +31,7 @@ var ErrStopped = errors.New("the server was stopped")
 // register is rule 8's boot. It returns this server as the config that registered it has it.
 // stored is the config that the records held at the start.
 func (s *Server) register(stored *config.Config) (*config.Server, error) {
-	// The epoch in the head is new with every start, so it tells this boot's registration from any other.
+	// The run in the head is new with every start, so it tells this boot's registration from any other.
 	boot := config.Boot{Name: s.Name, Zone: s.Zone, Weight: s.Weight, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
 	boot.Build, boot.Formats = s.Build, format.Spoken()
 	boot.Domains = s.Domains

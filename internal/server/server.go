@@ -142,7 +142,7 @@ func (s *Server) Boot() error {
 	r.coord = coord.New(coord.Options{
 		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: newest, Peers: r.peers, Control: s.control, CatchUp: s.follower.hear,
 	})
-	layout := object.InGroups
+	layout := blob.AppendExtents
 	if format1.WasUsed(newest.Current()) {
 		layout = format1.Reader{Coord: r.coord, Blobs: r.blobs}.AppendExtents
 	}

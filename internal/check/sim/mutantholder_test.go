@@ -46,7 +46,7 @@ func holderMutants() []scriptedMutant {
 		{"healed-by-a-restart", dir, lateDisk, "faults: ", in("loss.go", "l.Awaited, isBack)", "l.Awaited, func(record.Position) bool { return true })")},
 		{"healed-beside-another-fault", dir, lateDisk, "faults: ", in("loss.go", " && len(c.Faults()) == 1", "")},
 		{"older-disk-continues", dir, "TestADiskThatComesBackOlderOrWithoutItsStandInIsStillAFault", "faults: ",
-			one("store/pieces/shelves.go", "s.history.Continues(mark, s.Mark.Seq)", "s.history.Continues(record.Position{Epoch: mark.Epoch}, s.Mark.Seq)")},
+			one("store/pieces/shelves.go", "s.history.Continues(mark, s.Mark.Seq)", "s.history.Continues(record.Position{Run: mark.Run}, s.Mark.Seq)")},
 		{"moved-group-goes-unnoticed", dir, "TestAGroupThatMovedToTheMissingDiskUnseenIsAFault", "faults: ",
 			in("loss.go", "append(refused, moved...)", "append(refused, moved[:0]...)")},
 		{"lost-records-come-back", dir, "TestLostRecordsAreNotHealedByADiskThatReturns", "faults: ",

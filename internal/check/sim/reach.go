@@ -244,7 +244,7 @@ func (s *sim) observeReply(from *node, p *world.Packet) {
 func (s *sim) observeScan(reader, source config.ServerID, asked wire.ScanRoute, v wire.ScanVerdict) {
 	s.reachIf(partialScan, v.Cursor.Partial)
 	s.reachIf(pagedScan, !v.Cursor.Partial && !v.Done)
-	if log := asked.Cursor.Log; log.Epoch != 0 && log.Epoch != v.Cursor.Log.Epoch {
+	if log := asked.Cursor.Log; log.Run != 0 && log.Run != v.Cursor.Log.Run {
 		if s.node(source).store.Continues(log) {
 			s.reach(cursorSurvived)
 		} else {

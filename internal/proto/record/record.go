@@ -172,11 +172,11 @@ type Digest struct {
 // Seq is a place in one server's change log. It grows with every change, by any amount.
 type Seq uint64
 
-// Epoch is a random name for the part of a change log that one run of a server wrote.
-type Epoch uint64
+// Run is a random name for the part of a change log that one run of a server wrote.
+type Run uint64
 
 // Position is a place in a change log that stays meaningful across restarts and rolled-back disks. Zero is no place.
 type Position struct {
-	Epoch Epoch
-	Seq   Seq
+	Run Run `json:"Epoch"` // the key that stored files have
+	Seq Seq
 }

@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
 )
 
 // chunkSize is the size of every chunk of an old blob but the last.
@@ -58,10 +59,9 @@ func (o *oldRange) check(reply *wire.Reply) error {
 }
 
 // AppendExtents is the object.Layout of a cluster in which format 1 was used.
-func (r Reader) AppendExtents(extents []blob.Extent, entry *record.Entry, offset, length int64) []blob.Extent {
-	k, file := entry.Key, &entry.Record
+func (r Reader) AppendExtents(extents []blob.Extent, k record.Key, file *record.Record, offset, length int64) []blob.Extent {
 	if len(file.OldBlobs) == 0 {
-		return blob.AppendExtents(extents, entry.Key, file, offset, length)
+		return blob.AppendExtents(extents, k, file, offset, length)
 	}
 	origin, ranges := file.Origin, rangesOf(k, file, offset, length)
 	old := &oldFile{Reader: r, key: k, blobs: file.OldBlobs}
@@ -82,12 +82,9 @@ func (r Reader) fetch(wanted oldRange, origin record.Version) blob.Pending {
 	if route == nil {
 		return func() ([]byte, error) { return nil, coord.ErrNoSuchBucket }
 	}
-	race := r.Coord.Peers.Race(wire.Request{FetchOld: &wanted.FetchOld}, cfg.OldHolders(route), config.Owners{})
-	return func() (data []byte, err error) {
-		err = race.Wait(func(reply *wire.Reply) error {
-			data = reply.Payload
-			return wanted.check(reply)
-		})
+	wait := race(r.Coord.Peers, cfg.OldHolders(route), wanted)
+	return func() ([]byte, error) {
+		data, err := wait()
 		if err == nil {
 			return data, nil
 		}
@@ -114,4 +111,46 @@ func (r Reader) fetchMigrated(wanted oldRange, origin record.Version) ([]byte, e
 	var data bytes.Buffer
 	_, err = body.SendTo(blob.Into(&data))
 	return data.Bytes(), err
+}
+
+// race asks the quickest of the holders, and one more whenever one fails or is slow. It sorts holders.
+func race(p *peers.Peers, holders []config.ServerID, wanted oldRange) blob.Pending {
+	p.RankFor(peers.ReadingBytes, holders, nil)
+	answers, mayHave, waiting := env.NewMailbox[peers.Answer](p.Runtime), len(holders), 0
+	askNext := func() {
+		if len(holders) > 0 {
+			p.Fetch(holders[0], wire.Request{FetchOld: &wanted.FetchOld}, answers.Put)
+			holders, waiting = holders[1:], waiting+1
+		}
+	}
+	askNext()
+	return func() ([]byte, error) {
+		problem := wire.ErrTimeout
+		for ; waiting > 0; askNext() {
+			patience := p.FetchHedge()
+			if len(holders) == 0 {
+				patience = peers.FetchTimeout
+			}
+			a, answered := answers.Take(patience)
+			if !answered && len(holders) == 0 {
+				break
+			} else if !answered {
+				continue
+			}
+			waiting--
+			if problem = a.Problem(); problem == nil {
+				problem = wanted.check(a.Reply)
+			}
+			if problem == nil {
+				return a.Reply.Payload, nil
+			}
+			if a.Err == nil && a.Reply.Status == wire.Absent {
+				mayHave--
+			}
+		}
+		if mayHave == 0 {
+			return nil, peers.ErrAbsent
+		}
+		return nil, fmt.Errorf("%w: %w", peers.ErrNoHolder, problem)
+	}
 }

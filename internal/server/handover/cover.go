@@ -57,7 +57,7 @@ func (h *Handover) hasMerged(u wire.Under, logs []wire.Sender) bool {
 
 func (h *Handover) reached(route config.RouteID, end wire.Sender) bool {
 	c := h.Owner.Cursor(route, end.Server)
-	return !c.Partial && c.Log.Epoch == end.Log.Epoch && c.Log.Seq >= end.Log.Seq
+	return !c.Partial && c.Log.Run == end.Log.Run && c.Log.Seq >= end.Log.Seq
 }
 
 // hurry makes a link that had caught up due now, and not at the next ping. The caller holds the lock.

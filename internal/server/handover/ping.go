@@ -47,14 +47,14 @@ func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
 			p.changing.Store(true)
 			return
 		}
-		wanted := record.Position{Epoch: reply.From.Log.Epoch, Seq: reply.Changed}
+		wanted := record.Position{Run: reply.From.Log.Run, Seq: reply.Changed}
 		if refresh {
 			wanted = reply.From.Log
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		s.links.Scan(func(_ config.RouteID, l *link) bool {
-			if l.due == env.Forever && (l.reached.Epoch != wanted.Epoch || l.reached.Seq < wanted.Seq) && l.assignment.state != pulling {
+			if l.due == env.Forever && (l.reached.Run != wanted.Run || l.reached.Seq < wanted.Seq) && l.assignment.state != pulling {
 				l.due = 0
 				p.changing.Store(true)
 				s.wake.Notify()

@@ -46,13 +46,8 @@ type Service struct {
 	tidying *atomic.Int32
 }
 
-// Layout appends the extents that make up a range of a record's bytes.
-type Layout func(extents []blob.Extent, file *record.Entry, offset, length int64) []blob.Extent
-
-// InGroups is the Layout of blobs in groups.
-func InGroups(extents []blob.Extent, file *record.Entry, offset, length int64) []blob.Extent {
-	return blob.AppendExtents(extents, file.Key, &file.Record, offset, length)
-}
+// Layout appends the extents that make up a range of a record's bytes, as blob.AppendExtents does.
+type Layout func(extents []blob.Extent, k record.Key, r *record.Record, offset, length int64) []blob.Extent
 
 // New returns a Service.
 func New(records *coord.Coordinator, blobs *blob.Client, layout Layout) *Service {

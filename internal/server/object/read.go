@@ -99,7 +99,7 @@ func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (
 func (s *Service) extentsOf(file *record.Entry, offset, length int64) ([]blob.Extent, error) {
 	k, r := file.Key, &file.Record
 	if r.Manifest == nil {
-		return s.layout(nil, file, offset, length), nil
+		return s.layout(nil, k, r, offset, length), nil
 	}
 	m := &multipart{s, k.Bucket, record.Upload{File: k.Name, ID: r.Manifest.Upload}}
 	return m.extents(r.Manifest.Parts, offset, length)
@@ -117,7 +117,7 @@ func (m *multipart) extents(parts []record.Part, offset, length int64) (extents 
 			return f.Name < m.PartName(parts[0]) // an attempt that the file does not use, unless the part is missing
 		}
 		n := min(length, f.Record.Size-offset)
-		extents = m.layout(extents, &record.Entry{Key: m.key(f.Name), Record: f.Record}, offset, n)
+		extents = m.layout(extents, m.key(f.Name), &f.Record, offset, n)
 		offset, length = offset+n, length-n
 		skipBehind()
 		return length > 0

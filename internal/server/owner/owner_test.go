@@ -137,7 +137,7 @@ func TestChildrenInheritTheFenceAndCursorsThroughSeveralSplits(t *testing.T) {
 	r.commit(first, "a", 1)
 	second := r.fix(config.Owners{1, 2, 4})
 	r.query(second, "a")
-	cursor := wire.Cursor{Log: record.Position{Epoch: 7, Seq: 9}}
+	cursor := wire.Cursor{Log: record.Position{Run: 7, Seq: 9}}
 	r.Advance(second, 2, cursor)
 	for range 2 {
 		r.change(config.Delta{Split: []config.RouteID{r.under("a").Route}})

@@ -99,7 +99,7 @@ func (s *scan) placeCursors(req *wire.Scan, head record.Position) {
 	for i, r := range req.Routes {
 		c := r.Cursor
 		if st.Continues(c.Log) && c.Log.Seq >= trimmed {
-			c.Log = record.Position{Epoch: head.Epoch, Seq: min(c.Log.Seq, lookBack)}
+			c.Log = record.Position{Run: head.Run, Seq: min(c.Log.Seq, lookBack)}
 		} else {
 			c = wire.Cursor{Log: head, Partial: true}
 		}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// keptEpochs is how many starts a position outlives.
-	keptEpochs = 1 << 10
+	// keptRuns is how many starts a position outlives.
+	keptRuns = 1 << 10
 	// reapRows is how many pieces of a dropped group one commit frees.
 	reapRows = 1 << 10
 )
@@ -20,7 +20,7 @@ type txn struct {
 	v            *volume
 	rows         disk.Txn
 	state        stateRow
-	epochs       record.Epochs
+	runs         record.Runs
 	groups       map[record.GroupID]*groupRow // those that it has touched; nil if dropped
 	taken, freed []extent
 	err          error
@@ -41,13 +41,13 @@ func (v *volume) change(f func(*txn)) error {
 	return v.watched(func() error { return v.transact(f) })
 }
 
-// transact has one caller at a time. Nobody else changes state, epochs or groups, so it reads them without mu.
+// transact has one caller at a time. Nobody else changes state, runs or groups, so it reads them without mu.
 func (v *volume) transact(change func(*txn)) error {
 	rows, err := v.index.Begin()
 	if err != nil {
 		return err
 	}
-	t := &txn{v: v, rows: rows, state: v.state, epochs: v.epochs, groups: map[record.GroupID]*groupRow{}}
+	t := &txn{v: v, rows: rows, state: v.state, runs: v.runs, groups: map[record.GroupID]*groupRow{}}
 	change(t)
 	if t.err != nil {
 		rows.Abort()
@@ -75,7 +75,7 @@ func (t *txn) publish() {
 	v := t.v
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.state, v.epochs, v.space.retiring = t.state, t.epochs, t.state.Retiring
+	v.state, v.runs, v.space.retiring = t.state, t.runs, t.state.Retiring
 	for g, row := range t.groups {
 		v.space.stored -= v.groups[g].Bytes
 		if row == nil {
@@ -129,8 +129,8 @@ func (t *txn) apply(o op) {
 		t.state.Scrubbed = o.Value
 	case opStart:
 		t.state.Files = max(t.state.Files, o.Files)
-		t.epochs = t.epochs.Begin(o.Epoch, t.state.Head, keptEpochs)
-		t.rows.Set(epochTable.start(), encode(t.epochs))
+		t.runs = t.runs.Begin(o.Run, t.state.Head, keptRuns)
+		t.rows.Set(runTable.start(), encode(t.runs))
 	}
 }
 

@@ -106,7 +106,7 @@ func TestFormat2sFreeListBecomesTheMap(t *testing.T) {
 		must(t, r.boot())
 		r.world.Run(r.within)
 		r.must(r.volumes[0].audit)
-		if after, _ := r.volumes[0].row(2); after.Born != before.Born || len(r.volumes[0].epochs) < 2 {
+		if after, _ := r.volumes[0].row(2); after.Born != before.Born || len(r.volumes[0].runs) < 2 {
 			t.Fatal("the index was rebuilt")
 		}
 	}

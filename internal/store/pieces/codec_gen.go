@@ -721,9 +721,9 @@ func (z *op) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "e"
 		o = append(o, 0xa1, 0x65)
-		o, err = z.Epoch.MarshalMsg(o)
+		o, err = z.Run.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Run")
 			return
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
@@ -819,9 +819,9 @@ func (z *op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "e":
-			bts, err = z.Epoch.UnmarshalMsg(bts)
+			bts, err = z.Run.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Epoch")
+				err = msgp.WrapError(err, "Run")
 				return
 			}
 		case "f":
@@ -932,7 +932,7 @@ func (z *op) Msgsize() (s int) {
 	} else {
 		s += z.Row.Msgsize()
 	}
-	s += 2 + msgp.BytesPrefixSize + len(z.Value) + 2 + z.Epoch.Msgsize() + 2 + msgp.IntSize + 2
+	s += 2 + msgp.BytesPrefixSize + len(z.Value) + 2 + z.Run.Msgsize() + 2 + msgp.IntSize + 2
 	if z.Layout == nil {
 		s += msgp.NilSize
 	} else {

@@ -68,8 +68,8 @@ func (t *txn) cutPieces(from []byte) (cut []record.BlobID, next []byte) {
 }
 
 func (t *txn) endHistory() {
-	t.epochs = nil
-	t.rows.Delete(epochTable.start())
+	t.runs = nil
+	t.rows.Delete(runTable.start())
 	for g := range t.v.groups {
 		t.group(g).Value = nil
 	}

@@ -15,7 +15,7 @@ type table byte
 
 const (
 	stateTable   table = 's' // → stateRow
-	epochTable   table = 'e' // → record.Epochs
+	runTable     table = 'e' // → record.Runs
 	groupTable   table = 'g' // group → groupRow
 	droppedTable table = 'd' // born → nothing
 	pieceTable   table = 'p' // born, id → pieceRow

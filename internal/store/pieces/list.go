@@ -59,8 +59,8 @@ func (all parts) locate(g record.GroupID, at record.Position) (int, record.Posit
 	return -1, at
 }
 
-func (g groupRow) continues(epochs record.Epochs, p record.Position) bool {
-	return g.Born <= p.Seq && epochs.Continues(p, g.Head)
+func (g groupRow) continues(runs record.Runs, p record.Position) bool {
+	return g.Born <= p.Seq && runs.Continues(p, g.Head)
 }
 
 // Entry is what the index knows of a piece.
@@ -137,15 +137,15 @@ func (v *volume) lost(g record.GroupID, after record.BlobID, limit int) ([]recor
 // groupView is a group as a listing finds it. If it is not held, Born is 0, under which the index has no rows.
 type groupView struct {
 	groupRow
-	epochs record.Epochs
-	drops  map[record.BlobID]int
+	runs  record.Runs
+	drops map[record.BlobID]int
 }
 
 func (v *volume) view(g record.GroupID) groupView {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	row, _ := v.shown(g)
-	return groupView{row, v.epochs, maps.Clone(v.queue.drops(g))}
+	return groupView{row, v.runs, maps.Clone(v.queue.drops(g))}
 }
 
 func (g groupView) idsAfter(t table, after record.BlobID) (from, to []byte) {
@@ -169,13 +169,13 @@ func (v *volume) list(g record.GroupID, after record.BlobID, limit int) ([]Entry
 func (v *volume) since(g record.GroupID, after record.Position, limit int) (Arrivals, error) {
 	view := v.view(g)
 	held := view.Born != 0
-	if after != (record.Position{}) && (!held || !view.continues(view.epochs, after)) {
+	if after != (record.Position{}) && (!held || !view.continues(view.runs, after)) {
 		return Arrivals{}, ErrVoid
 	}
 	if !held {
 		return Arrivals{}, nil
 	}
-	page := Arrivals{Next: record.Position{Epoch: view.epochs.Current(), Seq: view.Head}}
+	page := Arrivals{Next: record.Position{Run: view.runs.Current(), Seq: view.Head}}
 	if after.Seq >= view.Head {
 		return page, nil
 	}

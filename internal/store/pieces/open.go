@@ -9,7 +9,7 @@ import (
 	"baton.example/baton/internal/store/disk"
 )
 
-// open recovers the disk, begins an epoch, and starts the volume's tasks.
+// open recovers the disk, begins a run, and starts the volume's tasks.
 func (v *volume) open(tuning Tuning) error {
 	if err := v.watched(func() error { return v.openFiles(tuning) }); err != nil {
 		return err
@@ -156,28 +156,28 @@ func (v *volume) load() error {
 		return err
 	}
 	var state stateRow
-	var epochs record.Epochs
+	var runs record.Runs
 	groups := map[record.GroupID]groupRow{}
 	found, stateErr := getRow(v.index, stateTable.start(), &state)
-	_, epochsErr := getRow(v.index, epochTable.start(), &epochs)
+	_, runsErr := getRow(v.index, runTable.start(), &runs)
 	groupsErr := scanRows(v.index, groupTable.start(), groupTable.end(), func(key []byte, row groupRow) bool {
 		groups[record.GroupID(firstNumber(key))] = row
 		return true
 	})
-	if err := errors.Join(stateErr, epochsErr, groupsErr); err != nil {
+	if err := errors.Join(stateErr, runsErr, groupsErr); err != nil {
 		return err
 	}
 	if !found || state.Salt != v.data.Salt || state.Files > len(v.data.files) {
 		return fmt.Errorf("%w: the index is empty, or does not match the data files", ErrCorrupt)
 	}
-	v.reset(state, epochs, groups)
+	v.reset(state, runs, groups)
 	return nil
 }
 
-func (v *volume) reset(state stateRow, epochs record.Epochs, groups map[record.GroupID]groupRow) {
+func (v *volume) reset(state stateRow, runs record.Runs, groups map[record.GroupID]groupRow) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.state, v.epochs, v.groups = state, epochs, groups
+	v.state, v.runs, v.groups = state, runs, groups
 	v.space.stored = 0
 	for _, g := range groups {
 		v.space.stored += g.Bytes
@@ -202,7 +202,7 @@ func (v *volume) onIndexFailure(err error) {
 // begin commits the first frames of this run. The torn pieces go in the very first, since a later start checks only the
 // last frame. They fit, because they came from one frame and their ops are shorter than puts.
 func (v *volume) begin(torn []op) error {
-	start := op{Kind: opStart, Epoch: record.Epoch(v.rt.Uint64() | 1), Files: len(v.data.files)}
+	start := op{Kind: opStart, Run: record.Run(v.rt.Uint64() | 1), Files: len(v.data.files)}
 	for _, ops := range [][]op{torn, {start}} {
 		if len(ops) == 0 {
 			continue

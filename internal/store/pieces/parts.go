@@ -40,7 +40,7 @@ type part struct {
 	// mask goes into the part's positions. A position also says that the parts before it have been read to their ends,
 	// so a part gets a new mask whenever those change, which makes its old positions void. That goes for one that
 	// it loses too, unless that is empty: a crash could bring back the old order.
-	mask record.Epoch
+	mask record.Run
 }
 
 type parts []part
@@ -48,7 +48,7 @@ type parts []part
 // masked turns a position of the part's own into one of the group, and back.
 func (p part) masked(at record.Position) record.Position {
 	if at != (record.Position{}) {
-		at.Epoch ^= p.mask
+		at.Run ^= p.mask
 	}
 	return at
 }
@@ -58,7 +58,7 @@ func (s *Store) reorder(before, after parts) parts {
 	same := true
 	for i, p := range after {
 		if same = same && i < len(before) && before[i] == p; !same {
-			after[i].mask = record.Epoch(s.options.Runtime.Uint64())
+			after[i].mask = record.Run(s.options.Runtime.Uint64())
 		}
 	}
 	return after

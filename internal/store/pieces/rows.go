@@ -48,7 +48,7 @@ const (
 	opSetValue                    // the group of ID has Value and Layout
 	opReap                        // some pieces of a dropped group are freed
 	opScrubbed                    // the scrubber goes on from the key in Value
-	opStart                       // Epoch begins, with Files data files
+	opStart                       // Run begins, with Files data files
 	opSync                        // nothing changes: a task waits for the files to be synced
 	opJoin                        // the group of ID has a part here, if only an empty one
 	opFound                       // ID is not lost, since another disk has it or lists it as lost
@@ -63,7 +63,7 @@ type op struct {
 	ID     record.BlobID `msg:"i"`
 	Row    *pieceRow     `msg:"r,omitempty"`
 	Value  []byte        `msg:"v,omitempty"`
-	Epoch  record.Epoch  `msg:"e,omitempty"`
+	Run    record.Run    `msg:"e,omitempty"`
 	Files  int           `msg:"f,omitempty"`
 	Layout *layout       `msg:"l,omitempty"`
 }
@@ -100,7 +100,7 @@ type layout struct {
 type partRow struct {
 	// Reached is where the part's own log of arrivals had got. It names the disk, and shows whether that has gone back.
 	Reached record.Position
-	Mask    record.Epoch
+	Mask    record.Run
 }
 
 type stateRow struct {

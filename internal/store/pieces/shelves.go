@@ -16,7 +16,7 @@ type Shelf struct {
 	Groups []record.GroupID
 	// Retired says that it has been emptied, and may be destroyed.
 	Retired bool
-	history record.Epochs
+	history record.Runs
 }
 
 // Continues reports whether this is the disk that had come to mark, and is no older than it was then.
@@ -28,8 +28,8 @@ func (s *Store) Shelves() (shelves []Shelf) {
 		v.mu.Lock()
 		retired := errors.Is(v.err, ErrRetired)
 		if v.err == nil || retired {
-			mark := record.Position{Epoch: v.epochs.Current(), Seq: v.state.Head}
-			shelves = append(shelves, Shelf{mark, slices.Sorted(maps.Keys(v.groups)), retired, v.epochs})
+			mark := record.Position{Run: v.runs.Current(), Seq: v.state.Head}
+			shelves = append(shelves, Shelf{mark, slices.Sorted(maps.Keys(v.groups)), retired, v.runs})
 		}
 		v.mu.Unlock()
 	}

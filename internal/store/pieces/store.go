@@ -279,7 +279,7 @@ func (s *Store) groupIDs(match func(*group) bool) []record.GroupID {
 
 // GroupInfo describes a group. It is zero for one that is not held.
 type GroupInfo struct {
-	// Head is the position of the last arrival. A piece that moves to another disk arrives again. Its Epoch changes with each start.
+	// Head is the position of the last arrival. A piece that moves to another disk arrives again. Its Run changes with each start.
 	Head record.Position
 	// Pieces, Bytes and Lost follow a Drop once it is durable. They count a piece twice for the moment in which it moves.
 	Pieces, Bytes, Lost int64

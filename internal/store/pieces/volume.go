@@ -46,9 +46,9 @@ type volume struct {
 	mu sync.Mutex
 	// err is what every call returns once the volume has stopped. Neither it nor its cause changes after that.
 	err, cause error
-	// state, epochs and groups are as in the index.
+	// state, runs and groups are as in the index.
 	state   stateRow
-	epochs  record.Epochs
+	runs    record.Runs
 	groups  map[record.GroupID]groupRow
 	flushed uint64 // the index keeps the frames up to this one through a crash
 	queue   queue
@@ -133,7 +133,7 @@ func (v *volume) closeOnceStopped() {
 		v.closeErr = createFile(v.dir, rebuildName, nil)
 	}
 	if v.index != nil {
-		if v.cause == nil && len(v.epochs) > 0 {
+		if v.cause == nil && len(v.runs) > 0 {
 			v.closeErr = v.index.Flush()
 		}
 		v.closeErr = errors.Join(v.closeErr, v.index.Close())
@@ -158,7 +158,7 @@ func (v *volume) row(g record.GroupID) (groupRow, record.Position) {
 	if !ok {
 		return groupRow{}, record.Position{}
 	}
-	return row, record.Position{Epoch: v.epochs.Current(), Seq: row.Head}
+	return row, record.Position{Run: v.runs.Current(), Seq: row.Head}
 }
 
 // continues reports whether the group's log of arrivals here provably has everything up to p.
@@ -166,7 +166,7 @@ func (v *volume) continues(g record.GroupID, p record.Position) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	row, held := v.shown(g)
-	return v.err == nil && held && row.continues(v.epochs, p)
+	return v.err == nil && held && row.continues(v.runs, p)
 }
 
 func (v *volume) groupIDs() []record.GroupID {

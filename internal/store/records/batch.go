@@ -121,8 +121,8 @@ func (op *journalOp) body(entry int, f *seglog.Frame) place {
 func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 	seq := record.Seq(f.Pos)
 	t.markTime(op.Clock)
-	if op.Epoch != 0 {
-		t.beginEpoch(op.Epoch)
+	if op.Run != 0 {
+		t.beginRun(op.Run)
 	}
 	for i, span := range op.RangeDeletes {
 		t.addRangeDelete(rangeDelete{rangeDeleteRow{span, seq, op.BucketDeleted}, uint64(seq) + uint64(i)})

@@ -10,24 +10,24 @@ import (
 const (
 	// tickLength is the grain at which the change log knows the time.
 	tickLength = 250 * time.Millisecond
-	// keptEpochs outlasts many hours of starts that fail at once. The disk check needs the last one that registered.
-	keptEpochs = 1 << 16
+	// keptRuns outlasts many hours of starts that fail at once. The disk check needs the last one that registered.
+	keptRuns = 1 << 16
 )
 
 func tickOf(clock time.Duration) uint64 { return uint64(max(clock, 0)/tickLength) + 1 }
 
 // Head returns the end of the change log. Every change up to it is visible.
 func (s *Store) Head() record.Position {
-	return record.Position{Epoch: s.view.Load().epochs.Current(), Seq: record.Seq(s.head.Load())}
+	return record.Position{Run: s.view.Load().runs.Current(), Seq: record.Seq(s.head.Load())}
 }
 
-// Changed returns a place in the log after which no entry has changed in this epoch. Named values move only Head.
+// Changed returns a place in the log after which no entry has changed in this run. Named values move only Head.
 func (s *Store) Changed() record.Seq { return record.Seq(s.changed.Load()) }
 
 // Continues reports whether this log provably holds the whole history up to p, which Head once returned.
 // It is false for a position from another disk, or from after the moment to which this disk was rolled back.
 func (s *Store) Continues(p record.Position) bool {
-	return s.view.Load().epochs.Continues(p, record.Seq(s.head.Load()))
+	return s.view.Load().runs.Continues(p, record.Seq(s.head.Load()))
 }
 
 // Trimmed returns the place up to which the change log has been discarded.
@@ -89,10 +89,10 @@ func (t *txn) markTime(clock time.Duration) {
 	}
 }
 
-func (t *txn) beginEpoch(e record.Epoch) {
+func (t *txn) beginRun(e record.Run) {
 	v := t.editView()
-	v.epochs = v.epochs.Begin(e, t.s.state.Head, keptEpochs)
-	t.put(epochs.start(), &v.epochs)
+	v.runs = v.runs.Begin(e, t.s.state.Head, keptRuns)
+	t.put(runs.start(), &v.runs)
 }
 
 // trimChanges discards the ticks that are too old or too many changes back. The newest tick stays.

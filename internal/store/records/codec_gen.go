@@ -211,9 +211,9 @@ func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 10
 	o = append(o, 0x9a)
 	o = msgp.AppendDuration(o, z.Clock)
-	o, err = z.Epoch.MarshalMsg(o)
+	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
+		err = msgp.WrapError(err, "Run")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RangeDeletes)))
@@ -294,9 +294,9 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Epoch.UnmarshalMsg(bts)
+		bts, err = z.Run.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Run")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -516,7 +516,7 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *journalOp) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + z.Epoch.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.DurationSize + z.Run.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.RangeDeletes {
 		s += z.RangeDeletes[za0001].Msgsize()
 	}

@@ -99,7 +99,7 @@ func (c *crashRun) crashCopy() {
 // check returns the state that a store is in, which must be a possible one.
 func (c *crashRun) check(s *Store) (reference, error) {
 	err := audit(s)
-	if c.seen.Epoch != 0 && !s.Continues(c.seen) {
+	if c.seen.Run != 0 && !s.Continues(c.seen) {
 		err = errors.Join(err, fmt.Errorf("the log does not continue %v", c.seen))
 	}
 	var differs error

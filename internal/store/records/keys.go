@@ -19,7 +19,7 @@ const (
 	entries      table = 'e' // file key: entryRow
 	formats      table = 'f' // the format, as one byte
 	segments     table = 'g' // lane, number: segmentRow
-	epochs       table = 'h' // record.Epochs
+	runs         table = 'h' // record.Runs
 	chunks       table = 'k' // file key, blob id, index: the place of a chunk from format 1
 	oldLoose     table = 'l' // like oldBlobs
 	marks        table = 'm' // tick: markRow

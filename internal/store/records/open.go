@@ -40,7 +40,7 @@ func checkNotCondemned(d disk.FS) error {
 	return err
 }
 
-// Open recovers a store, or makes one on an empty disk, and begins a new epoch.
+// Open recovers a store, or makes one on an empty disk, and begins a new run.
 // It fails with ErrCorrupt if anything that had been synced, other than file bytes, is damaged or missing.
 func Open(o Options) (*Store, error) {
 	s := &Store{
@@ -58,7 +58,7 @@ func Open(o Options) (*Store, error) {
 	for _, l := range s.openLanes() {
 		s.rt.Go(l.run)
 	}
-	if err := s.journal(&write{batch: &journalOp{Epoch: record.Epoch(s.rt.Uint64() | 1)}}).Wait(); err != nil {
+	if err := s.journal(&write{batch: &journalOp{Run: record.Run(s.rt.Uint64() | 1)}}).Wait(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	for _, task := range []func(){s.runCheckpoints, s.runRangeDeletes, s.runEraser, s.runCompactor, s.runScrubber, s.forgetMissingChunks} {
@@ -145,7 +145,7 @@ func (s *Store) create(names []string) error {
 func (s *Store) load(names []string) error {
 	v := s.view.Load()
 	_, stateErr := getRow(s.index, state.start(), &s.state)
-	_, epochsErr := getRow(s.index, epochs.start(), &v.epochs)
+	_, runsErr := getRow(s.index, runs.start(), &v.runs)
 	rangeDeletesErr := scanRows(rangeDeletes.all(s.index), func(key []byte, r *rangeDeleteRow) bool {
 		v.addRangeDelete(rangeDelete{*r, numberOf(key)})
 		return true
@@ -164,7 +164,7 @@ func (s *Store) load(names []string) error {
 		s.space.logBytes.Add(r.Size)
 		return missing == nil
 	})
-	if err := errors.Join(stateErr, epochsErr, rangeDeletesErr, sizesErr, segmentsErr, missing); err != nil {
+	if err := errors.Join(stateErr, runsErr, rangeDeletesErr, sizesErr, segmentsErr, missing); err != nil {
 		return err
 	}
 	v.trimmed = s.state.Trimmed

@@ -29,7 +29,7 @@ const laneCount = 3
 // journalOp is the meta of a frame in the journal. The frame's data is the inline bodies, one after another.
 type journalOp struct {
 	Clock        time.Duration
-	Epoch        record.Epoch // not zero if one begins here
+	Run          record.Run // not zero if one begins here
 	RangeDeletes []record.Span
 	Values       []valueOp
 	// Entries are without their inline bodies. If Commit is set, the last is the batch's Commit.

@@ -130,7 +130,7 @@ type Store struct {
 	viewMu sync.RWMutex
 	view   atomic.Pointer[view]
 	head   atomic.Uint64
-	// changed is the seq of the last change to an entry in this epoch or its replay. It may be ahead of head.
+	// changed is the seq of the last change to an entry in this run or its replay. It may be ahead of head.
 	changed atomic.Uint64
 	// shown is recent as of head, or later.
 	shown atomic.Pointer[recentChanges]

@@ -75,7 +75,7 @@ func (s *Store) transact(f func(t *txn)) error {
 // editView returns the view that the transaction will publish.
 func (t *txn) editView() *view {
 	if !t.ownView {
-		t.view = &view{t.view.rangeDeletes.Copy(), t.view.trimmed, t.view.epochs}
+		t.view = &view{t.view.rangeDeletes.Copy(), t.view.trimmed, t.view.runs}
 		t.ownView = true
 	}
 	return t.view

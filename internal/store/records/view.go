@@ -16,7 +16,7 @@ import (
 type view struct {
 	rangeDeletes *btree.Map[record.BucketID, []rangeDelete]
 	trimmed      record.Seq
-	epochs       record.Epochs
+	runs         record.Runs
 }
 
 // rangeDelete is a rangeDeleteRow and its key in the table.

@@ -41,7 +41,7 @@ func (h *Holder) storedCursors(g *group) cursors {
 	}
 	all := cursors{needsEntry: {Seq: record.Seq(record.Copy.Set())}}
 	for _, c := range stored {
-		all[c.Member] = record.Position{Epoch: record.Epoch(c.Epoch), Seq: record.Seq(c.Seq)}
+		all[c.Member] = record.Position{Run: record.Run(c.Epoch), Seq: record.Seq(c.Seq)}
 	}
 	if record.PieceKinds(all[needsEntry].Seq) != g.needs {
 		return nil
@@ -59,9 +59,9 @@ func (h *Holder) save(g *group) error {
 		h.mu.Unlock()
 		return errNotSaved
 	}
-	stored := []storedCursor{{needsEntry, 0, uint64(g.needs)}, {coderEntry, uint64(g.coder.cursor.Epoch), uint64(g.coder.cursor.Seq)}}
+	stored := []storedCursor{{needsEntry, 0, uint64(g.needs)}, {coderEntry, uint64(g.coder.cursor.Run), uint64(g.coder.cursor.Seq)}}
 	for _, s := range g.sources[:min(len(g.sources), pieces.MaxValueSize/storedCursorSize-len(stored))] {
-		stored = append(stored, storedCursor{uint64(s.member), uint64(s.cursor.Epoch), uint64(s.cursor.Seq)})
+		stored = append(stored, storedCursor{uint64(s.member), uint64(s.cursor.Run), uint64(s.cursor.Seq)})
 	}
 	value, _ := binary.Append(nil, binary.BigEndian, stored) // its type has a fixed size
 	saved := h.Pieces.QueueValue(g.id, value)

@@ -117,7 +117,7 @@ func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
 func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 	g := c.source.group
 	lacking, err := h.lacking(g, h.mayNeed(g, page.Blobs))
-	ripe := page.Next.Epoch == c.source.ripe.Epoch && page.Next.Seq <= c.source.ripe.Seq
+	ripe := page.Next.Run == c.source.ripe.Run && page.Next.Seq <= c.source.ripe.Seq
 	if err == nil && len(lacking) > 0 && c.finished && !ripe {
 		h.Tasks.Sleep(writerLead)
 		c.source.ripe = page.Head
