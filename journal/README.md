@@ -127,6 +127,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [What a close reading of the control plane and the client found](reading-the-control-plane.md)
 - [What the code assumes of etcd, Pebble and net/http](assumptions-about-libraries.md)
 - [Laying out the code](laying-out-the-code.md)
+- [Making the paths plain](making-the-paths-plain.md)
 - [Arranging the manual by reader](arranging-the-manual.md)
 
 ## Past runs
