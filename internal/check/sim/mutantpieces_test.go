@@ -13,7 +13,7 @@ func piecesMutants() []scriptedMutant {
 	)
 	return []scriptedMutant{
 		{"disks-keep-their-positions-in-a-new-order", pkg, asAMap, unseen,
-			one(parts, "after[i].mask = record.Epoch(s.options.Runtime.Uint64())", "after[i].mask = 0")},
+			one(parts, "after[i].mask = record.Run(s.options.Runtime.Uint64())", "after[i].mask = 0")},
 		{"disks-read-once-while-parts-change", pkg, "TestAReadFollowsAPieceThatMovesPastIt", "no such piece",
 			one(parts, "slices.Equal(before, after) {", "len(after) >= 0 {")},
 		{"disks-move-a-dropped-piece", pkg, "TestAPieceThatIsDroppedAsItMovesStaysDropped", "want no such piece",
