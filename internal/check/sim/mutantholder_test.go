@@ -34,7 +34,7 @@ func holderMutants() []scriptedMutant {
 			in("fetch.go", "h.needAllAgain(c.source.group)", "")},
 		{"void-cursor-goes-on", dir, "TestACursorIsVoidOnceItsMemberHasGoneBack", "copies: ",
 			in("answer.go", "page, err = h.Pieces.Since(id, record.Position{}, limit)",
-				"head, _ := h.Pieces.Head(id)\npage, err = h.Pieces.Since(id, record.Position{Epoch: head.Epoch, Seq: min(after.Seq, head.Seq)}, limit)")},
+				"head, _ := h.Pieces.Head(id)\npage, err = h.Pieces.Since(id, record.Position{Run: head.Run, Seq: min(after.Seq, head.Seq)}, limit)")},
 
 		{"drain-early", dir, "TestAFormerHolderKeepsItsPiecesUntilTheEpochIsComplete", "copies: ",
 			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder(")},

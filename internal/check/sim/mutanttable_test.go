@@ -27,7 +27,7 @@ func handoverMutants() []mutant {
 	queryNewOnly := one("server/coord/query.go", "windows := o.chain.Consulted(o.window.Num)", "windows := []config.Window{*o.window}")
 	previousOnly := one("server/handover/assignment.go", "r.Consulted(w.Num)\n", "r.Windows[max(r.Settled, w.Num-1)-r.Floor():w.Num-r.Floor()+1]\n")
 	fixedSpan := one("server/owner/scan.go", "c := r.Cursor\n",
-		"c := r.Cursor\nif req.LookBack { c = wire.Cursor{Log: record.Position{Epoch: head.Epoch, Seq: lookBack}} }\n")
+		"c := r.Cursor\nif req.LookBack { c = wire.Cursor{Log: record.Position{Run: head.Run, Seq: lookBack}} }\n")
 	return []mutant{
 		// Route by time, and pull a fixed span from the previous window's owners. Pre-copy and three owners stay,
 		// and the span is an hour, so that it is not simply too short.
