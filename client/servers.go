@@ -72,22 +72,32 @@ func (p *pool) add(endpoint string) (*server, error) {
 	case len(p.all) == maxServers:
 		return nil, fmt.Errorf("baton: more than %d endpoints", maxServers)
 	}
-	s := &server{pool: p, url: u}
+	s := &server{pool: p, url: u, number: len(p.all)}
 	p.byHost[u.Host], p.all = s, append(p.all, s)
 	return s, nil
 }
 
 // choose returns the best server that is not ruled out: a healthy owner, else any healthy server,
 // else an avoided owner, else any. It returns nil if there is none.
+//
+// The owners' stand-ins are always the same few. If a route has swamped its owners, and its calls went to any server,
+// every server in the cluster would connect to those three and wait for them.
 func (p *pool) choose(owners []*server, ruledOut func(*server) bool) *server {
 	p.mu.RLock()
 	all := p.all
 	p.mu.RUnlock()
+	anywhere := int(rand.Int32() >> 1)
+	standIns := anywhere
+	if len(owners) > 0 {
+		standIns = owners[0].number
+	}
 	for _, allowUnhealthy := range [...]bool{false, true} {
-		for _, group := range [...][]*server{owners, all} {
-			if s := leastBusy(group, func(s *server) bool { return !ruledOut(s) && (allowUnhealthy || s.healthy()) }); s != nil {
-				return s
-			}
+		eligible := func(s *server) bool { return !ruledOut(s) && (allowUnhealthy || s.healthy()) }
+		if s := leastBusy(owners, anywhere, eligible); s != nil {
+			return s
+		}
+		if s := leastBusy(all, standIns, eligible); s != nil {
+			return s
 		}
 	}
 	return nil
@@ -97,9 +107,9 @@ func (p *pool) knowsOtherThan(s *server) bool {
 	return p.choose(nil, func(other *server) bool { return other == s }) != nil
 }
 
-// leastBusy compares three eligible servers from a random place on. Requests pile up on a slow server, so it gets fewer.
-func leastBusy(group []*server, eligible func(*server) bool) (best *server) {
-	start, compared := int(rand.Int32()>>1), 0
+// leastBusy compares three eligible servers from a place on. Requests pile up on a slow server, so it gets fewer.
+func leastBusy(group []*server, start int, eligible func(*server) bool) (best *server) {
+	compared := 0
 	for i := 0; i < len(group) && compared < 3; i++ {
 		if s := group[(start+i)%len(group)]; eligible(s) {
 			compared++
@@ -118,6 +128,8 @@ func (p *pool) instant() int64 { return int64(time.Since(p.epoch)) }
 type server struct {
 	pool *pool
 	url  *url.URL
+	// number is its place in the pool.
+	number int
 
 	inFlight atomic.Int32
 	heard    atomic.Int64 // the instant of its last good answer

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,7 +155,8 @@ func TestARouteSplitsByWhatItsOwnersCanCarry(t *testing.T) {
 	}{
 		{24, 2000, 50_000, 60, 1}, // large servers
 		{24, 2000, 4000, 60, 4},
-		{24, 2000, 4000, 4, 1},  // a burst
+		{24, 2000, 4000, 4, 1}, // a burst
+		{24, 2000, 3000, 2, 3},
 		{24, 2000, 2100, 19, 8}, // one pause for all three halvings
 		{24, 150, 160, 60, 1},   // something else keeps them busy
 		{3, 2000, 2100, 60, 1},
@@ -177,6 +179,27 @@ func TestARouteSplitsByWhatItsOwnersCanCarry(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARouteThatSwampsItsOwnersMovesThoughTheySeemDown(t *testing.T) {
+	withCluster(t, 12, Options{}, func(c *cluster) {
+		c.create(1)
+		r := c.routes()[0]
+		for _, id := range r.Last().Owners {
+			c.kill(id)
+		}
+		id := r.Last().Owners[0]
+		loads := []wire.RouteLoad{{Route: r.ID, Ops: 1000, Strain: 0.9}}
+		c.call(&wire.Request{From: wire.Sender{Server: id, Boot: c.config().Server(id).Boot}, Report: &wire.Report{Loads: loads}})
+		time.Sleep(3 * time.Second)
+		var left float64
+		for _, half := range c.routes() {
+			if slices.ContainsFunc(r.Last().Owners[:], half.Last().Owners.Has) {
+				left += half.Span.Share()
+			}
+		}
+		equal(c, "the share that has no window with other owners", left, 0.125)
+	})
 }
 
 func TestADrainedServerLeavesAndItsNameComesBack(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	// Below leastHotOps it is more likely that something else keeps the owner busy.
 	hotStrain   = 0.2
 	leastHotOps = 200
+	// Above swampStrain a route splits at once.
+	swampStrain = 0.5
 )
 
 // Load is a route's size and traffic.
@@ -60,9 +62,12 @@ func (l *loads) add(c *config.Config, server config.ServerID, reported []wire.Ro
 			reading{server, Load{Records: float64(news.Records), Bytes: float64(news.Bytes), Ops: news.Ops, Strain: float64(news.Strain)}})
 
 		_, listed := l.outgrown[r.ID]
-		if !hasOutgrown(c, r, l.combine(r)) {
+		switch load := l.combine(r); {
+		case !hasOutgrown(c, r, load):
 			delete(l.outgrown, r.ID)
-		} else if !listed {
+		case isStraining(c, load) && load.Strain > swampStrain:
+			l.outgrown[r.ID] = now
+		case !listed:
 			l.outgrown[r.ID] = now + outgrownFor
 		}
 	}

@@ -56,7 +56,7 @@ func (d *Draft) review(r *config.Route, windows []windowProgress) {
 // fixPlanned fixes the first planned window that is due and could serve. Any before it, which wait for servers that
 // are down or full, are dropped: its owners already include what they would have changed.
 func (d *Draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
-	if d.Health.CountUp(r.Last().Owners) < config.Quorum || r.Last().Num-settled >= MaxUnsettled || d.heldForFloor(r) {
+	if !d.ownersAnswer(r, config.Quorum) || r.Last().Num-settled >= MaxUnsettled || d.heldForFloor(r) {
 		return false
 	}
 	for i, p := range r.Planned {

@@ -55,13 +55,18 @@ func (d *Draft) splitOutgrown() {
 			continue
 		}
 		calm := len(r.Windows) == 1 || len(r.Windows) == 2 && r.Last().Periodic
-		if calm && len(r.Planned) == 0 && !r.Last().Closed && d.Health.CountUp(r.Last().Owners) == len(config.Owners{}) {
+		if calm && len(r.Planned) == 0 && !r.Last().Closed && d.ownersAnswer(r, len(config.Owners{})) {
 			routes = append(routes, r)
 		}
 	}
 	if len(routes) > 0 {
 		d.halve(&config.Plan{}, routes)
 	}
+}
+
+// ownersAnswer reports whether so many of a route's owners are up, or may only seem down because the route swamps them.
+func (d *Draft) ownersAnswer(r *config.Route, count int) bool {
+	return d.Health.CountUp(r.Last().Owners) >= count || d.tracker.loads.of(r).Strain > hotStrain/2
 }
 
 // halve splits those of the routes that are wide enough, plans to spread the upper halves, and notes both in the plan.
