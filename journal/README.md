@@ -37,6 +37,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [The segments are the only write-ahead log](one-write-ahead-log.md)
 - [A piece store that overwrites in place](pieces-in-place.md)
+- [Free space that does not grow in memory](bounded-free-space.md)
 - [Several disks as one room](one-room.md)
 - [Noticing that an idle disk has lost its pieces](an-idle-disk.md)
 - [A disk that is full in any way](full-in-any-way.md)
@@ -106,6 +107,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
 - [What 60 servers and 100 million records showed](sixty-servers.md)
+- [Splitting by what the owners can carry](splitting-by-strain.md)
+- [What an idle server spends](an-idle-server.md)
 
 ## Testing
 
