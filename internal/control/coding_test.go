@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // coding returns the options of a cluster that codes blobs after two seconds, and replaces a dead server after a minute.
@@ -362,6 +363,25 @@ func TestARedeployWaitsRatherThanTakeTheLastSpareShard(t *testing.T) {
 			return nil
 		}, "no shard to spare")
 	})
+}
+
+func TestAnUpgradedClusterHasNoCodeButOneThatIsChosenAndOnlyFromFormat3(t *testing.T) {
+	old := config.DefaultSettings().At(2)
+	for want, chosen := range map[string]config.Overrides{"none": nil, "3+3": {"code": int64(config.AutoCode)}} {
+		history := [][]byte{(&config.Delta{Format: 2, Settings: &old, Boots: []config.Boot{{Name: "s1", Zone: "z1"}}}).Encode()}
+		withClusterAfter(t, history, 6, Options{Overrides: chosen}, func(c *cluster) {
+			quiesce()
+			equal(c, "the settings in format 2", c.config().Settings, old)
+			for _, id := range c.serverIDs() {
+				upgraded := c.registration(id, true)
+				upgraded.Register.Boot.Formats = format.Spoken()
+				c.call(upgraded)
+			}
+			quiesce()
+			equal(c, "the format", c.config().Format, 3)
+			equal(c, "the code", c.storage().Code, want)
+		})
+	}
 }
 
 // chooseCode gives the setting to a new controller, as an operator does.
