@@ -8,7 +8,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/check/bench"
@@ -116,23 +115,24 @@ func (c *coding) runIn(ctx context.Context, o local.Options, w bench.Workload, o
 	return err
 }
 
+// victim is the server that a rebuild is for. No client uses it.
+func (c *coding) victim() string { return c.cluster.Servers[c.servers-1].Name }
+
 // spent is what the servers have done since they started.
-type spent struct{ saved, coded, repaired, written float64 }
+type spent struct{ saved, coded, repaired float64 }
 
 func (c *coding) spent() (s spent, _ error) {
 	s.saved = float64(c.bench.Written())
 	for _, p := range c.cluster.Servers {
-		process, err := procfs.NewProc(c.cluster.PID(p.Name))
-		if err != nil {
-			continue // it has been destroyed
+		if c.rebuild > 0 && p.Name == c.victim() {
+			continue
 		}
-		disk, errIO := process.IO()
 		coded, errCoded := counter(p.Monitor, "baton_coded_bytes_total")
 		repaired, errRepaired := counter(p.Monitor, "baton_repair_bytes_total")
-		if err := errors.Join(errIO, errCoded, errRepaired); err != nil {
+		if err := errors.Join(errCoded, errRepaired); err != nil {
 			return s, err
 		}
-		s.coded, s.repaired, s.written = s.coded+coded, s.repaired+repaired, s.written+float64(disk.WriteBytes)
+		s.coded, s.repaired = s.coded+coded, s.repaired+repaired
 	}
 	return s, nil
 }
@@ -147,9 +147,9 @@ func (c *coding) measureLoad(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	saved, s := after.saved-before.saved, status.Storage
-	_, _ = fmt.Fprintf(out, "%s code=%s after=%v: %.0f/s, %.0f us each, p50 %.1f p99 %.1f p99.9 %.1f PUT p50 %.1f ms; coded %.2f, wrote %.2f, stores %.2f, behind %.1fs\n",
+	_, _ = fmt.Fprintf(out, "%s code=%s after=%v: %.0f/s, %.0f us each, p50 %.1f p99 %.1f p99.9 %.1f PUT p50 %.1f ms; coded %.2f, stores %.2f, behind %.1fs\n",
 		c.saves, c.code, c.after, r.Rate, r.ServerCPU, r.Waits.P50, r.Waits.P99, r.Waits.P999, r.ByKind["put"].P50,
-		(after.coded-before.coded)/saved, (after.written-before.written)/saved, float64(s.StoredBytes)/float64(s.FileBytes), s.Overdue.Seconds())
+		(after.coded-before.coded)/saved, float64(s.StoredBytes)/float64(s.FileBytes), s.Overdue.Seconds())
 	return nil
 }
 
@@ -166,7 +166,7 @@ func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
 	calmFrom := time.Now()
 	bench.Sleep(ctx, c.warm)
 	calmUntil := time.Now()
-	if err := c.cluster.Kill(c.cluster.Servers[c.servers-1].Name); err != nil {
+	if err := c.cluster.Kill(c.victim()); err != nil {
 		return err
 	}
 	bench.Sleep(ctx, 4*time.Second) // in which the copies that it was about to get are made good

@@ -7,11 +7,12 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (
 	announceTimeout = time.Second
-	// shardNewsAfter is how long news of a shard waits. Its coder tries until every holder has one, so there is no hurry.
+	// shardNewsAfter is the longest that news of a shard waits. Its coder tries until every holder has one, so there is no hurry.
 	// The news is to move the cursors on, which leaves little to read when an epoch begins.
 	shardNewsAfter = 15 * time.Second
 )
@@ -35,9 +36,9 @@ func (h *Holder) noteArrival(piece record.BlobID) {
 	if g == nil {
 		return
 	}
-	holders, due := holdersOf(g, record.Copy), h.Runtime.Elapsed()
-	if piece.IsShard() {
-		holders, due = g.Holders, due+shardNewsAfter
+	holders := g.Holders
+	if !piece.IsShard() {
+		holders = holdersOf(g, record.Copy)
 	}
 	for _, server := range holders {
 		if server == h.Peers.Self {
@@ -47,8 +48,11 @@ func (h *Holder) noteArrival(piece record.BlobID) {
 		if !found {
 			h.audiences = slices.Insert(h.audiences, i, &audience{server: server, untold: map[record.GroupID]time.Duration{}})
 		}
-		if earlier, waiting := h.audiences[i].untold[g.ID]; !waiting || due < earlier {
-			h.audiences[i].untold[g.ID] = due
+		untold := h.audiences[i].untold
+		if !piece.IsShard() {
+			untold[g.ID] = 0
+		} else if _, waiting := untold[g.ID]; !waiting {
+			untold[g.ID] = h.Runtime.Elapsed() + env.Jitter(h.Runtime, shardNewsAfter)
 		}
 	}
 }

@@ -81,7 +81,9 @@ func (h *Holder) mayCode(c *config.Group) bool {
 	})
 }
 
+// codeGroup waits for a random part of a tick, or all the server's groups would send their shards in one burst.
 func (h *Holder) codeGroup(g *group) {
+	h.Tasks.Sleep(time.Duration(h.Runtime.Uint64() % uint64(tick)))
 	var err error
 	for limit := min(firstCodingPage, h.Page); limit > 0 && err == nil && !h.Tasks.Stopped(); {
 		limit, err = h.codePage(g, limit)
