@@ -117,8 +117,12 @@ func (c *codedReads) with(ctx context.Context, code string, use func(readSide) e
 	}
 	if code != "none" {
 		bench.Sleep(ctx, 3*time.Second) // until the last file is older than code-after
-		if _, err := operator.Wait(ctx, api.Coded, codingLimit, nil); err != nil {
+		status, err := operator.Wait(ctx, api.Coded, codingLimit, nil)
+		if err != nil {
 			return err
+		}
+		if stored := status.Storage; stored.CodedBytes < stored.FileBytes*9/10 {
+			return fmt.Errorf("only %d of %d bytes are coded", stored.CodedBytes, stored.FileBytes)
 		}
 	}
 	if err := use(s); err != nil {
