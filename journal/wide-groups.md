@@ -17,8 +17,22 @@ A slot has one holder in each epoch, so this implies the first half. It also let
 
 | Code | Shared slots | Many faults | Seeds | Failed |
 |---|---|---|---|---|
+| 5+4 | no | no | 100,000 | 0 |
 | 5+4 | yes | no | 100,000 | 0 |
+| 5+4 and 3+3 | no | yes | 100,000 each | 1, and 0 |
 | 5+4, 6+3, 3+3 and 4+2 | yes | yes | 100,000 each | 0 |
+
+The one lost nothing. The check for livelock counted shards that paused coders sent late, and the seed passes once it counts only other work.
+Each clause is needed, and the model sees that within 10,000 seeds:
+
+| Without it | Code | Failed |
+|---|---|---|
+| Two slots for copies may fail | 5+4 | 509 |
+| One slot more than m may | 3+3 | 47 |
+| Members are counted, and not their slots | 3+3 | 128 |
+| Only their present slots are | 3+3 | 406 |
+| A holder keeps only its first slot's shard | 5+4 | 4,562 |
+| It makes only that one | 5+4 | 2,702 |
 
 A zero is a random search's, and no proof. The changed model is not kept: `TestCoding` checks the same in the simulator, on the real code.
 
@@ -54,6 +68,12 @@ On 60 servers every row is a copyset.
 - **Planned space counts no shard that has yet to be made.** With every slot at its limit, 90 open slots would use up the bound on groups, and blobs that are never coded would find no open group at half a disk.
 - **Spreading took several moves for one group**, since mending the copies' row can double up a row of shards. It now plans to the end first. `wait --until complete` returned between two batches of such moves, and now waits.
 - **A redeploy's batch** had no two members of a group. On 60 servers nearly all pairs share a wide one, so a batch would have been one server. It may now take one slot for copies, and m - 1 in all.
+
+## The other tests, with coding
+
+With `code-after` at an hour, the tests on real processes see no shard. So the 44 that use six or more servers were run on two altered builds.
+All passed when groups widened at their first blob. With a default `code-after` of 1 s, 39 of 43 passed (the storm was left out), and the other four failed only where they count a file's copies.
+The soak on the lived-in fleet passed on that build too: two redeploys, a rebalance, a drain and a lost server, under load.
 
 ## Disk for each byte
 
