@@ -153,7 +153,7 @@ func (c *coding) measureLoad(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-// measureRebuild counts from the first shard that is rebuilt until every group is complete.
+// measureRebuild counts from the last look that found nothing rebuilt, until every group is complete.
 func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
 	bench.Sleep(ctx, c.after+time.Second)
 	if _, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil); err != nil {
@@ -171,8 +171,9 @@ func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
 	}
 	bench.Sleep(ctx, 4*time.Second) // in which the copies that it was about to get are made good
 	before, err := c.spent()
-	now, began := before, time.Now()
-	for ; err == nil && now.repaired == before.repaired && bench.Sleep(ctx, 20*time.Millisecond); began = time.Now() {
+	began := time.Now()
+	for now, asked := before, began; err == nil && now.repaired == before.repaired && bench.Sleep(ctx, 20*time.Millisecond); {
+		began, asked = asked, time.Now()
 		now, err = c.spent()
 	}
 	for short := true; err == nil && short && bench.Sleep(ctx, 50*time.Millisecond); {
