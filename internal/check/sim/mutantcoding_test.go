@@ -32,6 +32,8 @@ func codingMutants() []scriptedMutant {
 		{"passed-over-unheard", dir, unheard, whole, in("rebuild.go", "return r.unheard //", "return nil //")},
 		{"open-blob-not-listed", dir, unheard, whole, in("rebuild.go", "h.Pieces.Owe(c.config.ID, r.uncalled).Wait()", "nil")},
 		{"open-blob-forgotten", dir, unheard, whole, in("mend.go", "m.failure = cmp.Or(r.unheard, m.failure)", "")},
+		{"lost-shard-taken-for-stored", dir, "TestAShardThatWasGivenUpOnIsMadeOnceItsBlobReturns", whole,
+			in("mend.go", "m.newShards.remove(storedShard{m.group, id})", "_ = id")},
 
 		{"copy-counts-as-piece", dir, "TestACopyIsNoStandInForAShard", whole, in("shown.go", lacksOwn, lacksOwn+" && !s.of(holder).Has(record.Copy)")},
 		{"any-shard-counts", dir, "TestTheShardOfAFormerSlotDoesNotCount", whole, in("shown.go", lacksOwn, "if _ = slot; s.of(holder).Shards() == 0")},

@@ -70,9 +70,9 @@ func (g Group) survives(faulty func(config.ServerID) bool) bool {
 	return g.Survives(slices.DeleteFunc(g.Members(), func(id config.ServerID) bool { return !faulty(id) }))
 }
 
-// hasTwoFaults reports whether a group cannot complete until a server or a disk is back, or it is salvaged.
+// hasTooManyFaults reports whether a group cannot complete until a server or a disk is back, or it is salvaged.
 // A member that is down counts, since the controller may not give up on it beside too many other faults (rule B7).
-func (g Group) hasTwoFaults(alive func(config.ServerID) bool) bool {
+func (g Group) hasTooManyFaults(alive func(config.ServerID) bool) bool {
 	awaited := func(id config.ServerID) bool { return !alive(id) && !slices.Contains(g.GivenUp, id) }
 	faulty := func(id config.ServerID) bool { return !alive(id) || g.isWiped(id) }
 	return !g.survives(faulty) && (!g.Waived || slices.ContainsFunc(g.Members(), awaited))

@@ -48,7 +48,7 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 		counts.Planned += core.OneIf(hasPlan)
 		counts.Short += core.OneIf(lostDisk || g.isShort(alive, t.term.Rt.Elapsed()))
 		counts.Unreadable += core.OneIf(g.isUnreadable(alive))
-		counts.TwoFaults += core.OneIf(g.hasTwoFaults(alive))
+		counts.TwoFaults += core.OneIf(g.hasTooManyFaults(alive))
 		s.Awaited.GroupsSettled += core.OneIf(hasPlan && !isDue)
 		s.Awaited.GroupsComplete += core.OneIf(hasPlan || !g.IsComplete() || slices.ContainsFunc(g.Holders, lacking))
 	}
@@ -106,7 +106,7 @@ func (t *Tracker) AddGroupsLeft(progress *api.Progress, c *config.Config, plan *
 		if _, again := counted[id]; !again {
 			counted[id] = struct{}{}
 			progress.GroupsLeft++
-			progress.TwoFaults += core.OneIf(g.hasTwoFaults(alive))
+			progress.TwoFaults += core.OneIf(g.hasTooManyFaults(alive))
 		}
 	}
 	if plan.Server != 0 {

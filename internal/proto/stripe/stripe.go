@@ -78,6 +78,8 @@ func (c *Codec) ShardLen(size int) int { return (size + c.K - 1) / c.K }
 func (c *Codec) PieceSize(size int) int { return c.ShardLen(size) + trailerSize }
 
 // Gains reports whether a blob's shards would take at most nine tenths of the pages that its copies do. If not, it keeps those.
+//
+// Readers look for no shards of a blob that does not gain. So this is part of the format: were it to change, coded blobs would seem lost.
 func (c *Codec) Gains(size int) bool {
 	pages := func(piece int) int { return (pieceHeader + piece + pageSize - 1) / pageSize }
 	return 10*c.Width()*pages(c.PieceSize(size)) <= 9*config.Copies*pages(size)

@@ -134,6 +134,23 @@ func TestSmallBlobsDoNotGain(t *testing.T) {
 	}
 }
 
+// A reader must agree with every coder that there has ever been.
+func TestTheSizesThatGainNeverChange(t *testing.T) {
+	for c, want := range map[*Codec][]int{
+		codec(3, 3): {7681, 10705, 15873, 22993, 24065}, codec(5, 4): {11777, 17841, 24065}, codec(12, 6): {24065, 42817, 52737},
+	} {
+		var turns []int
+		for size := 2; size <= record.MaxBlobSize; size++ {
+			if c.Gains(size) != c.Gains(size-1) {
+				turns = append(turns, size)
+			}
+		}
+		if !slices.Equal(turns, want) {
+			t.Errorf("%s begins or ceases to gain at %v, and stored blobs need %v", c.Code, turns, want)
+		}
+	}
+}
+
 func TestAShardHasAnIDOfItsOwn(t *testing.T) {
 	id := record.NewBlobID(record.MaxGroupID, record.MaxEra, 1<<64-1)
 	for number := range config.MaxSlots {

@@ -19,7 +19,7 @@ func (c *Client) Front(holder wire.Handler, req *wire.Request) *wire.Reply {
 	}
 	reply := holder(req)
 	switch put := req.PutCopy; {
-	// A full blob belongs to a large file, as a rule.
+	// A full blob is left out: it belongs to a large file, as a rule, and its Place is not known here.
 	case put != nil && reply.Status == wire.OK && len(req.Payload) < record.MaxBlobSize:
 		c.cache.keep(&cached{place: Place{File: put.Key}, id: put.Blob, data: req.Payload, sums: put.Sums})
 	case req.Drop != nil:

@@ -35,7 +35,7 @@ const (
 type step uint8
 
 const (
-	plainCommit step = iota // announce a version, or keep the one that was sent, and commit
+	plainCommit step = iota // announce a version, or keep the version or ballot that was sent, and commit
 	lookFirst               // a conditional write's query, which leaves no promise
 	runRound                // a promise, and a commit under its ballot
 )
@@ -165,7 +165,8 @@ func (w *writer) plainPass() error {
 // needsRoom reports whether the write is still free to fail for lack of room.
 func (w *writer) needsRoom() bool { return w.Value.Live && w.exposure != inDoubt }
 
-// plainQuery is the query of a write with no condition. It gives the value a version, unless it must keep the one that it has.
+// plainQuery is the query of a write with no condition, and of any round whose commit has been redirected.
+// It gives the value a version, unless it must keep the one that it has.
 func (w *writer) plainQuery() (*findings, error) {
 	q := question{room: w.needsRoom()}
 	if w.exposure != unsent {

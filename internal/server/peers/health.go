@@ -172,6 +172,7 @@ func (p *Peers) Health(id config.ServerID, e Errand) Health {
 	}
 	p.mu.Unlock()
 	if probe {
+		// A Drop of nothing changes nothing, and its answer tells the room.
 		p.send(id, e, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
 	}
 	return h

@@ -61,10 +61,10 @@ func (q *inquiry) judge(cfg *config.Config, unreadInDeletedBucket func(record.Ke
 type outcome uint8
 
 const (
-	tryAgain outcome = iota
-	forgetNote
-	waitAgain
-	dropBlobs
+	tryAgain   outcome = iota // the note stays as it is
+	forgetNote                // the blobs stay
+	waitAgain                 // the note becomes Swept, and waits out grace once more
+	dropBlobs                 // the members are told, and the note is Dead until all have answered
 )
 
 func (q *inquiry) outcome() outcome {

@@ -22,7 +22,7 @@ import (
 // It goes through its copies in their order of arrival, and sends the shards of each that is older than code-after.
 // A holder's answer shows that it has synced the very shard that the coder has decoded. Once all have, the three copies go.
 //
-// The other two go through their copies in the same way, and wait at each until it has gone. If it stays, the coder's word
+// The other two go through their copies in the same way, and wait at each until it has gone. If it stays, the coder's Coded message
 // was lost, or the copy came late, or the coder has none. They then do the whole job themselves.
 
 const (
@@ -193,9 +193,9 @@ func (h *Holder) codeAll(c *config.Group, jobs []job) error {
 	if len(coded) == 0 {
 		return failure
 	}
-	word := wire.Request{Coded: &wire.Coded{Group: c.ID, Epoch: c.Epoch, Blobs: coded}}
+	surplus := wire.Request{Coded: &wire.Coded{Group: c.ID, Epoch: c.Epoch, Blobs: coded}}
 	env.Each(h.Runtime, holdersOf(c, record.Copy), config.Copies, func(holder config.ServerID) {
-		_, err := h.call(holder, word, fetchTimeout)
+		_, err := h.call(holder, surplus, fetchTimeout)
 		if holder == h.Peers.Self {
 			failure = cmp.Or(failure, err)
 		}
@@ -252,7 +252,7 @@ func (h *Holder) putShard(put *wire.PutShard, data []byte) *wire.Reply {
 	}))
 }
 
-// storedShard is a shard that has been stored during the life of a group value. While that lasts, the shard is synced,
+// storedShard is a shard that has been stored during the life of a group value. While Holder.newShards has it, the shard is synced,
 // or dead, or listed as lost.
 type storedShard struct {
 	group *group

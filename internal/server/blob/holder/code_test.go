@@ -569,6 +569,31 @@ func TestTheShardsOfASalvagedGroupAreGivenBack(t *testing.T) {
 	r.checkTidy(true)
 }
 
+// A holder gives up on a damaged shard while too few others are left. Then they come back.
+func TestAShardThatWasGivenUpOnIsMadeOnceItsBlobReturns(t *testing.T) {
+	r := newWideRig(t, 3, 3)
+	b := r.saveCoded(1)
+	away, last := slices.Clone(r.servers[:3]), r.holder(5)
+	var d config.Delta
+	for i, s := range away {
+		r.kill(s)
+		d.MoveSlots = append(d.MoveSlots, config.SlotMove{Group: 1, Slot: i, To: r.spare(i).id})
+		d.GiveUpMembers = append(d.GiveUpMembers, config.GroupMember{Group: 1, Server: s.id})
+	}
+	if !r.diskOf(last).RotIn(r.shards(b)[5].Data[:32]) {
+		t.Fatal("there is no shard to damage")
+	}
+	r.change(d)
+	r.change(config.Delta{SalvageGroups: []record.GroupID{1}})
+	r.awaitComplete()
+	r.within(aWhile, "giving up on the shard", last.holder.TakeUnmended)
+	for _, s := range away {
+		r.boot(s)
+	}
+	r.wait(2 * ample)
+	r.checkTidy(true)
+}
+
 // Every seed has four storms, and then loses m holders at once.
 func TestCodedBlobsOutliveRandomFaults(t *testing.T) {
 	for seed := range uint64(*seeds / 4) {

@@ -61,6 +61,11 @@ func (r *recent[K]) add(key K) {
 	r.newer[key] = struct{}{}
 }
 
+func (r *recent[K]) remove(key K) {
+	delete(r.newer, key)
+	delete(r.older, key)
+}
+
 func (r *recent[K]) has(key K) bool {
 	_, newer := r.newer[key]
 	_, older := r.older[key]

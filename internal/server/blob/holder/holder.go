@@ -6,7 +6,7 @@
 // a comparison. Take a piece that a member had at the cursor, and still has. Each piece that it may call for here is synced,
 // or is dead, or is in the piece store's list of lost pieces, or was not called for by the answers of all the members.
 //
-// A copy of a blob that cannot be coded yet is simply fetched (fetch.go). Any other piece takes the joined answers of
+// A copy is simply fetched if this holder has no shard of its blob (fetch.go). Any other piece takes the joined answers of
 // the members (shown.go, rebuild.go). docs/internals/bytes.md has the design.
 package holder
 

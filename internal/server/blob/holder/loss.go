@@ -9,6 +9,10 @@ import (
 	"baton.example/baton/internal/store/pieces"
 )
 
+// This file follows a lost disk (rules D2 and D3). The holder finds a disk of its inventory missing, notes a loss for each of that
+// disk's groups, and answers nothing for them. Its report has the controller list it in Wiped, which begins an epoch.
+// It then takes the groups up again on the disks that are left, and compares from the start, as a new holder would.
+
 // maxAwaited bounds the disks that one loss waits for.
 const maxAwaited = 8
 

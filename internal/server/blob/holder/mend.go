@@ -70,6 +70,12 @@ func (m *mending) replace(ids []record.BlobID) (needless, nowhere []record.BlobI
 	if !m.config.IsWide() {
 		return needless, slices.DeleteFunc(needed, m.fetchCopy)
 	}
+	// Some of these may be given up on. Comparisons must not take those for stored, should a member show their blobs later.
+	m.locked(func() {
+		for _, id := range needed {
+			m.newShards.remove(storedShard{m.group, id})
+		}
+	})
 	r, err := m.rebuild(m.group, m.config, needed)
 	m.failure = cmp.Or(err, m.failure)
 	for _, id := range r.uncalled {
