@@ -22,7 +22,7 @@ func showStorage(w io.Writer, s api.Storage) {
 		fmt.Fprintf(w, "; %s coded, and a backlog of %s", byteCount(s.CodedBytes), byteCount(s.BacklogBytes))
 	}
 	if s.PausedGroups > 0 {
-		fmt.Fprintf(w, "; paused in %s on too few servers or zones", plural(s.PausedGroups, "group"))
+		fmt.Fprintf(w, "; paused in %s on too few servers, hosts or zones", plural(s.PausedGroups, "group"))
 	}
 	fmt.Fprintf(w, "\nMargin:\tthe weakest blob %s", marginText(s.FailuresTolerated))
 	if coded := s.CodedFailuresTolerated; coded != nil && *coded != s.FailuresTolerated {

@@ -3,7 +3,6 @@ package place
 import (
 	"cmp"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 
@@ -110,11 +109,7 @@ func numberHosts(c *config.Config) []int {
 	numbers, own := []int{-1}, []int{-1}
 	first := map[string]int{}
 	for server := range c.Servers() {
-		host, _, err := net.SplitHostPort(server.Address)
-		if err != nil {
-			host = server.Name
-		}
-		host = strings.ToLower(host)
+		host := server.Host()
 		first[host] = cmp.Or(first[host], int(server.ID))
 		numbers, own = append(numbers, first[host]), append(own, int(server.ID))
 	}

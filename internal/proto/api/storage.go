@@ -23,7 +23,7 @@ type Storage struct {
 	Overdue      time.Duration `json:"overdue_ns"`
 	WideGroups   int           `json:"wide_groups"`
 	NarrowGroups int           `json:"narrow_groups"` // they have blobs that are due, and no slots for shards yet
-	PausedGroups int           `json:"paused_groups"` // wide, and on too few servers or zones to code further blobs
+	PausedGroups int           `json:"paused_groups"` // wide, and on too few servers, hosts or zones to code further blobs
 
 	// FailuresTolerated is how many more servers may fail without the loss of any blob. It is -1 if one cannot be read now.
 	// CodedFailuresTolerated is the same for the coded blobs alone, if there are any.

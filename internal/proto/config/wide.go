@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
+	"net"
 	"slices"
 	"strings"
 
@@ -108,28 +109,43 @@ func (g *Group) Survives(lost []ServerID) bool {
 }
 
 // ShardsInOneZone returns the most slots of a group that the loss of a zone would take. It is zero if the cluster has only one zone.
-func (c *Config) ShardsInOneZone(holders []ServerID) (most int) {
-	zoneOf := func(id ServerID) string { return c.Server(id).Zone }
-	for _, a := range holders {
-		n := 0
-		for _, b := range holders {
-			if strings.EqualFold(zoneOf(a), zoneOf(b)) {
+func (c *Config) ShardsInOneZone(holders []ServerID) int {
+	return c.mostInOnePlace(holders, func(s *Server) string { return s.Zone })
+}
+
+// mostInOnePlace counts the slots in the place that has most. It is zero if the cluster has no other place.
+func (c *Config) mostInOnePlace(holders []ServerID, placeOf func(*Server) string) (most int) {
+	places := make([]string, 0, MaxSlots)
+	for _, id := range holders {
+		place, n := placeOf(c.Server(id)), 1
+		for _, other := range places {
+			if strings.EqualFold(place, other) {
 				n++
 			}
 		}
-		most = max(most, n)
+		places, most = append(places, place), max(most, n)
 	}
-	elsewhere := func(s *Server) bool { return s.Leaves == 0 && !strings.EqualFold(s.Zone, zoneOf(holders[0])) }
+	elsewhere := func(s *Server) bool { return s.Leaves == 0 && !strings.EqualFold(placeOf(s), places[0]) }
 	if most == len(holders) && !slices.ContainsFunc(c.servers, elsewhere) {
 		return 0
 	}
 	return most
 }
 
+// Host names the machine that a server's address suggests. Servers on one machine fail together.
+func (s *Server) Host() string {
+	host, _, err := net.SplitHostPort(s.Address)
+	if err != nil {
+		host = s.Name
+	}
+	return strings.ToLower(host)
+}
+
 // Codes reports whether blobs of a group may begin to be coded. They may not while shards would be less safe than copies:
-// while a server has several slots, or a zone more than the code can spare. What is coded already stays so.
+// while a server has several slots, or a zone or a host more than the code can spare. What is coded already stays so.
 func (c *Config) Codes(g *Group) bool {
-	return g.IsWide() && c.Settings.Code != NoCode && len(g.Servers()) == len(g.Holders) && c.ShardsInOneZone(g.Holders) <= g.Code.M
+	return g.IsWide() && c.Settings.Code != NoCode && len(g.Servers()) == len(g.Holders) &&
+		max(c.ShardsInOneZone(g.Holders), c.mostInOnePlace(g.Holders, (*Server).Host)) <= g.Code.M
 }
 
 // CanSpare reports whether the group would survive one more fault while these servers are stopped, given the slots of each.

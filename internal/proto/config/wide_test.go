@@ -138,3 +138,19 @@ func TestCodingBeginsOnlyWhereShardsAreAsSafeAsCopies(t *testing.T) {
 	settings.Code = NoCode
 	want(Delta{Settings: &settings}, false)
 }
+
+// Copies would be on two hosts, and outlive either.
+func TestNothingIsCodedWhileOneHostHasMoreShardsThanTheCodeCanSpare(t *testing.T) {
+	settings := Settings{RenewEvery: DefaultSettings().RenewEvery, Code: AutoCode}
+	c := newWideCluster(t, Delta{Format: 3, Settings: &settings})
+	c.must(widen(4, 2, 4, 5, 6))
+	for hosts, codes := range map[int]bool{1: true, 2: false, 3: true} {
+		var boots []Boot
+		for s := range c.Servers() {
+			boots = append(boots, Boot{Name: s.Name, Address: fmt.Sprintf("m%d:%d", int(s.ID)%hosts, 7000+s.ID), Intact: true})
+		}
+		if g := c.must(Delta{Boots: boots}); c.Codes(g) != codes {
+			t.Errorf("on %d hosts: want Codes to be %v", hosts, codes)
+		}
+	}
+}
