@@ -78,6 +78,17 @@ func (s *share) tryGrow(bytes int64) bool {
 	return true
 }
 
+// tryReadAhead is tryGrow for memory that a download can do without. It leaves a blob for the next download, since one that stalls
+// with no room in the spool keeps what it has.
+func (s *share) tryReadAhead(bytes int64) bool {
+	if bytes <= 0 || s.bytes == streamingBytes {
+		return true
+	}
+	spare := share{budget: s.budget, group: s.group}
+	defer spare.release()
+	return spare.tryGrow(record.MaxBlobSize) && s.tryGrow(bytes)
+}
+
 // await waits for a share for as long as ctx allows.
 func (b *budget) await(ctx context.Context, bucket string, size int64) (share, error) {
 	s := b.emptyShare(bucket)

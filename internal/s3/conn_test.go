@@ -2,7 +2,6 @@ package s3
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -171,12 +170,11 @@ func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 		return 0, coord.ErrUnavailable
 	}))
 	defer close(release)
-	oneBlob := fmt.Sprint("Range: bytes=0-", record.MaxBlobSize-1)
 	for range streamingBytes / record.MaxBlobSize {
-		f.open(f.signed(http.MethodGet, "/files/k", "", oneBlob), 0)
+		f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
 		<-admitted
 	}
-	if got := f.do(http.MethodGet, "/files/k", "", oneBlob); got.code != "SlowDown" {
+	if got := f.do(http.MethodGet, "/files/k", ""); got.code != "SlowDown" {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -121,7 +121,7 @@ func (d *download) open(file *object.File) (_ blob.Stream, err error) {
 	if d.memory, err = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize)); err != nil || length == 0 {
 		return nil, err
 	}
-	return file.Open(offset, length, !d.memory.tryGrow(max(length-record.MaxBlobSize, 0)))
+	return file.Open(offset, length, !d.memory.tryReadAhead(length-record.MaxBlobSize))
 }
 
 func (d *download) send(file *object.File, body blob.Stream, overrides []record.Header) error {

@@ -71,7 +71,7 @@ func (o *outflow) Write(p []byte) (int, error) {
 
 // KeepingUp reports whether the download has the memory to read ahead, and a client that makes that worthwhile.
 func (o *outflow) KeepingUp() bool {
-	return o.quick() && o.memory.tryGrow(max(o.left-o.memory.bytes, 0))
+	return o.quick() && o.memory.tryReadAhead(o.left-o.memory.bytes)
 }
 
 func (o *outflow) quick() bool { return o.trial == 0 && o.backlog.spooled.Len() == 0 }

@@ -46,10 +46,12 @@ func TestStalledDownloadsShutNobodyOut(t *testing.T) {
 		stalled int
 		adjust  func(*fixture)
 	}{
-		"http": {8, func(*fixture) {}},
-		"tls":  {8, func(f *fixture) { f.secure = true }},
+		"http":     {8, func(*fixture) {}},
+		"tls":      {8, func(f *fixture) { f.secure = true }},
+		"no spool": {1, noSpool},
 		// The stalled one keeps the memory that it read ahead with, and the bucket has exactly one blob more.
-		"no spool": {1, func(f *fixture) { f.spool, f.limits.bodyBytes = nil, 2*(streamingBytes+record.MaxBlobSize) }},
+		"no spool, reading ahead": {1, func(f *fixture) { f.spool, f.limits.bodyBytes = nil, 2*(streamingBytes+record.MaxBlobSize) }},
+		"reading ahead":           {8, func(f *fixture) { f.limits.bodyBytes = 2 * (streamingBytes + record.MaxBlobSize) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, func(f *fixture) { f.limits.bodyBytes = 2 * streamingBytes }, c.adjust)

@@ -12,7 +12,7 @@ const second, moment = time.Second, 50 * time.Millisecond
 
 func everyone(share float64) *team { return &team{first: 100, buckets: 200, rate: share * capacity} }
 
-func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T) {
+func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRest(t *testing.T) {
 	for _, buckets := range []uint64{1, 8, 3000} {
 		load := &team{first: 1, buckets: buckets, rate: 0.7 * capacity}
 		m := newModel(load)
@@ -30,6 +30,32 @@ func TestAtTwiceItsCapacityItServesAllItCanAndRefusesTheRestAtOnce(t *testing.T)
 		m.run(second)
 		m.run(second)
 		if load.refused > 0 || load.p99() > 3*transit {
+			t.Errorf("%d buckets: afterwards, %d were refused and the p99 was %v", buckets, load.refused, load.p99())
+		}
+	}
+}
+
+// At a tenth of the speed, as with large files, the budget covers every refusal.
+func TestWithinTheBudgetEveryRefusalIsPrompt(t *testing.T) {
+	const slow = capacity / 10
+	for _, buckets := range []uint64{1, 8, 3000} {
+		load := &team{first: 1, buckets: buckets, rate: 0.7 * slow}
+		m := newModel(load)
+		m.speed = 0.1
+		m.run(3 * second)
+		load.rate = 2 * slow
+		m.run(2 * second)
+		if load.refused == 0 {
+			t.Errorf("%d buckets: nothing was refused in the first two seconds", buckets)
+		}
+		m.run(5 * second)
+		if len(load.waits) < 5*slow*99/100 || m.longestQueue > 2*longQueue || load.delayed > 0 {
+			t.Errorf("%d buckets: served %d behind up to %d, and delayed %d refusals", buckets, len(load.waits), m.longestQueue, load.delayed)
+		}
+		load.rate = 0.7 * slow
+		m.run(4 * second)
+		m.run(second)
+		if load.refused > 0 || load.p99() > 20*transit {
 			t.Errorf("%d buckets: afterwards, %d were refused and the p99 was %v", buckets, load.refused, load.p99())
 		}
 	}
@@ -464,7 +490,7 @@ func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
 		run(m, job, rest, func(d time.Duration) {
 			for end := m.clock + d; m.clock < end && !t.Failed(); {
 				m.run(moment / 5)
-				if m.floods(job.first) && m.clock-m.restraint.judged <= lonely {
+				if m.floods(job.first) {
 					t.Errorf("%s was restrained at %v", name, m.clock)
 				}
 			}

@@ -121,7 +121,7 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 		if l.id == floods {
 			d.restraint.rest(d.now, d.now-t.started)
 		} else if !t.bucket.floods {
-			d.restraint.judge(d.now, d.now-t.arrived)
+			d.restraint.judge(t.bucket, d.now, d.now-t.arrived)
 		}
 	}
 	d.release(t)
@@ -179,8 +179,9 @@ func (d *door) advance(now time.Duration) {
 		unrestrained += d.lanes[floods].running.len
 	}
 	r.learn(unrestrained)
+	acquitted := r.trial && r.unwatched(d.now) >= limit // they did no harm, and nobody is left to harm
 	r.floods = slices.DeleteFunc(r.floods, func(b *bucket) bool {
-		b.floods = d.now-b.heldBack < calmFor || b.lanes[floods].waiting > 0
+		b.floods = d.now-b.heldBack < calmFor && !acquitted || b.lanes[floods].waiting > 0
 		if !b.floods && b.present == 0 {
 			delete(d.buckets, b.id)
 		}

@@ -58,10 +58,22 @@ type restraint struct {
 	began     time.Duration
 	allowance float64
 	trial     bool // the floods have done no harm yet, so the allowance rises quickly
+	doubted   bool // during the trial, the last of the others' requests was slow
 	// usual is the longest harmless wait. bearable is higher while something else makes the other buckets slow.
 	usual, bearable float64
 	// heard is when a request of another bucket last came or went, and judged when one last went.
 	heard, judged, restEnds time.Duration
+	// last is the bucket that was heard, and heardBefore when any bucket but that one was.
+	last        uint64
+	heardBefore time.Duration
+}
+
+// hear notes that a request of a bucket that does not flood has come or gone.
+func (r *restraint) hear(b *bucket, now time.Duration) {
+	if b.id != r.last {
+		r.last, r.heardBefore = b.id, r.heard
+	}
+	r.heard = now
 }
 
 // arrive marks a bucket that begins to flood. By the time that harm could be seen, it would have filled the server.
@@ -69,12 +81,14 @@ func (r *restraint) arrive(b *bucket, now time.Duration) {
 	r.all.count(r.all.at + 1)
 	h := &r.habits[b.id%uint64(len(r.habits))]
 	h.count(r.all.at)
-	if !b.floods {
-		r.heard = now
+	if b.floods {
+		return
 	}
+	r.hear(b, now)
+	alone := len(r.floods) == 0 && now-r.heardBefore > lonely
 	// Of buckets that surge together, the last would not pile up, since the first are restrained by then.
 	piled := float64(b.present) >= leastFlood+surge*r.usualPresent || len(r.floods) > 1 && now-r.began < tick
-	if b.floods || r.usual == 0 || !piled || !h.surges(r.all) {
+	if alone || r.usual == 0 || !piled || !h.surges(r.all) {
 		return
 	}
 	b.floods, b.heldBack = true, now
@@ -101,8 +115,12 @@ func (r *restraint) learn(running int) {
 
 // allows reports whether another request of a flood may join so many.
 func (r *restraint) allows(running int, now time.Duration) bool {
-	unwatched := int((now - r.heard - lonely) / time.Millisecond)
-	return running < unwatched || now >= r.restEnds && running < max(int(r.allowance), 1)
+	return running < r.unwatched(now) || now >= r.restEnds && running < max(int(r.allowance), 1)
+}
+
+// unwatched returns how many requests of the floods may run because the other buckets are silent.
+func (r *restraint) unwatched(now time.Duration) int {
+	return int((now - r.heard - lonely) / time.Millisecond)
 }
 
 // rest follows a request of a flood.
@@ -113,19 +131,23 @@ func (r *restraint) rest(now, ran time.Duration) {
 }
 
 // judge takes the wait of a request from a bucket that does not flood.
-func (r *restraint) judge(now, wait time.Duration) {
+func (r *restraint) judge(b *bucket, now, wait time.Duration) {
 	// Rare requests take larger steps, so that the allowance moves about as fast.
 	step := min(max((now-r.judged).Seconds(), 0.002), 0.03)
-	r.heard, r.judged = now, now
+	r.hear(b, now)
+	r.judged = now
 	switch {
 	case len(r.floods) == 0:
 		r.waits[r.seen%len(r.waits)] = wait
 		r.seen++
 	case float64(wait) <= r.bearable && r.trial:
 		r.ease(r.allowance * step * trialSpeed)
+		r.doubted = false
 	case float64(wait) <= r.bearable:
 		r.ease(r.allowance * step)
 		r.bearable = max(r.bearable*(1-step), r.usual)
+	case r.trial && !r.doubted: // one slow request in harmOdds is usual
+		r.doubted = true
 	case r.allowance > leastAllowance:
 		r.trial = r.trial && r.allowance < 2*firstAllowance // this early, the harm is that of the onset
 		r.allowance = max(r.allowance/(1+step*harmOdds), leastAllowance)
