@@ -110,6 +110,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
 - [What 60 servers and 100 million records showed](sixty-servers.md)
 - [Splitting by what the owners can carry](splitting-by-strain.md)
+- [300 KB files on 60 and 190 servers](lanternlys-whole-load.md)
 - [What an idle server spends](an-idle-server.md)
 
 ## Testing
