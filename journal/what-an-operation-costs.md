@@ -2,7 +2,7 @@
 
 ## The problem
 With 22% PUTs of 300 KB on six servers, an operation took 2,140 µs of server CPU, and on Ceph about 4,470. The goal was a quarter of Ceph's, and four times its rate on 8 cores.
-**Both are missed.**
+**Both are missed.** An operation now takes 0.36 of Ceph's CPU, where 0.2.0 takes 0.48, and the rate is 29% higher than 0.2.0's. [The manual](../docs/reference/performance.md#sustained-load) has the runs.
 
 All figures are from 32-vCPU AMD EPYC VMs with one virtio disk, ext4 and Linux 7.3. They have no hardware counters, so profiles are from `perf record -a -g -e cpu-clock`.
 "The load" is this command, on `baton up --set grace=2s`:
@@ -26,7 +26,7 @@ A hop of a blob over TLS is two passes of AES, three cold copies (into the kerne
 | Syncs: 3 of pieces and 3 of records, if none is shared | 180 | |
 | **Sum** | **1,384** | **224** |
 
-The mix comes to **480 µs**. The disk's roofline is about 9,500 operations a second, at which three copies are 1.9 GB/s.
+The mix comes to **480 µs**. The disk's roofline is about 10,000 operations a second, at which three copies are 2 GB/s.
 
 ## The profile, before
 The servers were held to 8 cores, so that no thread idled, on a VM that other work shared. The load had 100 buckets of 20 keys.
@@ -107,8 +107,17 @@ A part used to stage one blob at a time, which [had been quicker](one-large-uplo
 In four pairs of `baton-lab uploads` on a busy VM, sending 256 MiB went from 939, 988, 751 and 672 ms to 626, 532, 617 and 477.
 Direct writes of full blobs gained nothing there (531 and 507 ms against 514 and 511, on an idle VM), and slowed the read that followed by a fifth.
 
+Two runs of each on an idle VM, before parts were changed, with `baton-lab uploads` and `curl --aws-sigv4`:
+
+| ms | 256 MiB: send in parts | Read | Copy in parts | Copy whole | 1 GB: PUT | GET | Copy |
+|---|---|---|---|---|---|---|---|
+| Baton | 583; 562 | 306; 273 | 411; 449 | 506; 559 | 1,883; 1,769 | 778; 667 | 1,869; 1,810 |
+| MinIO 2025-01-20 | 393; 403 | 435; 406 | 351; 360 | 660; 606 | 1,772; 1,753 | 1,145; 1,061 | 2,085; 2,065 |
+
+Three copies of 256 MiB take this disk about 400 ms, and MinIO writes half as much. A single PUT of 1 GB cannot beat MD5's 1,330.
+
 ## What is left
-- **About 1,400 µs is work, at three times the roofline, and its profile is flat.** Small steps cost most against their own benchmarks: checking a signature takes 12 µs here, and 1.2 in a loop.
+- **About 1,400 µs is work** (1,413 on 8 cores, at 5,302 a second, where it had been 1,682 at 4,480; one run each). **That is three times the roofline, and its profile is flat.** Small steps cost most against their own benchmarks: checking a signature takes 12 µs here, and 1.2 in a loop.
   The likely reason is that each blob empties the core's cache of code and data, and that a miss is dear in a VM. Without counters that is a guess.
 - **The rest is wake-ups**, for 2.7 calls an operation. With 30 pairs of servers, a pair has one call in 1.4 ms, so there is nothing to batch. Only a protocol with fewer calls would help, such as reads under a lease.
 - **TLS records cannot be larger** than 16 KiB, and this kernel has no TLS of its own. `sendfile` would skip the holder's checksum, and could send an extent that has been reused.
