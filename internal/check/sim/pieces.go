@@ -211,7 +211,7 @@ func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 	var offset int64
 	for _, b := range r.Blobs {
 		found, excused, g := 0, 0, s.config.Group(b.ID.Group())
-		var shards config.Slots
+		var shards, lostShards config.Slots
 		for _, id := range s.membersOf(b.ID) {
 			n := s.node(id)
 			ok := false
@@ -226,10 +226,11 @@ func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 				excused = 1
 			}
 			if lost {
-				shards |= g.SlotsHeld(id)
+				lostShards |= g.SlotsHeld(id)
 			}
 		}
-		coded := g != nil && g.IsWide() && shards.Count() == len(g.Holders) // a slow writer's record can come after that
+		// A slow writer's record can come after its blob is coded.
+		coded := g != nil && g.IsWide() && shards.Count() >= g.Code.K && (shards|lostShards).Count() == len(g.Holders)
 		if found+excused < config.Quorum && !coded {
 			s.failf(Synced, "%v was acknowledged with blob %v synced on %d servers", writeText{c}, blobText(b.ID), found)
 		}

@@ -85,6 +85,38 @@ func TestAWriteBackBringsTheBytes(t *testing.T) {
 	s.mustRead(lone)
 }
 
+// As above, but the reader is only paused, and sends its write-back again when it wakes.
+func TestAPausedReadersWriteBackBringsTheBytes(t *testing.T) {
+	s := newScript(t)
+	a, _, c := s.owners()
+	noRepair := s.block(repairs())
+	s.plan(api.Move{Replace: 3})
+	s.put()
+	lone := s.putLone(a, false)
+	s.block(queries().from(a))
+	s.block(scans().to(a))
+	settle := s.openUnsettled()
+
+	reader, sent := s.outsider(), false
+	lateWriteBack := s.block(func(p *world.Packet) bool {
+		held := commits().from(reader)(p)
+		sent = sent || held
+		return held
+	})
+	s.beginGet(reader, c)
+	s.until("sending the write-back", func() bool { return sent })
+	reader.process.Pause()
+	noRepair()
+	settle()
+	s.awaitComplete()
+	s.wait(aWhile)
+
+	lateWriteBack()
+	reader.process.Resume()
+	s.wait(aWhile)
+	s.mustRead(lone)
+}
+
 // One new owner pulls late, and finds a lone record that the other two missed.
 func TestNoOwnerFinishesBeforeAllHavePulled(t *testing.T) {
 	s := newScript(t)

@@ -123,6 +123,7 @@ func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 	}
 }
 
+// Thousands of clients must wait somewhere. It is those that are refused who do, and not those that are served.
 func TestRefusalsKeepToTheirBudget(t *testing.T) {
 	for name, load := range map[string]*team{"a pool": {rate: 2 * capacity, pool: 4000}, "retries at once": {clients: 4000}} {
 		load.first, load.buckets = 1, 8
@@ -131,6 +132,9 @@ func TestRefusalsKeepToTheirBudget(t *testing.T) {
 		m.run(10 * second)
 		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || len(load.waits) < 99*capacity/10 {
 			t.Errorf("%s: %d were served and %d refused", name, len(load.waits), load.refused)
+		}
+		if load.p99() > 110*time.Millisecond {
+			t.Errorf("%s: the p99 was %v", name, load.p99())
 		}
 	}
 }
