@@ -55,6 +55,9 @@ func showStatus(w io.Writer, s *api.Status) {
 	if s.Garbage > 0 {
 		fmt.Fprintf(w, "Garbage:\tabout %s on all disks, of deleted and replaced files that are waiting out grace\n", byteCount(s.Garbage))
 	}
+	if r.Crowded > 0 {
+		fmt.Fprintf(w, "Zones:\t%s with two owners in one zone; `baton rebalance` separates them\n", routeCount(r.Crowded))
+	}
 	if r.Full > 0 {
 		fmt.Fprintf(w, "Out of space:\t%s refusing new files; delete files or add servers\n", routeCount(r.Full))
 	}

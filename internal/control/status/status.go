@@ -58,8 +58,10 @@ func (v *View) Status(c *config.Config) *api.Status {
 			sound[server.ID] = c.Version
 		}
 	}
+	zones := zonesOf(c)
 	for r := range c.Routes() {
 		routes.CountRoute(s, c, r, now)
+		s.Routes.Crowded += core.OneIf(zones.crowded(r))
 		oldHolders := c.OldHolders(r)
 		for _, id := range oldHolders {
 			needed[id] = true

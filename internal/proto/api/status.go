@@ -111,6 +111,7 @@ type RouteCounts struct {
 	Short    int `json:"short"`    // not known to have three copies on servers that are up and have room
 	Full     int `json:"full"`     // refusing new files, because an owner is full and another is full or down
 	Refusing int `json:"refusing"` // without a quorum
+	Crowded  int `json:"crowded"`  // with two owners in one zone, though another zone has none
 	// Migrating counts those whose owners at the upgrade from format 1 still hold bytes in that format.
 	Migrating int `json:"migrating"`
 }
