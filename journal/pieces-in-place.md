@@ -2,7 +2,7 @@
 
 **Problem.** The log of blobs wrote each byte 1.99 times under steady overwriting, and peaked at 1.48 times its live bytes, because compaction copies
 what is still live ([compaction.md](compaction.md)). Blobs never change and are at most 1 MiB, so a freed place can simply be used again.
-[The manual](../docs/internals/storage.md) describes the result. All figures are from a 32-vCPU AMD EPYC VM with one virtio disk, ext4 and Linux 7.3, heavily shared with other work.
+[The package](../internal/store/pieces/doc.go) describes the result. All figures are from a 32-vCPU AMD EPYC VM with one virtio disk, ext4 and Linux 7.3, heavily shared with other work.
 
 ## One sync or two, and the page cache or O_DIRECT
 Commit 75f8f64 has four variants, and a later one removes three.

@@ -8,7 +8,7 @@ its bytes, and the server that holds them sees no record. Somebody must tell the
 ## The design
 An owner writes a **note** in the same index change that displaces a record with blobs. Notes sort by age and belong to no route. One loop takes those
 that have waited out `grace`, asks each owner about a whole page of them in one message, and sends each member one message of drops. The sweep only tests
-pieces and writes notes, so there is one path that drops, waits for downloads and retries. [The manual](../docs/internals/bytes.md#freeing-blobs) has the rules.
+pieces and writes notes, so there is one path that drops, waits for downloads and retries. [The manual](../docs/internals/bytes.md#the-rules) has the rules.
 
 | Choice | Instead of | Why |
 |---|---|---|

@@ -1,5 +1,5 @@
 // Package sim runs a whole cluster of the production servers, stores and controllers in a simulated world,
-// under faults drawn from a seed, and checks every promise. docs/internals/testing.md describes the faults and the checks.
+// under faults drawn from a seed, and checks every promise. doc.go describes the faults and the checks.
 package sim
 
 import (

@@ -59,7 +59,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_stored_bytes", "The size of all copies and shards.")(float64(s.Storage.StoredBytes))
 	gauge("baton_cluster_coding_backlog_bytes", "About how much is older than code-after and still in copies.")(float64(s.Storage.BacklogBytes))
 	gauge("baton_cluster_coding_overdue_seconds", "For how long the oldest of that has been due.")(s.Storage.Overdue.Seconds())
-	gauge("baton_cluster_failures_tolerated", "How many more servers may fail without the loss of a blob.")(float64(s.Storage.FailuresTolerated))
+	gauge("baton_cluster_failures_tolerated", "How many more servers may fail without the loss of a blob, or -1 while one cannot be read.")(float64(s.Storage.FailuresTolerated))
 	gauge("baton_cluster_repair_left_bytes", "What holders have yet to fetch or rebuild.")(float64(s.Storage.Repair.BytesLeft))
 	gauge("baton_cluster_repair_bytes_per_second", "How fast that has lately shrunk.")(float64(s.Storage.Repair.BytesPerSecond))
 	gauge("baton_cluster_repair_left_seconds", "How long the rest will take at that rate, or 0.")(s.Storage.Repair.TimeLeft.Seconds())
@@ -76,7 +76,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 
 	up := gauge("baton_cluster_server_up", "0 once a server has not been heard from.", "server", "zone")
 	full := gauge("baton_cluster_server_full", "1 while a server is full, or has yet to fetch what it missed while it was.", "server", "zone")
-	offset := gauge("baton_cluster_server_clock_offset_seconds", "How far a server's clock is ahead of the controller's.", "server", "zone")
+	offset := gauge("baton_cluster_server_clock_offset_seconds", "How far a server's clock is ahead of the cluster's time.", "server", "zone")
 	owned := gauge("baton_cluster_server_routes", "The routes whose last fixed window a server owns.", "server", "zone")
 	pieceBytes := gauge("baton_cluster_server_piece_bytes", "The size of the pieces that a server holds.", "server", "zone")
 	missing := gauge("baton_cluster_server_missing_pieces", "The pieces that a server knows of and has yet to fetch.", "server", "zone")

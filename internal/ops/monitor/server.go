@@ -13,9 +13,9 @@ type Disk interface {
 
 // WatchDisk adds the metrics of a server's store.
 func (m *Monitor) WatchDisk(d Disk) {
-	m.gauge("baton_disk_used_bytes", "What the store takes on its disk.", func() float64 { used, _ := d.Usage(); return float64(used) })
+	m.gauge("baton_disk_used_bytes", "What records and pieces take on all of the server's disks.", func() float64 { used, _ := d.Usage(); return float64(used) })
 	m.gauge("baton_disk_free_bytes", "What is still free there.", func() float64 { _, free := d.Usage(); return float64(free) })
-	m.gauge("baton_disk_full", "1 while the store refuses new files.", func() float64 { return oneIf(d.Full()) })
+	m.gauge("baton_disk_full", "1 while the server refuses new files.", func() float64 { return oneIf(d.Full()) })
 	m.watchScrubbing(d.Scrubbing)
 }
 

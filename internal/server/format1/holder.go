@@ -5,7 +5,7 @@
 //
 // Old bytes never move. Each server walks the keys of which it has chunks, commits the same value again with new blobs,
 // and then has the chunks dropped everywhere. It keeps no state but the chunks, so it may be killed at any point.
-// docs/internals/formats.md has the argument for its safety.
+// doc.go has the argument for its safety.
 package format1
 
 import (

@@ -1,4 +1,4 @@
-// Package pieces keeps the pieces of blobs that a server holds, on one or more disks. docs/internals/storage.md has the design.
+// Package pieces keeps the pieces of blobs that a server holds, on one or more disks. doc.go has the design.
 //
 // Nothing is shown before it is synced. Methods block, in the sense of package env, unless they say that they do not.
 package pieces

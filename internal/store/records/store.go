@@ -4,7 +4,7 @@
 //
 // A write is appended to one of two logs, the lanes, then synced, and only then applied to the index. The lanes are
 // the only write-ahead log: the index records how far it has applied each, and Open replays the rest. Bodies stay
-// where they were appended until compaction moves them. docs/internals/storage.md has the formats.
+// where they were appended until compaction moves them. doc.go has the formats.
 package records
 
 import (

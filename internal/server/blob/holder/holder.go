@@ -7,7 +7,7 @@
 // or is dead, or is in the piece store's list of lost pieces, or was not called for by the answers of all the members.
 //
 // A copy is simply fetched if this holder has no shard of its blob (fetch.go). Any other piece takes the joined answers of
-// the members (shown.go, rebuild.go). docs/internals/bytes.md has the design.
+// the members (shown.go, rebuild.go). docs/internals/bytes.md has the rules, and doc.go the design.
 package holder
 
 import (

@@ -1,0 +1,31 @@
+package client
+
+// # Routing and failures
+//
+// The client fetches each bucket's routes in the background, and picks the owner with the fewest of its requests in
+// flight. A wrong choice costs one more hop, and never a wrong answer. On a few servers it gains no throughput. Its gain
+// is that it leaves a failed server.
+//
+//   - A connection error, a 500, or a 503 other than SlowDown: It tries another server at once, up to five in all. It
+//     avoids the first for 0.1 to 3.2 s, and then until a probe succeeds.
+//   - 503 SlowDown: It sends the bucket 1.15 times what has lately been accepted, and answers other calls with SlowDown
+//     itself, until a second passes without one.
+//   - An answer is later than usual, by 10 ms to 1 s: It hedges: it sends the request to a second server too. It does so
+//     for at most one request in ten, and never with NoHedges. A slow upload, a Complete, and an upload or copy of over 1
+//     MiB are not late by themselves.
+//   - A server says nothing for 50 ms: It probes /-/ready. If the probe takes 50 ms and then four times as long as another
+//     server's, it hedges that server's uploads and downloads, whatever their size. If it fails or takes 1 s, they all
+//     move.
+//   - A download breaks off: It asks another server for the rest, up to three times. If the file has been replaced
+//     meanwhile, the read fails.
+//
+// # When a reservation expires
+//
+// Each item has a cause, and the writes that it concerns.
+//
+//   - A later window of its route completes: Any write.
+//   - A conditional write to its key passes it: A plain write.
+//   - Any other write replaces the file: A conditional write, a Complete, a copy onto itself.
+//   - The source is replaced: A copy.
+//
+// A conditional write that is followed only by other conditional ones learns its outcome, up to 16 of them.

@@ -1,0 +1,39 @@
+package control
+
+// # Keeping the config
+//
+// Embedded etcd orders the config's changes and elects the controller. A change is shown only once a majority of members
+// have synced it to their own config file. A member never votes from its disk, which may be old. It joins etcd afresh at
+// each start, or, with no quorum, a majority start a new etcd from the best copy.
+//
+// A server coordinates by a config as soon as it has it, so a slow disk holds up none of its clients. It answers as an
+// owner or a holder, drops data and reports only by one that it has synced. Control members that recover are given the
+// newer of the two.
+//
+// Every message carries its sender's synced config version, and a server that lags fetches the changes from the sender.
+// Each version's hash covers its history, and a server refuses one that does not extend its own.
+//
+// The controller takes owners from about ten fixed triples for each server, so that few sets of failures can lose
+// anything. It keeps each route's chain short:
+//
+//   - It fixes no more windows while 8 have not settled. Past 32, it gives the last up to an hour to complete.
+//   - After 16 renewals with none completing, a restarting server must stay up for 1 s, then 2 s, and so on up to 10
+//     minutes, to get the next.
+//
+// Before it vouches for a server (rule 8) in a cluster of over 100, the controller asks only the servers that share a
+// route with it.
+//
+// # When the members start
+//
+// Each item has what the members find, and then what they wait for.
+//
+//   - A majority have the config, and no server contradicts it: half of the servers have answered.
+//   - Fewer have it, a server has a newer or different one, or the list of members has changed: every server has answered,
+//     and every member has answered or refuses connections.
+//   - Nobody has it: every member and witness has answered.
+//
+// # The cluster's time
+//
+// The controller keeps it, and servers copy it four times a second. While there is no controller, the servers ask each
+// other, and a new controller takes it over from them. The controller declares a window open 6 s after it was fixed,
+// whatever the clocks say.

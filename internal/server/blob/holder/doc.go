@@ -1,0 +1,53 @@
+package holder
+
+// # Coding
+//
+// A wide group has a slot for each shard of a k+m Reed-Solomon code. A shard is a piece like any other, whose id is its
+// blob's with the shard's number in it. stripe has the format. A blob keeps its copies unless shards save a tenth of its
+// pages, so some of up to 24 KB do.
+//
+// One of a group's three holders of copies is its coder. It goes through its copies in their order of arrival, while the
+// group is complete and every holder answers:
+//
+//  1. It makes the shards, and decodes them through every parity shard back to the uploader's checksums.
+//  2. It sends each to its slot. A holder answers under the epoch once it has synced those very bytes, and replaces any
+//     others.
+//  3. Once all have, it tells the three to drop their copies.
+//
+// Another of the three does the job if a copy is still there 10 s after its shard came, or after its turn. A server checks
+// the library against known answers at every start.
+//
+// # Repair
+//
+// A store keeps each group's pieces in order of arrival. A holder has a cursor into that order for each other member, and
+// moves it past a piece only once it has what that calls for. Cursors are stored with the pieces, so they are lost or
+// rolled back with them. They start again when the holder's slots change.
+//
+//   - Twice a second, a server tells the other holders which groups have new copies, and about every 10 s which have new
+//     shards. An idle group costs no message.
+//   - A holder waits 0.5 s before it fetches a new piece, since the writer's third copy is usually on its way.
+//   - A holder that lacks its shard of a blob simply fetches a copy. For anything else it asks all members what they have,
+//     and then fetches its piece, or rebuilds it from a copy or k shards. If the answers are too few while a member is
+//     away, it lists the piece as lost and goes on.
+//   - It fetches from all members at once, the blobs that can lose least first, and gives way to requests.
+//   - If a member lacks a piece that it listed, all members are read to the end again, since the piece may have moved
+//     between two answers.
+//   - A damaged piece is fetched or rebuilt. If the members cannot supply it, the server logs a warning and forgets it.
+//   - Drops are remembered for a while, so that a late copy does not bring a dead blob back. One that returns all the same
+//     is only garbage.
+//
+// Fetches that were queued for a disk when it began to hang keep their memory, so repair onto other disks can pause for up
+// to a minute.
+//
+// # Disks that go and come back
+//
+// The inventory (rule D2) is kept with the records, and has each disk's groups and how far its log has come. Until the
+// epoch that shows a loss completes, the group is never taken for empty. A group's first piece on a server waits for the
+// inventory to be synced. Otherwise the inventory lags by up to a second. Below format 3 only losses that members report
+// hold a group up.
+//
+// A salvaged group's returning piece is dropped only once those whose slots call for it have it, or know that it is dead
+// (rule D4).
+//
+// A server that failed the disk check keeps the pieces of groups that have left it, until their members have been heard
+// from with one fault at most, or have completed a later epoch.

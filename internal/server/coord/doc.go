@@ -1,0 +1,40 @@
+package coord
+
+// # Listings
+//
+// Listings are rule 2 over a range of names, with one request to each server. Each winner is confirmed as in a read.
+// Owners leave out runs of 64 or more tombstones. Two such answers could hide a delete that only the third owner has, so
+// they count only when all owners answer. Otherwise the listing asks for every tombstone.
+//
+// # Conditional writes
+//
+// Conditional writes are Paxos on one key, with versions as ballots. A query leaves a promise on two owners, which refuse
+// commits below it. Plain writes choose a version above every promise. A value that a later round commits again keeps its
+// first version as its origin. It also names the 16 values before it, so that an overtaken writer can learn its outcome.
+//
+// # Abandoned writes
+//
+// A write's query announces its version, which two owners keep in memory. Only then does the coordinator check that the
+// client is still connected, and send the record. So a write that begins after that client has left sees the announcement,
+// and counts past it, whatever the clocks say. A restart wipes announcements, so a restarted owner takes writes only under
+// later windows.
+//
+// # Turns
+//
+// A refused record leaves its writer in doubt, so rounds take turns. A round first announces its ballot to two owners,
+// which answer once every lower announcement is committed, or has had 250 ms and four of their usual syncs. Only then does
+// it ask for promises. If a rival's round came between, it looks again instead, which usually ends it with no sync. After
+// a redirect it sends its record under the same ballot, unless a query shows a higher promise.
+//
+// # Reservations
+//
+// Reservations make the Go client's attempts take effect once. A plain write's is an announcement made before it is sent.
+// A conditional write's is the origin of the value that it will replace, which never comes back. A copy's also has the
+// origin of its source.
+//
+// # Deleting a bucket
+//
+// Deleting a bucket appends a closed window, under which other requests wait, and lists the bucket under it. That fences
+// the older windows, so a racing write is either seen or never acknowledged. The deleter then writes a one-time verdict
+// record, and asks the controller to delete. A request that has waited 2 s writes the opposite verdict, and goes on if
+// that wins. So no request depends on the controller.

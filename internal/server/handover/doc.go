@@ -1,0 +1,33 @@
+package handover
+
+// # Storms
+//
+// A boundary is one config change, however many routes it has. Each server scans each peer for many routes at once, and
+// fences share an fsync. A scan gets keys and versions first. The reader fetches what it lacks, syncs it, and only then
+// moves its cursor.
+//
+// A split's halves inherit the chain of windows, and each server's fence, mark and cursors, so it copies nothing. A pull
+// that a later window overtakes is redirected, and the later pull covers both. An owner reads a planned owner's log only
+// to have a cursor in it.
+//
+// # Short loans
+//
+// The single borrower in a redeploy, or in a loan with under a minute left, does not pull: the other two owners settle the
+// window. It pulls after all if they have not done so in 5 s, or if it has restarted since it last had the route.
+//
+// # Full owners
+//
+// Full owners must still serve in quorums. So a full server keeps a small file's record without the body, once two others
+// have shown that body, and borrows it when asked. A missing body keeps the window from completing.
+//
+// # A rolled-back disk
+//
+// A rolled-back disk does not drop records for a floor that was fixed before its loss. It takes no part in that route
+// until a quorum of the settled window's owners have been heard from, and still count. If a salvage finds no survivor, it
+// gives the route to the servers with the newest such records. They take them up, and forget no tombstone until that
+// window completes.
+//
+// # Salvage
+//
+// Salvage is the one change to a fixed window. It lowers that window's quorum, and requests then ask every window back to
+// the last that all three owners pulled.

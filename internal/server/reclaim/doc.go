@@ -1,0 +1,32 @@
+package reclaim
+
+// # Freeing blobs
+//
+//   - Notes: When an owner replaces a record, it notes the old blobs in the same step. Notes outlive handovers, and a
+//     server that is drained passes them on.
+//   - Releases: After grace, each owner tells the holders to drop the noted blobs. A note stays until every member has
+//     answered.
+//   - Room: The wait is 2 s unless the controller says that every server has a fifth of its room to spare. A blob that no
+//     group has room for waits while any server has notes to act on.
+//   - The first sweep: Each holder tests each piece once, when its era has closed, at up to 5,000 a second. An ordinary
+//     query finds most of them live, and only the rest take B5's test. This frees what failed writes left. It starts again
+//     on a disk that was away or has gone back.
+//   - The slow sweep: Each holder also goes round all its pieces, 100 a second, and keeps its place across restarts. This
+//     frees what lost notes left.
+//   - Holds: A download of several blobs tells the key's owners twice a second, and nothing that it holds is dropped. A
+//     hold lapses after 10 s. Once its bucket is deleted it tells every server, and they wait 2 s to hear of that.
+//
+// # Erasing in time
+//
+// Each step has a share of erase-within:
+//
+//   - An eighth, to delete the parts of a multipart file. By default that takes 10 minutes.
+//   - An eighth, for the route to get a new complete window, and former owners to drop their records (1 hour).
+//   - An eighth, to drop the tombstones and blobs (10 minutes).
+//   - A half, for each store to overwrite or punch out what it has dropped. It starts halfway through (6 hours).
+//   - An eighth to spare, for windows to complete.
+//
+// A loan never completes. So one that outlasts an eighth of erase-within is renewed as an ordinary window, and the lender
+// copies the records again before the hand-back.
+//
+// Two waits do not shrink with erase-within: a blob is kept for 2 s, and no floor rises in the 3 s before a move.
