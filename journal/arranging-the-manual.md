@@ -21,3 +21,18 @@ Pages are in four folders, by reader: start, operate, reference and internals. T
 ## What was cut
 Constants that only tune a mechanism, the lists of what each simulated suite draws, and all but one or two tests for each promise. The code has them.
 The goal was half the words. The pages written by hand came to 53%, with concepts, a glossary and troubleshooting added.
+
+## Halving it again
+Coding, credentials and backups then brought the pages written by hand to 33,100 words. Much of that was true, and of use only to someone who changes one package: the stores' frames, the simulator's suites, the timing of hedges.
+Three ways to shorten it were weighed:
+
+- **Denser sentences.** That is how the riddles arose, so it was ruled out.
+- **Deleting the internals.** Code and tests cite the rules by number, and the reasons for the formats stood nowhere else.
+- **Keeping the rules, and giving each mechanism to its package.** This was chosen. The text moved almost unchanged into `doc.go` files, where whoever changes the code will meet it.
+  So the repository shrank by less than the manual did.
+
+The rest came from cutting what a command's `--help` or error already says, what works as in S3, and what stood twice.
+The page of metrics now only names them, since `/metrics` describes each. Comparing the two found three descriptions there that were out of date, where the page had been right.
+The tests still hold the manual's names of tests to the code, but they do not read the `doc.go` files.
+
+Trying the pages against a running cluster, and against `--help`, found one wrong example: `control recover --lost` takes a control member's address, and the page gave its name.

@@ -25,12 +25,9 @@ package control
 //
 // # When the members start
 //
-// Each item has what the members find, and then what they wait for.
-//
-//   - A majority have the config, and no server contradicts it: half of the servers have answered.
-//   - Fewer have it, a server has a newer or different one, or the list of members has changed: every server has answered,
-//     and every member has answered or refuses connections.
-//   - Nobody has it: every member and witness has answered.
+// If a majority have the config and no server contradicts it, they wait for half of the servers to answer. If fewer have
+// it, a server has a newer or different one, or the list of members has changed, they wait for every server, and for
+// every member that does not refuse connections. If nobody has it, they wait for every member and witness.
 //
 // # The cluster's time
 //

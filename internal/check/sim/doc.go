@@ -22,10 +22,10 @@ package sim
 // A seed draws 5 to 7 servers with one to three disks each, a few keys, and its own mix of requests, orders and faults.
 // Faults hit the network, processes, clocks, disks and the control plane. A run has three phases:
 //
-//   - Storm: Any number of faults at once. Safety.
+//   - Storm: Any number of faults strike at once. Only safety must hold.
 //   - One fault stays: One server stays dead, paused, cut off or stalled. Every key is served within 15 s, and then no
 //     request takes over 5 s.
-//   - Recovery: Every fault ends. Each file has three copies, and no server keeps anything else.
+//   - Recovery: Every fault ends. Each file has its copies or shards, and no server keeps anything else.
 //
 // One seed in 8 has a drill in place of the first two: one fault strikes a healthy cluster. Even draws almost never reach
 // the states that the rules exist for, so bias.go steers each storm. TestSeeds fails if its batch misses one of the states
