@@ -46,3 +46,65 @@ These are back at their first limits, from commit 487ee76. All of the package's 
 | A closed loop after a flood | 25 s to settle | 5 s |
 | A server that serves nothing | Offered twice its capacity | Offered 70% |
 | Clients that retry at once (commit 6919cb0) | Dropped | The same upper bound. The lower one is 99% of the budget, since the count is now the budget itself, give or take ten in 20,000. |
+
+## Measurements
+One idle 32-vCPU AMD EPYC VM ran four or five small clusters at once, each on its own cores, with data on tmpfs and three servers. The generator had two to four further cores.
+
+    baton-lab compare overload --dir /dev/shm --duration 6s --size 300KB 'b=BATON_UP=--servers=3 taskset -c 0,1 ./baton-lab start'
+
+The rows for disks have four or five cores, and `INJECT_DISK_MB_S=100`, which caps only writes. Each cell has three runs. The first two columns ran alternately.
+The last ran later and alone, on a newer commit (8728abc and after). It sheds a clearly growing queue sooner, runs 96 for each core, and eases a restraint more slowly. Those three were not measured apart.
+
+| Twice the peak for 12 s | The old gate | c941891 | The last |
+|---|---|---|---|
+| Disks: goodput, % | 134 to 158 | 176 to 177 | 177 (one run; see below) |
+| Disks: p99 when served, ms | 5,962 to 10,685 | 698 to 3,160 | 686 to 1,065 |
+| Disks: p99 of `SlowDown`, ms | None came | 8 to 10 | 8 (one run) |
+| Disks: p99 3 s after the fall, ms | 1,421 to 2,843 | 5 to 14 | 6 (one run) |
+| CPU, 300 KB: goodput, % | 87 to 109 | 74 to 83 | 57 to 68 |
+| CPU, 300 KB: p99 when served, ms | 2,732 to 7,807 | 4,284 to 5,541 | 1,342 to 1,746 |
+| CPU, 300 KB: p99 of `SlowDown`, ms | 172 to 219 | 145 to 154 | 84 to 101 |
+| CPU, 300 KB: p99 3 s after the fall, ms | 13; 21; 4,639 | 13 to 21 | 31; 36; 1,582 |
+| CPU, 4 KiB: goodput, % | 66 to 92 | 83 to 88 | 67 to 95 |
+| CPU, 4 KiB: p99 when served, ms | 1,158 to 1,991 | 899 to 1,225 | 879 to 2,026 |
+| CPU, 4 KiB: p99 of `SlowDown`, ms | 566 to 621 | 924 to 1,522 | 1,350 to 2,030 |
+
+Goodput counts the calls that were due in those 12 s, whenever they were served, so a long queue flatters it. Over 100% with capped disks means that reads pass while writes are shed.
+Two of the last runs with disks found peaks of 3,098 and 6,129, where the cap allows about 1,500. Why is not known. They were offered four and eight times the capacity, and half of their peak was still too much.
+
+**Bound by disk, the goals are met but for the first two seconds. Bound by CPU, goodput is missed, and at 300 KB it got worse.** Three causes are likely, and were not separated:
+a refused PUT's body is still read, reads and writes have equal limits so that the dearer writes rise from 22% to 30% of what is served, and the lower limit on two cores makes smaller batches.
+
+| The others' p99, as a multiple: over 6 s (in the median second) | The old gate | c941891 | The last |
+|---|---|---|---|
+| 300 KB, 256 clients | 1.9 (1.7) | 13 (1.8) | 6.4 (2.0) |
+| 300 KB, a flood of twice the peak | 3.0 (3.1) | 9.5 (2.6) | 9.6 (2.4) |
+| The same in four buckets | 431 (415) | 19 (5.0) | 16 (2.2) |
+| 4 KiB, a flood | 5.1 (1.4) | 10 (2.1) | |
+| The same in four buckets | 176 (159) | 10 (1.6) | 26 (2.5) |
+| Capped disks, a flood | 45 (4.6) | 4.8 (2.4) | 3.3 (2.0) |
+
+These are medians. **The goal of 2 is missed, mostly in a flood's first second**, where the others' p99 is 40 to 540 ms. For one flooding bucket on two cores that second is worse than with the old gate.
+A slower rise of the allowance did not mend it, so the guess is now the eight or more requests that run before a bucket is marked, and the accepting of its connections. That was not confirmed.
+
+**Slow clients.** `baton-lab slow --duration 20s`, one run, with three servers on five cores: none of 43,878 transfers failed. The others' median doubled, and their p99 rose from 4 or 5 ms to between 84 and 121, or 21 to 27 times.
+The old gate was not run on so few cores, and gave 3 to 9 times on 32. The collector is still the first suspect.
+
+## Repair
+A piece had counted as a last copy until the group's other members had answered, so every refill began at full speed. It no longer does. The allowance now also starts a piece while under 2 MiB, which makes six of 300 KB and not five.
+Each row is one run of `baton-lab refill`, at 70% of capacity. The capped ones had eight cores, on tmpfs.
+
+| | Idle, MB/s | At 70%, MB/s | p99.9 calm; during; after the first second, ms |
+|---|---|---|---|
+| `--files 16000` | 701 | 220 | 34; 151; 55 |
+| `--size 17000 --files 80000` | 225 | 76 | 20; 86; 34 |
+| `--files 5000`, capped at 100 MB/s | 96 | 51 | 21; 35; 36 |
+| The same with `--dead` | | 12 | 21; 65; 54 |
+
+The first two reach a third of the idle speed. Their tail is within twice calm but for the first second, when the server has just restarted and copies its records.
+With six servers in three zones, a dead one's pieces all go to the one other server of its zone, which must take the zone's writes too. So that row has no bandwidth left over, and says little about twelve.
+
+## The storm's tail with small files
+[About 10 ms had been lost](a-sick-server-that-clients-use.md) since 2b4720e. Four builds ran `baton demo --rate 5500 --size 12KB --tail 1.2 --second-move=false --avoid-victim --fault pause` at once, on eight cores each, twice.
+Their p99.9 was 139 and 128 ms at 2b4720e, 175 and 155 at efe62cd, 141 and 142 at c6d684f, and 168 and 129 with this gate. Each used 1.14 to 1.17 ms of CPU for an operation.
+So no build does more work, and the shared machine hid any 10 ms. The cause is still not known. The next step is one build at a time, at a fixed rate: the first figures were each at 70% of their own capacity.
