@@ -106,6 +106,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)
+- [One control of load, which sees the disks](one-control-of-load.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
 - [What 60 servers and 100 million records showed](sixty-servers.md)
