@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -194,6 +195,21 @@ func TestAGrownClusterPutsNewBlobsInGroupsWithItsNewCode(t *testing.T) {
 		c.complete()
 		if worst := c.unevenness(c.serverIDs()); worst > 0.05 {
 			c.Errorf("a server is %.1f%% from even", 100*worst)
+		}
+	})
+}
+
+// An operator who has waited for coding may count on the code's margin. So old copies hold up the wait even where they cannot be coded.
+func TestTheWaitForCodingNamesGroupsThatCannotCode(t *testing.T) {
+	withCodedGroups(t, 12, config.AutoCode, func(c *cluster) {
+		for _, id := range []config.ServerID{3, 6} {
+			c.follow(must(c.admin.Drain(api.Drain{Server: name(id)}))(c))
+		}
+		c.store(gib)
+		c.code()
+		_, err := c.admin.Wait(c.Context(), api.Coded, time.Minute, nil)
+		if err == nil || !strings.Contains(err.Error(), "too few servers") {
+			c.Fatalf("the wait ended with %v, and the storage is %+v", err, c.storage())
 		}
 	})
 }

@@ -40,10 +40,9 @@ func (t *Tracker) describeStorage(c *config.Config, groups []Group, alive func(c
 		case !g.IsWide() && !chosen.code.IsZero():
 			bytes, overdue = g.Bytes, t.heldFor(g, now)-c.Settings.CodingAge()
 			s.NarrowGroups += core.OneIf(overdue > 0)
-		case c.Codes(g.Group):
-			bytes, overdue = g.backlog(now, c.Settings.CodingAge())
 		case g.IsWide() && c.Settings.Code != config.NoCode:
-			s.PausedGroups++
+			bytes, overdue = g.backlog(now, c.Settings.CodingAge())
+			s.PausedGroups += core.OneIf(!c.Codes(g.Group))
 		}
 		if overdue > 0 {
 			s.BacklogBytes += bytes

@@ -49,6 +49,9 @@ func (s *Status) CodingHoldUp(ago time.Duration) error {
 	if n := s.Storage.NarrowGroups; n > 0 {
 		causes = append(causes, fmt.Sprint("groups that have yet to get servers with room for their shards: ", n))
 	}
+	if n := s.Storage.PausedGroups; n > 0 {
+		causes = append(causes, fmt.Sprint("groups on too few servers, hosts or zones to code: ", n))
+	}
 	if len(causes) == 0 {
 		causes = []string{"coding is under way"}
 	}
