@@ -205,7 +205,10 @@ func TestTheWaitForCodingNamesGroupsThatCannotCode(t *testing.T) {
 		for _, id := range []config.ServerID{3, 6} {
 			c.follow(must(c.admin.Drain(api.Drain{Server: name(id)}))(c))
 		}
-		c.store(gib)
+		paused := c.groups(func(g *config.Group) bool { return g.IsWide() && !c.config().Codes(g) })
+		c.mu.Lock()
+		c.stored[paused[0].ID] += gib
+		c.mu.Unlock()
 		c.code()
 		_, err := c.admin.Wait(c.Context(), api.Coded, time.Minute, nil)
 		if err == nil || !strings.Contains(err.Error(), "too few servers") {
