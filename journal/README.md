@@ -22,6 +22,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
+- [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
 - [Reading a blob that may be copies or shards](reading-coded-blobs.md)
 - [Bounding the number of groups, and deleting them](how-many-groups.md)
