@@ -103,7 +103,7 @@ func (t *controller) round() {
 	for _, r := range decided {
 		if err != nil {
 			// The sender asks again. Every request is harmless to repeat, so it does not matter what was written.
-			r.reply = notLeader()
+			r.reply = &wire.Reply{Status: wire.NotLeader, Problem: wire.WriteInDoubt}
 		} else if r.reply.Version == 0 {
 			r.reply.Version = t.Config.Version
 		}

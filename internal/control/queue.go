@@ -44,7 +44,7 @@ func (q *queue) submit(decide func(*orders.Draft) *wire.Reply) *wire.Reply {
 	case q.closed:
 		r.answer(notLeader())
 	case len(q.waiting) >= maxRequests:
-		r.answer(core.NotReady("the controller is busy"))
+		r.answer(core.NotReady(wire.ControllerBusy))
 	default:
 		q.waiting = append(q.waiting, r)
 		q.wake.Notify()

@@ -36,7 +36,7 @@ type member struct {
 	mu         sync.Mutex
 	waiting    nonce
 	session    *session
-	handler    wire.Handler // nil until the session has a released version
+	handler    wire.Handler // nil until the session has a released version and a vote
 	controller string       // another member that led at the last poll
 	heard      config.Version
 	lost       []string
@@ -204,7 +204,8 @@ func (m *member) enter(waiting nonce, t ticket) error {
 // serve runs the service for as long as the session lasts.
 func (m *member) serve(s *session) {
 	s.tasks.Go(func() { s.end(m.watchEpoch(s)) })
-	if p, err := s.awaitRelease(s.ctx, s.origin); err == nil {
+	// A member that serves counts as ready, and an operator may then stop the next. So it must have its vote.
+	if p, err := s.awaitRelease(s.ctx, s.origin); err == nil && s.awaitVote() {
 		m.Log.Info("in the control plane", "epoch", s.epoch, "config", p.released)
 		handler, stop := m.Serve(s)
 		m.setHandler(handler)

@@ -108,11 +108,9 @@ func (s *session) close() {
 
 // follow copies etcd's deltas into the archive.
 func (s *session) follow(t ticket) error {
-	// etcd is ready once it has committed something, which proves that a majority has promised this epoch.
+	// A read succeeds once etcd has committed something, which proves that a majority has promised this epoch.
 	// Until then the archive must not claim it: a failed founding and a later one may share a number.
-	select {
-	case <-s.etcd.Server.ReadyNotify():
-	case <-s.ctx.Done():
+	if !s.awaitFirstRead() {
 		return nil
 	}
 	promised := s.archive.contents().promised
@@ -151,6 +149,31 @@ func (s *session) follow(t ticket) error {
 		s.publish(batch.Events[len(batch.Events)-1].Kv.ModRevision, synced)
 	}
 	return errors.New("etcd has stopped")
+}
+
+// awaitFirstRead reports whether this member caught up with a leader before the session ended. etcd's own sign of being ready
+// can take 6 s: it waits for a proposal, which a joiner drops when it installs its first snapshot.
+func (s *session) awaitFirstRead() bool {
+	for {
+		if _, err := s.Latest(); err == nil {
+			return true
+		}
+		if !sleep(s.ctx, pollEvery) {
+			return false
+		}
+	}
+}
+
+// awaitVote reports whether this member got its vote before the session ended.
+func (s *session) awaitVote() bool {
+	for {
+		if self := s.etcd.Server.Cluster().Member(s.etcd.Server.MemberID()); self != nil && !self.IsLearner {
+			return true
+		}
+		if !sleep(s.ctx, pollEvery/10) {
+			return false
+		}
+	}
 }
 
 func (s *session) publish(revision int64, synced map[string]config.Version) {

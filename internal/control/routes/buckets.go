@@ -16,7 +16,7 @@ const maxChainToClose = 64
 // ChangeBucket carries out a server's request. It returns nil if that must wait for a later draft.
 func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	if req.Action == wire.CreateBucket {
-		return d.createBucket(req.Name)
+		return d.createBucket(req.Name, req.Token)
 	}
 	b := d.Config.Bucket(req.ID)
 	if b == nil {
@@ -58,10 +58,15 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	return &wire.Reply{}
 }
 
-func (d *Draft) createBucket(name string) *wire.Reply {
+func (d *Draft) createBucket(name string, token config.Creation) *wire.Reply {
+	if d.Config.Format < 3 {
+		token = 0
+	}
 	switch {
 	case name == "":
 		return wire.Fail(errors.New("a bucket needs a name"))
+	case d.Config.Created(name, token):
+		return &wire.Reply{}
 	case d.Config.BucketNamed(name) != nil:
 		return &wire.Reply{Status: wire.Exists}
 	case d.created[name] || !d.Informed():
@@ -79,7 +84,7 @@ func (d *Draft) createBucket(name string) *wire.Reply {
 		return core.NotReady("a new bucket needs three servers besides those that are being redeployed")
 	}
 	d.created[name] = true
-	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, config.NewBucket{Name: name, Created: d.Now, Owners: owners})
+	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token})
 	return &wire.Reply{}
 }
 

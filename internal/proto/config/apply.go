@@ -23,7 +23,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		Format: c.Format, Cluster: c.Cluster, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		LastGroup: c.LastGroup, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
-		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes,
+		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, deleted: c.deleted,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
@@ -146,7 +146,7 @@ func (e *editor) createBucket(n NewBucket) error {
 	}
 	e.LastBucket++
 	e.LastRoute++
-	e.addBucket(&Bucket{ID: e.LastBucket, Name: n.Name, Created: n.Created, Routes: []RouteRef{{ID: e.LastRoute}}})
+	e.addBucket(&Bucket{ID: e.LastBucket, Name: n.Name, Created: n.Created, Token: n.Token, Routes: []RouteRef{{ID: e.LastRoute}}})
 	e.routes.Set(e.LastRoute, &Route{
 		ID: e.LastRoute, Born: e.Version, Span: record.Span{Bucket: e.LastBucket, To: 1<<64 - 1}, Settled: 1, AllPulled: 1,
 		Windows: []Window{{Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version, OpenEra: e.OpenEra}},
@@ -166,6 +166,9 @@ func (e *editor) deleteBucket(id record.BucketID) error {
 		return errors.New("no such bucket")
 	}
 	e.names.Delete(b.Name)
+	if b.Token != 0 {
+		e.deleted = slices.Concat(e.deleted[max(0, len(e.deleted)+1-keptCreations):], []Creation{b.Token})
+	}
 	for _, ref := range b.Routes {
 		e.routes.Delete(ref.ID)
 		e.changed = append(e.changed, ref.ID)

@@ -200,8 +200,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -210,6 +210,10 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Token == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -257,6 +261,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Token"
+			o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+			o = msgp.AppendUint64(o, uint64(z.Token))
 		}
 	}
 	return
@@ -414,6 +423,16 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Token":
+			{
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Token")
+					return
+				}
+				z.Token = Creation(zb0008)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -432,6 +451,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0002 := range z.CORS {
 		s += z.CORS[za0002].Msgsize()
 	}
+	s += 6 + msgp.Uint64Size
 	return
 }
 
@@ -1107,6 +1127,34 @@ func (z *Codec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Codec) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Creation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Creation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Creation(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Creation) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -4914,18 +4962,36 @@ func (z Leaving) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Name"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Created"
-	o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
-	o = msgp.AppendInt64(o, int64(z.Created))
-	// string "Owners"
-	o = append(o, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(3))
-	for za0001 := range z.Owners {
-		o = msgp.AppendUint32(o, uint32(z.Owners[za0001]))
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Token == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o = msgp.AppendInt64(o, int64(z.Created))
+		// string "Owners"
+		o = append(o, 0xa6, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(3))
+		for za0001 := range z.Owners {
+			o = msgp.AppendUint32(o, uint32(z.Owners[za0001]))
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Token"
+			o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+			o = msgp.AppendUint64(o, uint64(z.Token))
+		}
 	}
 	return
 }
@@ -4990,6 +5056,16 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Owners[za0001] = ServerID(zb0004)
 				}
 			}
+		case "Token":
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Token")
+					return
+				}
+				z.Token = Creation(zb0005)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5004,7 +5080,7 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewBucket) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size))
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size
 	return
 }
 
@@ -7075,12 +7151,16 @@ func (z Slots) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Deleted == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7252,6 +7332,14 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0x92)
 			o = msgp.AppendUint64(o, z.Cluster.Random)
 			o = msgp.AppendBool(o, z.Cluster.Upgraded)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Deleted"
+			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
+			for za0010 := range z.Deleted {
+				o = msgp.AppendUint64(o, uint64(z.Deleted[za0010]))
+			}
 		}
 	}
 	return
@@ -7644,6 +7732,33 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Deleted":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted")
+				return
+			}
+			if zb0014 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Deleted) >= int(zb0014) {
+				z.Deleted = (z.Deleted)[:zb0014]
+			} else {
+				z.Deleted = make([]Creation, zb0014)
+			}
+			for za0010 := range z.Deleted {
+				{
+					var zb0015 uint64
+					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Deleted", za0010)
+						return
+					}
+					z.Deleted[za0010] = Creation(zb0015)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7716,7 +7831,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Deleted) * (msgp.Uint64Size))
 	return
 }
 

@@ -72,6 +72,19 @@ type Bucket struct {
 	Routes  []RouteRef
 	Quota   Quota      `msg:",omitempty"`
 	CORS    []CORSRule `msg:",omitempty"`
+	Token   Creation   `msg:",omitempty"`
+}
+
+// Creation is a random number that names one call to create a bucket. Zero names none.
+type Creation uint64
+
+// keptCreations is how many deleted buckets' tokens a config remembers.
+const keptCreations = 1024
+
+// Created reports whether a call has created its bucket, which may have been deleted since.
+func (c *Config) Created(name string, token Creation) bool {
+	b := c.BucketNamed(name)
+	return token != 0 && (b != nil && b.Token == token || slices.Contains(c.deleted, token))
 }
 
 // RouteRef says that a route serves the hashes from From up to the next route's.
@@ -100,6 +113,7 @@ type Config struct {
 
 	servers []*Server // in order of id
 	domains map[string]bool
+	deleted []Creation // of the buckets deleted last, oldest first
 	names   btree.Map[string, *Bucket]
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]

@@ -79,6 +79,7 @@ type NewBucket struct {
 	Name    string
 	Created Time
 	Owners  Owners
+	Token   Creation `msg:",omitempty"`
 }
 
 // Progress names a window that has reached a state.

@@ -812,8 +812,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -855,6 +855,13 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o, err = z.Token.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
 		}
 	}
 	return
@@ -933,6 +940,12 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Token":
+			bts, err = z.Token.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -951,6 +964,7 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
+	s += 6 + z.Token.Msgsize()
 	return
 }
 

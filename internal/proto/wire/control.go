@@ -145,7 +145,17 @@ type BucketChange struct {
 	ID       record.BucketID
 	ClosedAt config.Version
 	CORS     []config.CORSRule `msg:",omitempty"`
+	// Token is the same in every attempt of one CreateBucket, so that they create one bucket, and all answer OK.
+	Token config.Creation `msg:",omitempty"`
 }
+
+// The Problems that a sender acts on.
+const (
+	// ControllerBusy comes with NotReady: the controller's queue is full.
+	ControllerBusy = "the controller is busy"
+	// WriteInDoubt comes with NotLeader: the change may be in the ledger all the same. Format 2 does not say so.
+	WriteInDoubt = "the ledger did not confirm the change"
+)
 
 // Latest asks for a Version no lower than any that was committed before the request was sent.
 type Latest struct{}

@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"baton.example/baton/internal/sys/env"
@@ -31,6 +33,12 @@ func (c *ControlPlane) Members() []string { return c.members }
 // Call asks the members in turn, giving each the attempt timeout, until the controller answers or patience runs out.
 // The request may take effect more than once.
 func (c *ControlPlane) Call(req *Request, attempt, patience time.Duration) (*Reply, error) {
+	reply, _, err := c.Order(req, attempt, patience)
+	return reply, err
+}
+
+// Order is Call, and also reports whether an attempt may have taken effect without saying so.
+func (c *ControlPlane) Order(req *Request, attempt, patience time.Duration) (_ *Reply, doubt bool, _ error) {
 	began := c.rt.Elapsed()
 	for tried := 1; ; tried++ {
 		turn, hint := c.next.Load(), c.hint.Load()
@@ -40,8 +48,9 @@ func (c *ControlPlane) Call(req *Request, attempt, patience time.Duration) (*Rep
 		}
 		reply, err := Call(c.rt, c.net, address, req, attempt)
 		if err == nil && reply.Status != NotLeader {
-			return reply, nil
+			return reply, doubt, nil
 		}
+		doubt = doubt || err == nil && reply.Problem == WriteInDoubt || err != nil && !errors.Is(err, syscall.ECONNREFUSED)
 		// Only a listed member's hint is followed, so stale hints cannot keep a caller from the list.
 		if hint != nil {
 			c.hint.CompareAndSwap(hint, nil)
@@ -53,9 +62,9 @@ func (c *ControlPlane) Call(req *Request, attempt, patience time.Duration) (*Rep
 		}
 		if c.rt.Elapsed()-began >= patience {
 			if err == nil {
-				return nil, fmt.Errorf("no controller: %s: %v %s", address, reply.Status, reply.Problem)
+				return nil, doubt, fmt.Errorf("no controller: %s: %v %s", address, reply.Status, reply.Problem)
 			}
-			return nil, fmt.Errorf("no controller: %s: %w", address, err)
+			return nil, doubt, fmt.Errorf("no controller: %s: %w", address, err)
 		}
 		if tried%len(c.members) == 0 {
 			env.Sleep(c.rt, 50*time.Millisecond)

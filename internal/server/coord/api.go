@@ -18,6 +18,7 @@ var (
 	ErrConflict    = errors.New("another write to the key came first")
 	ErrFull        = errors.New("the servers are out of disk space")
 	ErrUnavailable = errors.New("too few servers answered")
+	ErrBusy        = errors.New("the controller has too many changes waiting")
 	ErrAbandoned   = errors.New("the client has gone")
 	// ErrReservationExpired means that the floor, or another write, has passed the reservation.
 	// Other attempts may have taken effect.

@@ -16,26 +16,20 @@ const (
 	ControlPatience = 5 * time.Second
 )
 
-// AskController returns the controller's answer, and a config that shows what it did.
-func (c *Coordinator) AskController(req *wire.Request) (*wire.Reply, *config.Config, error) {
-	reply, err := c.Control.Call(req, controlAttempt, ControlPatience)
+// Latest returns a config that has every change made before the call.
+func (c *Coordinator) Latest() (*config.Config, error) {
+	reply, err := c.Control.Call(&wire.Request{Latest: &wire.Latest{}}, controlAttempt, ControlPatience)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	if reply.Status == wire.Failed || reply.Status == wire.NotReady {
-		return nil, nil, fmt.Errorf("%w: the controller: %v %s", ErrUnavailable, reply.Status, reply.Problem)
+	if reply.Status != wire.OK {
+		return nil, controllerRefusal(reply)
 	}
 	cfg, ok := c.CatchUp(reply.Version, ControlPatience)
 	if !ok {
-		return nil, nil, fmt.Errorf("%w: config %d has not arrived", ErrUnavailable, reply.Version)
+		return nil, fmt.Errorf("%w: config %d has not arrived", ErrUnavailable, reply.Version)
 	}
-	return reply, cfg, nil
-}
-
-// Latest returns a config that has every change made before the call.
-func (c *Coordinator) Latest() (*config.Config, error) {
-	_, cfg, err := c.AskController(&wire.Request{Latest: &wire.Latest{}})
-	return cfg, err
+	return cfg, nil
 }
 
 // FindBucket refreshes the config before it says that there is no such bucket.

@@ -13,22 +13,13 @@ import (
 // HeadBucket returns nil if the bucket exists. It needs no control plane.
 func (s *Service) HeadBucket(name string) error { return s.Records.ProbeBucket(name, coord.Patience) }
 
-// change asks the controller to act on a bucket. If no answer comes, it may have acted all the same.
-func (s *Service) change(b wire.BucketChange) (*wire.Reply, error) {
-	reply, _, err := s.Records.AskController(&wire.Request{Bucket: &b})
-	if err != nil {
-		err = fmt.Errorf("%w: %w", coord.ErrIndeterminate, err)
-	}
-	return reply, err
-}
-
-// CreateBucket returns once this server can serve the bucket. Any other server finds it when it is first asked.
+// CreateBucket returns once the bucket exists. A server that has not heard of it finds it when it is first asked.
 // Some clients create their bucket before every upload, so the owners may say that it exists, without the control plane.
 func (s *Service) CreateBucket(name string) error {
 	if s.Config().BucketNamed(name) != nil && s.Records.ProbeBucket(name, coord.ControlPatience) == nil {
 		return ErrBucketExists
 	}
-	reply, err := s.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
+	reply, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.CreateBucket, Name: name})
 	switch {
 	case err != nil:
 		return err
@@ -42,16 +33,18 @@ func (s *Service) CreateBucket(name string) error {
 
 // SetCORS replaces a bucket's rules.
 func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
-	for {
+	for giveUp := s.rt.Elapsed() + coord.Patience; s.rt.Elapsed() < giveUp; {
 		_, b, err := s.Records.FindBucket(bucket)
 		if err != nil {
 			return err
 		}
-		// Absent means that the bucket was deleted, which the config shows by now.
-		if reply, err := s.change(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules}); err != nil || reply.Status != wire.Absent {
+		// Absent means that the bucket was deleted, which the config will show.
+		reply, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules})
+		if err != nil || reply.Status != wire.Absent {
 			return err
 		}
 	}
+	return fmt.Errorf("%w: the bucket's deletion has not arrived", coord.ErrUnavailable)
 }
 
 // DeleteBucket deletes an empty bucket. The controller closes it, its owners condemn it, and the controller deletes it.
@@ -70,7 +63,7 @@ func (s *Service) DeleteBucket(name string) error {
 }
 
 func (s *Service) deleteIfEmpty(id record.BucketID) error {
-	closed, err := s.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
+	closed, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.CloseBucket, ID: id})
 	if err != nil {
 		return err
 	}
@@ -79,14 +72,17 @@ func (s *Service) deleteIfEmpty(id record.BucketID) error {
 	}
 	if err := s.Records.Condemn(id, closed.Version); err != nil {
 		// If this is lost, the controller reopens the bucket by itself.
-		_, _ = s.change(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
+		_, _ = s.Records.ChangeBucket(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
 		return err
 	}
-	reply, err := s.change(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
+	reply, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
 	if err == nil && reply.Status == wire.Conflict {
 		return coord.ErrReopened
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: the bucket is condemned: %w", coord.ErrIndeterminate, err)
+	}
+	return nil
 }
 
 // Config returns the newest config that this server has.

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+func creationOf(bucket string) func(*object.Service) error {
+	return func(c *object.Service) error { return c.CreateBucket(bucket) }
+}
+
+func deletionOf(bucket string) func(*object.Service) error {
+	return func(c *object.Service) error { return c.DeleteBucket(bucket) }
+}
+
+// loseAnswers loses the controller's answers to one bucket action for a while.
+func (s *sim) loseAnswers(action wire.BucketAction, span time.Duration) {
+	until := s.Elapsed() + span
+	s.net.Meddle = func(p *world.Packet) {
+		if b := p.Request.Bucket; b != nil && b.Action == action && p.Reply != nil && s.Elapsed() < until {
+			p.Lost = true
+		}
+	}
+}
+
+func TestABucketChangeWhoseAnswersAreLostGetsItsTrueAnswer(t *testing.T) {
+	for _, span := range []time.Duration{time.Second, 8 * time.Second} {
+		s := scripted(t, 4, time.Hour)
+		s.loseAnswers(wire.CreateBucket, span)
+		s.do(t, s.nodes[0], creationOf("b"))
+		if err := s.try(s.nodes[1], creationOf("b")); !errors.Is(err, object.ErrBucketExists) {
+			t.Errorf("another creation: %v", err)
+		}
+		s.loseAnswers(wire.DeleteBucket, span)
+		s.do(t, s.nodes[0], deletionOf("b"))
+	}
+}
+
+func TestALateCreationBringsNoDeletedBucketBack(t *testing.T) {
+	s := scripted(t, 4, time.Hour)
+	s.net.Meddle = func(p *world.Packet) {
+		if b := p.Request.Bucket; b != nil && b.Action == wire.CreateBucket {
+			p.Repeat = 10 * time.Second
+		}
+	}
+	s.do(t, s.nodes[0], creationOf("b"))
+	s.do(t, s.nodes[0], deletionOf("b"))
+	s.Run(20 * time.Second)
+	if s.nodes[0].coord.Config().BucketNamed("b") != nil {
+		t.Error("the bucket is back")
+	}
+}
+
+func TestABucketChangeSaysWhatIsKnownOfIt(t *testing.T) {
+	busy := wire.Reply{Status: wire.NotReady, Problem: wire.ControllerBusy}
+	noLeader, doubt := wire.Reply{Status: wire.NotLeader}, wire.Reply{Status: wire.NotLeader, Problem: wire.WriteInDoubt}
+	for name, test := range map[string]struct {
+		first, then wire.Reply
+		want        error
+	}{
+		"busy":                   {busy, busy, coord.ErrBusy},
+		"no controller":          {noLeader, noLeader, coord.ErrUnavailable},
+		"in doubt, then no more": {doubt, noLeader, coord.ErrIndeterminate},
+		"in doubt, then busy":    {doubt, busy, coord.ErrIndeterminate},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, answer := scripted(t, 4, time.Hour), test.first
+			s.net.Meddle = func(p *world.Packet) {
+				if p.Request.Bucket != nil && p.Reply != nil {
+					*p.Reply, answer = answer, test.then
+				}
+			}
+			err := s.try(s.nodes[0], creationOf("b"))
+			if !errors.Is(err, test.want) || errors.Is(err, coord.ErrIndeterminate) != errors.Is(test.want, coord.ErrIndeterminate) {
+				t.Errorf("got %v, want %v", err, test.want)
+			}
+		})
+	}
+}
