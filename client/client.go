@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,8 @@ type Client struct {
 	stop       func()
 
 	requests, routed, hedges, failovers, resumes, fetches, throttled atomic.Uint64
+
+	buffers sync.Pool // of *[]byte, for small downloads
 }
 
 // New returns a client. It contacts no server.
@@ -133,11 +136,10 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (k *call) read() (*http.Response, error) {
 	k.repeatable = replayable(k.request)
-	response, err := k.run()
-	if err == nil && k.request.Method == http.MethodGet && k.key != "" {
-		k.makeResumable(response)
+	if k.request.Method == http.MethodGet && k.key != "" {
+		return k.get()
 	}
-	return response, err
+	return k.run()
 }
 
 // newCall copies r, which a RoundTripper must not change. The copy keeps r's Host whichever server it goes to,

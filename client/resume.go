@@ -10,7 +10,15 @@ import (
 	"time"
 )
 
-const maxResumes = 3
+const (
+	maxResumes = 3
+	// maxSilence is how long a download waits on a server that seems gone, if no other server sends the rest.
+	maxSilence = 30 * time.Second
+	// askAgainAfter is the pause after other servers have failed to send the rest.
+	askAgainAfter = time.Second
+)
+
+var errReplaced = errors.New("the file has been replaced or deleted")
 
 // download is a file's body that goes on from another server if its own dies or falls silent.
 type download struct {
@@ -18,33 +26,40 @@ type download struct {
 	etag      string
 	next, end int64 // the offsets in the file of the next byte, and past the last
 	resumes   int
+	// restartable means that the caller has seen nothing yet, so leaving a server risks nothing.
+	restartable bool
 
 	source   atomic.Pointer[responseBody]
 	watchdog *time.Timer
 	mu       sync.Mutex // guards Close, a change of source, and rearming the watchdog
 	reading  bool
 	closed   bool
-	// spare is the rest from another server, from the offset spareFrom on. It is asked for once, if the first server is suspect.
+	quiet    time.Time // when the watchdog first fired during this Read
+	// spare is the rest from another server, from the offset spareFrom on. It is asked for if the source is suspect or seems gone.
 	spare     *responseBody
 	spareFrom int64
-	hedged    bool
+	spares    int // how many there have been
+	asking    bool
+	replaced  bool // no other server has this content
 }
 
-func (k *call) makeResumable(response *http.Response) {
+// makeResumable returns nil if the response has no body that can be resumed.
+func (k *call) makeResumable(response *http.Response) *download {
 	d := &download{origin: k, etag: response.Header.Get("Etag")}
 	if d.etag == "" || response.ContentLength <= 0 {
-		return
+		return nil
 	}
 	if response.StatusCode == http.StatusPartialContent {
 		if _, err := fmt.Sscanf(response.Header.Get("Content-Range"), "bytes %d-", &d.next); err != nil {
-			return
+			return nil
 		}
 	} else if response.StatusCode != http.StatusOK {
-		return
+		return nil
 	}
 	d.end = d.next + response.ContentLength
 	d.source.Store(response.Body.(*responseBody))
 	response.Body = d
+	return d
 }
 
 func (d *download) Read(p []byte) (int, error) {
@@ -69,7 +84,7 @@ func (d *download) Read(p []byte) (int, error) {
 func (d *download) watch(reading bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.reading = reading
+	d.reading, d.quiet = reading, time.Time{}
 	switch {
 	case !reading:
 		d.watchdog.Stop()
@@ -86,33 +101,50 @@ func (d *download) onNoAnswer() {
 	if !d.reading {
 		return
 	}
-	// If no other server is known, keep waiting for this one.
 	c, from := d.origin.client, d.source.Load().call.winner
-	if from.server.gone() && c.servers.knowsOtherThan(from.server) {
+	now := c.options.Now()
+	if d.quiet.IsZero() {
+		d.quiet = now
+	}
+	// If no other server is known, keep waiting for this one.
+	gone := from.server.gone() && c.servers.knowsOtherThan(from.server)
+	if d.restartable && (gone || d.replaced) || gone && now.Sub(d.quiet) >= maxSilence {
 		from.cancel(errSilent)
 		return
 	}
-	if from.server.suspect.Load() && !d.hedged && c.hedging.afford() {
-		d.hedged = true
+	switch {
+	case d.asking, d.replaced, d.spare != nil, d.spares == maxResumes:
+	case gone:
+		d.asking = true
+		go d.hedge(from, d.next)
+	case from.server.suspect.Load() && d.spares == 0 && c.hedging.afford():
+		d.asking = true
 		c.hedges.Add(1)
 		go d.hedge(from, d.next)
 	}
 	d.watchdog.Reset(quietSpan)
 }
 
-// hedge leaves a suspect server only once another has begun to send the rest. If the file has been replaced, none can.
+// hedge leaves a server only once another has begun to send the rest. If the file has been replaced, none can,
+// but the first may only be slow, and then it still has the old content.
 func (d *download) hedge(from *attempt, offset int64) {
 	rest, err := d.askForRest(from.server, offset)
-	if err != nil {
-		return
+	replaced := errors.Is(err, errReplaced)
+	if err != nil && !replaced {
+		time.Sleep(askAgainAfter)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.asking, d.replaced = false, replaced
+	if err != nil {
+		return
+	}
 	if d.closed || d.source.Load().call.winner != from {
 		_ = rest.Close()
 		return
 	}
 	d.spare, d.spareFrom = rest, offset
+	d.spares++
 	from.cancel(errSilent)
 }
 
@@ -161,11 +193,14 @@ func (d *download) askForRest(excluded *server, offset int64) (*responseBody, er
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode != http.StatusPartialContent || response.ContentLength != d.end-offset {
-		_ = response.Body.Close()
-		return nil, fmt.Errorf("asking for the rest got %s", response.Status)
+	if response.StatusCode == http.StatusPartialContent && response.ContentLength == d.end-offset {
+		return response.Body.(*responseBody), nil
 	}
-	return response.Body.(*responseBody), nil
+	_ = response.Body.Close()
+	if response.StatusCode == http.StatusPreconditionFailed || response.StatusCode == http.StatusNotFound {
+		return nil, errReplaced
+	}
+	return nil, fmt.Errorf("asking for the rest got %s", response.Status)
 }
 
 // dropSpare is called with the lock held.

@@ -189,7 +189,7 @@ func FuzzRange(f *testing.F) {
 
 func TestBackendErrors(t *testing.T) {
 	for err, want := range map[error]int{
-		coord.ErrUnavailable: 503, coord.ErrFull: 507, coord.ErrReservationExpired: 410, errors.New("/secret/path"): 500,
+		coord.ErrUnavailable: 503, coord.ErrBusy: 503, coord.ErrFull: 507, coord.ErrReservationExpired: 410, errors.New("/secret/path"): 500,
 		errors.Join(coord.ErrUnavailable, coord.ErrIndeterminate): 500,
 	} {
 		f := start(t, func(f *fixture) {

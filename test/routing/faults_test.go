@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -90,9 +91,16 @@ func (w interrupted) Write(p []byte) (int, error) {
 }
 
 func TestADownloadGoesOnFromAnotherServer(t *testing.T) {
-	const content = "0123456789abcdefghijklmnopqrstuvwxyz"
+	for _, size := range []int{28, smallDownload + 1} {
+		goOnFromAnotherServer(t, size)
+	}
+}
+
+// goOnFromAnotherServer downloads a range of a size. Only a small one can end whole if its file is replaced: as the new version.
+func goOnFromAnotherServer(t *testing.T, size int) {
+	content := strings.Repeat("0123456789abcdefghijklmnopqrstuvwxyz", size/36+2)
 	for _, event := range []string{"dies", "pauses", "pauses, and is hedged", "dies as the file is replaced"} {
-		t.Run(event, func(t *testing.T) {
+		t.Run(fmt.Sprint(size, " ", event), func(t *testing.T) {
 			event, hedged := strings.CutSuffix(event, ", and is hedged")
 			c := startWith(t, client.Options{NoHedges: !hedged})
 			c.must(c.put("k", strings.NewReader(content)))
@@ -111,12 +119,16 @@ func TestADownloadGoesOnFromAnotherServer(t *testing.T) {
 				}
 				front.ServeHTTP(w, r)
 			})
-			out, err := c.sdk.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k"), Range: new("bytes=3-30")})
+			out, err := c.sdk.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k"), Range: new(fmt.Sprint("bytes=3-", size+2))})
 			c.must(err)
 			got, err := io.ReadAll(out.Body)
 			c.must(out.Body.Close())
-			if whole := event == "dies" || event == "pauses"; !strings.HasPrefix(content[3:], string(got)) || (err == nil) != whole || whole && len(got) != 28 {
-				t.Errorf("got %q, %v", got, err)
+			want, whole := content[3:], event == "dies" || event == "pauses"
+			if !whole && size <= smallDownload {
+				want, whole = strings.ToUpper(want), true
+			}
+			if !strings.HasPrefix(want, string(got)) || (err == nil) != whole || whole && len(got) != size {
+				t.Errorf("got %.40q and %d bytes in all, %v", got, len(got), err)
 			}
 		})
 	}

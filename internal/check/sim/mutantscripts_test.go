@@ -93,7 +93,7 @@ func scriptedMutants() []scriptedMutant {
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
 			one("server/object/complete.go", "case held.alone:", "default:")},
-		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.*[A-Z]`,
+		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.* 1048577 bytes in all, <nil>`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
 	})
 }
