@@ -50,3 +50,11 @@ calls no elections, so it never does. Now a leader counts only while a majority 
 
 Stopping both voters at every 3 ms after a member's start hung 19 of about 98 runs before the change, and none of 98 after. Twelve of those moments are now
 `TestAJoiningMemberLeavesAnEpochWhoseVotersHaveGone`; since it depends on timing, it can miss the fault. The simulator replaces etcd, so it could not have found this.
+
+## A member that rejoins
+**It often took 6 s to be ready.** etcd says that it is ready once its own first proposal is applied, and tries that again after 6 s. A joiner proposes as soon as it hears of a leader.
+Then it installs its first snapshot, which restarts its connections to all peers. etcd's log showed the snapshot, and the proposal's timeout 6 s later. The member now waits for a linearizable read, which proves as much and which etcd repeats within half a second.
+In `TestBucketsComeAndGoWhileControllersRestart`, on a busy 32-vCPU VM, three restarts of eight took 6.1 to 6.2 s before. Four of four took 0.3 to 0.7 s after.
+
+**It was ready before it had a vote,** in three restarts of three (`TestAMemberServesOnlyOnceItVotes`). Whoever then stopped the next member could leave no quorum, and the others wait 3 s before they found a new epoch.
+That is the likely cause of a CreateBucket that failed during a rolling restart. A member now serves only once it has been promoted.

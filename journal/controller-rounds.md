@@ -27,3 +27,18 @@ An answer that writes nothing, such as "the bucket exists", costs one linearizab
 | `kill -9` of all 12 processes: from their start to a first read; to all routes settled; to complete | 1.6 s; 2.0 s; 2.5 s |
 
 **Still in proportion to all routes:** taking over (0.7 s at 200,000), choosing for `--routes N`, and `status` (62 ms), which `wait` calls up to ten times a second.
+
+## A bucket's change whose answer is lost
+**Problem.** CreateBucket gave a 500 once while a control member restarted, and some among 8,000 calls at once. Neither was seen again, but tests of the path found four faults:
+
+| Fault | Now |
+|---|---|
+| A repeat found its own bucket, and answered 409. Six clients met that 7 times in four restarts of the controller. | Each call has a token, which its bucket keeps. A repeat answers OK. |
+| A late repeat brought a deleted bucket back. | The config keeps the tokens of the last 1,024 buckets that were deleted. |
+| The server gave up after 5 s, which [a new epoch](control-plane-epochs.md#a-member-that-rejoins) can outlast. It also gave up if the answer had come and the config was late. | It goes on for 20 s, and a late config changes no answer. |
+| Every failure was a 500, even a full queue's refusal. | It is a 500 only if an attempt may have been written: one timed out, or the ledger did not confirm. Otherwise it is `SlowDown` or `ServiceUnavailable`. |
+
+So "every request is harmless to repeat" was untrue of creation. Tokens need format 3.
+Tokens in the controller's memory would need no format, but a change of controller is just when they are needed. Comparing the bucket's id with the last one that the sender knew cannot tell two racing calls apart.
+
+A late repeat of a change of CORS rules can still overwrite a newer one. The tests are `TestBucketsComeAndGoWhileControllersRestart` and those in `internal/check/sim/bucketchange_test.go`.

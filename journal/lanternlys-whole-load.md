@@ -42,7 +42,7 @@ The guess from 60 servers had been 165,000. But a server did 330 a second here, 
 On the one that was sampled, the tunnel took 1.5 cores for 300 MB/s, where 60 servers had moved 550 MB/s each. **The bottleneck is probably the hosts or their network, but that was not shown**: the machines were not also run as small clusters.
 
 The overload fed itself. Requests that wait open connections, up to 4,096 for each load, and a load machine was found with 42,000 sockets and a tunnel that no longer answered.
-Before that, 128 loads that each created 64 buckets at a time got some 500s from CreateBucket. The cause was not found.
+Before that, 128 loads that each created 64 buckets at a time got some 500s from CreateBucket. The cause was not found then; [the likely ones](controller-rounds.md#a-buckets-change-whose-answer-is-lost) have been mended since.
 
 ### The storm
 Two runs at 44,800 a second (`--rate 329` and `--rate 371`), which is 72% of that capacity. 5,000 routes replaced all their owners 35 s in. One server lost power about a second after the fastest clock's boundary, for 12 s.
@@ -57,3 +57,4 @@ Two runs at 44,800 a second (`--rate 329` and `--rate 371`), which is 72% of tha
 
 Every promise held. The storm does not show in the p99.9. The move was complete about when the power went, so the two hardly overlapped.
 Each call that failed was a download that the client took from a server that seemed silent, and could not go on with, since the file had been replaced meanwhile.
+The client [no longer does that](routing-client.md#a-download-whose-file-is-replaced).

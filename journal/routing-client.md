@@ -91,3 +91,14 @@ fixed the key's last window. A split needs no stamp of its own: the children hav
 
 The signature covers the Host header, and servers do not care what it says. So the client changes where it connects and leaves the
 header alone, which works for presigned URLs and signed chunks too.
+
+## A download whose file is replaced
+**Problem.** In [a storm on 190 overloaded machines](lanternlys-whole-load.md#the-storm), 11 GETs of 2.7 million failed. A probe failed, so the client cut the download off, and the rest was refused with 412.
+But a server keeps the old content for a download that is under way. The client had given up the only source.
+
+- **Ask first, leave second.** A hedge did so already, and now so does a failover. If no other server sends the rest, the client waits for the first. After 30 s without a byte it gives up if the probes still fail, since a paused process never breaks its connections.
+- **A body of up to 1 MiB is read before the call returns.** The caller has then seen no header, so the GET can start again and return the new version. That is the only remedy if the server is really gone.
+  It costs one copy through a pooled buffer, which was not measured. After three fresh starts the body is streamed like a large one.
+- *Starting again at the first `Read`* needs no buffer, but the caller has the old length and ETag by then.
+
+A larger download still fails if its server dies and its file is replaced. The tests are in `test/routing/download_test.go`; the run on 190 machines was not repeated.
