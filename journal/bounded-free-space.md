@@ -46,7 +46,7 @@ Three 4-vCPU AMD EPYC VMs with 16 GiB and ext4, each the owner of everything. On
 
 The level is what the caches and the collector's headroom allow at 16 GiB. The first load's tail was not explained; Pebble was probably still compacting the fill.
 
-**What still grows** is the pass that punches every free page after a start. It took two thirds of a core, and had not ended after 4¾ minutes. Under half of that was system calls.
+**What still grew** was the pass that punches every free page after a start, and now [only after a crash](#erasing-after-a-stop). It took two thirds of a core, and had not ended after 4¾ minutes. Under half of that was system calls.
 Bounding it needs a durable note of where bytes may have been written and not logged, before they are written. That was not built.
 
 The first fill ran out of disk at three times the index's size, since the index deletes no file before its first flush.
@@ -61,3 +61,11 @@ Both go by cursors already. To check that, one of three servers was killed, miss
 | 206,000 to 208,000 | 1.6 to 1.7 | 68 to 80 | 1,000 | 4,853 to 5,096 |
 
 About 3,500 of the swept are the slow pass, which tests 100 a second whatever the size.
+
+## Erasing after a stop
+A fleet that restarts several times a day paid for that pass each time. But a run that is stopped in good order knows what it leaves: its warm and busy pages, which are bounded.
+It now syncs its holes and lists those pages in the file `unerased`, with its run and its last frame. A start that recovers to exactly that state punches only them, at once, and still asks the index whether each is free.
+With 300 free extents and one unerased piece, a start punched 299 holes before, and punches one now (`TestAStartAfterAStopErasesOnlyWhatWasLeft`). The run with 25 million was not repeated.
+
+**The whole pass remains** after a crash, a failed disk or a rebuild, and after a stop that cut such a pass short. The promise is therefore the same.
+To spare a crash too, the log would have to name each region before a piece is written there. That puts a sync before writes to new regions, so it was not built.

@@ -11,13 +11,8 @@ import (
 	"baton.example/baton/internal/server/object"
 )
 
-func creationOf(bucket string) func(*object.Service) error {
-	return func(c *object.Service) error { return c.CreateBucket(bucket) }
-}
-
-func deletionOf(bucket string) func(*object.Service) error {
-	return func(c *object.Service) error { return c.DeleteBucket(bucket) }
-}
+func createB(c *object.Service) error { return c.CreateBucket("b") }
+func deleteB(c *object.Service) error { return c.DeleteBucket("b") }
 
 // loseAnswers loses the controller's answers to one bucket action for a while.
 func (s *sim) loseAnswers(action wire.BucketAction, span time.Duration) {
@@ -33,12 +28,12 @@ func TestABucketChangeWhoseAnswersAreLostGetsItsTrueAnswer(t *testing.T) {
 	for _, span := range []time.Duration{time.Second, 8 * time.Second} {
 		s := scripted(t, 4, time.Hour)
 		s.loseAnswers(wire.CreateBucket, span)
-		s.do(t, s.nodes[0], creationOf("b"))
-		if err := s.try(s.nodes[1], creationOf("b")); !errors.Is(err, object.ErrBucketExists) {
+		s.do(t, s.nodes[0], createB)
+		if err := s.try(s.nodes[1], createB); !errors.Is(err, object.ErrBucketExists) {
 			t.Errorf("another creation: %v", err)
 		}
 		s.loseAnswers(wire.DeleteBucket, span)
-		s.do(t, s.nodes[0], deletionOf("b"))
+		s.do(t, s.nodes[0], deleteB)
 	}
 }
 
@@ -49,8 +44,8 @@ func TestALateCreationBringsNoDeletedBucketBack(t *testing.T) {
 			p.Repeat = 10 * time.Second
 		}
 	}
-	s.do(t, s.nodes[0], creationOf("b"))
-	s.do(t, s.nodes[0], deletionOf("b"))
+	s.do(t, s.nodes[0], createB)
+	s.do(t, s.nodes[0], deleteB)
 	s.Run(20 * time.Second)
 	if s.nodes[0].coord.Config().BucketNamed("b") != nil {
 		t.Error("the bucket is back")
@@ -76,7 +71,7 @@ func TestABucketChangeSaysWhatIsKnownOfIt(t *testing.T) {
 					*p.Reply, answer = answer, test.then
 				}
 			}
-			err := s.try(s.nodes[0], creationOf("b"))
+			err := s.try(s.nodes[0], createB)
 			if !errors.Is(err, test.want) || errors.Is(err, coord.ErrIndeterminate) != errors.Is(test.want, coord.ErrIndeterminate) {
 				t.Errorf("got %v, want %v", err, test.want)
 			}

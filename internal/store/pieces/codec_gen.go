@@ -664,6 +664,108 @@ func (z *layout) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *leftovers) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendUint64(o, uint64(z.Used))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0001 := range z.Extents {
+		o, err = z.Extents[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *leftovers) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Run.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Used")
+				return
+			}
+			z.Used = page(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents")
+			return
+		}
+		if cap(z.Extents) >= int(zb0003) {
+			z.Extents = (z.Extents)[:zb0003]
+		} else {
+			z.Extents = make([]extent, zb0003)
+		}
+		for za0001 := range z.Extents {
+			bts, err = z.Extents[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *leftovers) Msgsize() (s int) {
+	s = 1 + z.Run.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Extents {
+		s += z.Extents[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields

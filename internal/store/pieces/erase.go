@@ -32,8 +32,12 @@ func (v *volume) runEraser() error {
 	return nil
 }
 
-// eraseDue erases any strays, and the warm pages if some have been free for so long.
+// eraseDue erases any leftovers and strays, and the warm pages if some have been free for so long.
 func (v *volume) eraseDue(age time.Duration) error {
+	if err := v.pass(&v.space.leftover, 0, v.eraseLeftovers); err != nil {
+		return err
+	}
+	v.locked(func() { v.space.left = nil })
 	if err := v.pass(&v.space.strays, 0, v.eraseStrays); err != nil {
 		return err
 	}
@@ -41,7 +45,8 @@ func (v *volume) eraseDue(age time.Duration) error {
 }
 
 // pass pays a debt that is old enough, and syncs. A page that it misses has been overwritten, or is in a newer debt.
-func (v *volume) pass(d *debt, age time.Duration, erase func(within extent) error) error {
+// If it is cut short, the debt stands.
+func (v *volume) pass(d *debt, age time.Duration, erase func(within extent) error) (err error) {
 	v.mu.Lock()
 	due := d.owed && v.rt.Elapsed()-d.since >= age
 	if due {
@@ -51,7 +56,12 @@ func (v *volume) pass(d *debt, age time.Duration, erase func(within extent) erro
 	if !due {
 		return nil
 	}
-	defer v.locked(func() { v.space.erasing = debt{} })
+	defer v.locked(func() {
+		if err != nil {
+			d.add(v.space.erasing.since)
+		}
+		v.space.erasing = debt{}
+	})
 	for n := range v.data.files {
 		var all extent
 		err := v.watched(func() (err error) {

@@ -202,6 +202,7 @@ func (v *volume) onIndexFailure(err error) {
 // begin commits the first frames of this run. The torn pieces go in the very first, since a later start checks only the
 // last frame. They fit, because they came from one frame and their ops are shorter than puts.
 func (v *volume) begin(torn []op) error {
+	left, listed := v.loadLeftovers()
 	start := op{Kind: opStart, Run: record.Run(v.rt.Uint64() | 1), Files: len(v.data.files)}
 	for _, ops := range [][]op{torn, {start}} {
 		if len(ops) == 0 {
@@ -216,7 +217,13 @@ func (v *volume) begin(torn []op) error {
 	}
 	v.locked(func() {
 		v.space.started = true
-		v.space.strays.add(v.rt.Elapsed()) // what the last run had freed, or had written and not logged
+		// The last run may have freed pages and not erased them, or written pages and not logged them.
+		if listed && len(torn) == 0 {
+			v.space.left = left
+			v.space.leftover.add(v.rt.Elapsed())
+		} else {
+			v.space.strays.add(v.rt.Elapsed())
+		}
 	})
 	for n := range v.data.files {
 		if err := v.watched(func() error { return v.withFree(v.data.unwritten(n), v.space.remember) }); err != nil {

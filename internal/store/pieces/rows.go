@@ -3,7 +3,7 @@ package pieces
 import "baton.example/baton/internal/proto/record"
 
 //go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:vartuple label header frame extent pieceRow groupRow stateRow layout partRow
+//msgp:vartuple label header frame extent pieceRow groupRow stateRow layout partRow leftovers
 
 // page numbers the 4 KiB pages of a disk's data files, one file after another.
 type page uint64
@@ -112,4 +112,12 @@ type stateRow struct {
 	Dropped  int  // groups that still have rows
 	Scrubbed []byte
 	Retiring bool
+}
+
+// leftovers is what a run left to erase, with the state in which it stopped.
+type leftovers struct {
+	Run     record.Run
+	Applied uint64
+	Used    page
+	Extents []extent
 }

@@ -27,8 +27,11 @@ type space struct {
 	punching page
 
 	// Each says whether some free pages may still have old bytes, and since when. Strays are such pages that are not warm:
-	// only a pass over the whole index finds them. After a start any free page may be one. erasing is for the pass that is under way.
+	// only a pass over the whole index finds them. After a crash any free page may be one. erasing is for the pass that is under way.
 	unerased, strays, erasing debt
+	// left is what the last run listed as unerased when it stopped, and leftover the debt for that. Once started, only the eraser changes left.
+	left     []extent
+	leftover debt
 
 	// retiring is as in the index. vacated is set once no group has a part here, nor can get one.
 	retiring, vacated bool
@@ -167,7 +170,7 @@ func (s *space) hasExcess(used page) bool {
 // oldestUnerased returns when the first of the pages that may still have old bytes was freed.
 func (s *space) oldestUnerased() (freedAt time.Duration, found bool) {
 	var all debt
-	for _, d := range []debt{s.unerased, s.strays, s.erasing} {
+	for _, d := range []debt{s.unerased, s.strays, s.leftover, s.erasing} {
 		if d.owed {
 			all.add(d.since)
 		}

@@ -46,6 +46,8 @@ type volume struct {
 	mu sync.Mutex
 	// err is what every call returns once the volume has stopped. Neither it nor its cause changes after that.
 	err, cause error
+	// faulted means that a task has failed, even if only after the volume had stopped.
+	faulted bool
 	// state, runs and groups are as in the index.
 	state   stateRow
 	runs    record.Runs
@@ -87,6 +89,7 @@ func (v *volume) run(task func() error) {
 
 // fail takes the disk out of use. Nothing is tried again: after a failed sync, a second one could succeed and store nothing.
 func (v *volume) fail(cause error) {
+	v.locked(func() { v.faulted = v.faulted || !errors.Is(cause, ErrClosed) })
 	// The cause is only quoted, since ErrCorrupt would tell a reader that one piece was discarded.
 	err := fmt.Errorf("%w: %s: %s", ErrDiskFailed, v.disk.name(), cause.Error())
 	if disk.IsFull(cause) && !v.opened.IsOpen() {
@@ -132,6 +135,7 @@ func (v *volume) closeOnceStopped() {
 	if errors.Is(v.cause, ErrCorrupt) {
 		v.closeErr = createFile(v.dir, rebuildName, nil)
 	}
+	v.saveLeftovers()
 	if v.index != nil {
 		if v.cause == nil && len(v.runs) > 0 {
 			v.closeErr = v.index.Flush()
