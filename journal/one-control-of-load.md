@@ -47,6 +47,14 @@ These are back at their first limits, from commit 487ee76. All of the package's 
 | A server that serves nothing | Offered twice its capacity | Offered 70% |
 | Clients that retry at once (commit 6919cb0) | Dropped | The same upper bound. The lower one is 99% of the budget, since the count is now the budget itself, give or take ten in 20,000. |
 
+A review of the rewritten tests found three more things. These figures are the model's, and the measurements below were made before the first two changes.
+
+- **A job that began alone was held back.** It got a tenth of the server for 200 ms, since its own first requests counted as the others'. A new exemption in `TestOrdinaryLoadsAreNotHeldBack` hid that.
+  The exemption is gone. A bucket floods only if another has just been heard, and one that did no harm is let go once the others have gone.
+- **One slow request ended a surge's trial,** and the allowance then grew too slowly. That failed the test of a harmless surge on 10 of 600 seeds. It now takes two in a row, and 2 seeds still fail: 88 and 446.
+- **Past the budget, every refusal is late,** by 0.7 to 2 s. `TestRefusalsKeepToTheirBudget` used to demand that none be, while the excess waited in the queue. That cannot hold together with the short queue
+  that the test at twice the capacity demands, so it now bounds the served requests' p99 instead. Within the budget refusals are prompt, which a test shows.
+
 ## Measurements
 One idle 32-vCPU AMD EPYC VM ran four or five small clusters at once, each on its own cores, with data on tmpfs and three servers. The generator had two to four further cores.
 
