@@ -49,10 +49,12 @@ func TestAGroupWithTwoLostDisksWaitsForOneOfThem(t *testing.T) {
 		quiesce()
 		equal(c, "groups that wait with two faults", c.incomplete(), 1)
 
+		complete := c.config().Group(g).Complete // a group that completes too early would widen, and be incomplete again
 		c.stall(true, 2)
 		c.heal(1, g)
 		c.watch(time.Minute, nil)
 		equal(c, "groups that complete without comparing with the disk that returned", c.incomplete(), 1)
+		equal(c, "the epoch that is complete without comparing with the disk that returned", c.config().Group(g).Complete, complete)
 		c.stall(false, 2)
 		c.complete()
 	})

@@ -3,10 +3,9 @@
 package records
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/seglog"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
