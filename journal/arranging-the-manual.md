@@ -23,7 +23,7 @@ Constants that only tune a mechanism, the lists of what each simulated suite dra
 The goal was half the words. The pages written by hand came to 53%, with concepts, a glossary and troubleshooting added.
 
 ## Halving it again
-Coding, credentials and backups then brought the pages written by hand to 33,100 words. Much of that was true, and of use only to someone who changes one package: the stores' frames, the simulator's suites, the timing of hedges.
+Coding, credentials and backups then brought the pages written by hand to 31,100 words. Much of that was true, and of use only to someone who changes one package: the stores' frames, the simulator's suites, the timing of hedges.
 Three ways to shorten it were weighed:
 
 - **Denser sentences.** That is how the riddles arose, so it was ruled out.

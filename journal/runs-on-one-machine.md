@@ -1,6 +1,6 @@
 # Past runs: whole clusters on one machine
 
-These are the runs that the manual gave up to release 0.2.0, in the words that it used then. [Performance](../docs/reference/performance.md) has the current figures.
+These are runs that the manual once gave, in the words that it used then. [Performance](../docs/reference/performance.md) has the current figures.
 Until commit `a88d27e`, files' bytes moved with their routes and there were no groups. Run a command at the commit that its figure is from.
 
 Unless a section says otherwise, servers, control plane and load generator share one 32-vCPU AMD EPYC VM with 125 GiB, one virtio disk and ext4,
@@ -38,6 +38,25 @@ Commit `be8b1f7`, on six servers with no load, and 5,000 records. The time from 
 |---|---|---|---|
 | 20 KB | 0.61 (0.55 to 0.67) | 48 | 0.61 (0.57 to 0.63); 368 |
 | 600 KB | 0.57 (0.57 to 0.64) | 54 | 9.3 (6.7 to 10.6); 9,084 |
+
+## The storm with small files
+
+    ./baton-lab storms -- '--fault pause'
+
+Commit `d7aa2eb`. In [the storm](../docs/reference/bench.md#the-storm), 5,000 routes replace all their owners on nine servers with 2 s of skew, while one is paused for 12 s. **Plain clients avoid it.**
+The load is 70% of capacity, or about 23,000 a second, with heavy-tailed sizes of 12 KB on average. No call failed. The p99.9 is 39 ms (27 to 65), the longest wait 109 ms (65 to 158), and routes settle in 1.3 s (0.9 to 1.4).
+In the worst run the host kept the cores waiting, and the load was 6,700 a second.
+
+## Space for each byte
+
+With `code` at `none`, 5+4 and 6+3, the disks held 3.02, 1.94 and 1.64 bytes for each byte of old files.
+That is `du` of twelve servers on one machine with ext4, less the 51 MB that each takes when empty, in one run of commit `66910e0` or just before.
+After `baton up --servers 12 --set code-after=2s`, the load was `baton bench --size 300KB --tail 1.5 --puts 1 --deletes 0 --heads 0 --lists 0 --new-keys 1 --preload 0 --rate 100 --duration 60s --keep`, or 30 s for copies.
+
+## The limit of one config
+
+This is arithmetic. The design would not reach 10,000 servers with 2 million routes. Every server gets every change of the config, so a full restart would send 540 GB. The config would take 2 to 3 GiB on each,
+and its snapshot would near the 64 MiB that may wait on a connection. The Go client knows at most 4,096 servers. Run several clusters instead.
 
 The sections below were measured when files' bytes still moved with their routes.
 
