@@ -9,6 +9,7 @@ package pieces
 //   - label: A second copy of the label: the disk's salt and layout.
 //   - mounts.json: Where the server's other disks were mounted.
 //   - ballast: Empty space, which is given up when the device refuses the log or the index.
+//   - unerased: The free pages that may still have old bytes, as listed by a run that stopped in good order.
 //   - rebuild: Present while the index is damaged.
 //
 // # Writing and freeing
@@ -22,7 +23,7 @@ package pieces
 // about 7 MB of free extents for each disk, and is refilled from there. Free pages are punched, which erases them and
 // returns them to the file system:
 //
-//   - all of them after each start, which takes minutes on a full disk, and once any has been free for half of
+//   - all of them after a crash, which takes minutes on a full disk, and once any has been free for half of
 //     erase-within;
 //   - the smallest, while over 32,768 extents wait to be overwritten;
 //   - the largest, while the files take more than 1.1 times the pieces' bytes plus 32 MiB;
