@@ -403,6 +403,31 @@ func TestAnUpgradedClusterHasNoCodeButOneThatIsChosenAndOnlyFromFormat3(t *testi
 	}
 }
 
+func TestACodeChosenInFormat2OutlastsAFailedWriteAsTheFormatRises(t *testing.T) {
+	old := config.DefaultSettings().At(2)
+	history := [][]byte{(&config.Delta{Format: 2, Settings: &old, Boots: []config.Boot{{Name: "s1", Zone: "z1"}}}).Encode()}
+	// The format and the settings are among the first few writes after the last server's boot.
+	for n := range 8 {
+		faults := append(make([]appendFault, 1+n/2), []appendFault{lostReply, lostWrite}[n%2])
+		withClusterAfter(t, history, 6, Options{Overrides: config.Overrides{"code": int64(config.AutoCode)}}, func(c *cluster) {
+			for _, id := range c.serverIDs() {
+				quiesce()
+				if id == 6 {
+					c.ledgers[0].set(func() { c.ledgers[0].faults = faults })
+				}
+				upgraded := c.registration(id, true)
+				upgraded.Register.Boot.Formats = format.Spoken()
+				c.call(upgraded)
+			}
+			time.Sleep(time.Minute)
+			equal(c, "the format", c.config().Format, 3)
+			if got := c.config().Settings.Code; got != config.AutoCode {
+				c.Errorf("after the faults %v the code is %v", faults, got)
+			}
+		})
+	}
+}
+
 // chooseCode gives the setting to a new controller, as an operator does.
 func (c *cluster) chooseCode(code config.CodeChoice) {
 	for _, m := range c.members {

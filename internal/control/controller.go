@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/control/status"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -26,13 +27,14 @@ type controller struct {
 	advice   atomic.Pointer[wire.ReportReply] // as of the last round
 	polled   time.Duration
 	settings config.Settings // that the timers were drawn up under
+	adopted  format.Level    // the format for which this member's settings have been written
 }
 
 func newController(m *Member) *controller {
 	c, term := m.Config(), core.NewTerm(m.rt, m.opts.Log, m.heartbeats)
 	t := &controller{
 		View:   status.View{Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c), Audits: m.opts.Audit != nil, Audited: &m.audited},
-		member: m, requests: &queue{rt: m.rt, wake: m.wake}, settings: c.Settings,
+		member: m, requests: &queue{rt: m.rt, wake: m.wake}, settings: c.Settings, adopted: c.Format,
 	}
 	var all []config.RouteID
 	for r := range c.Routes() {

@@ -26,9 +26,18 @@ func (t *controller) raiseFormat() {
 		return
 	}
 	m.opts.Log.Info("every process speaks a newer format, so the cluster now uses it", "format", next)
-	if err := m.adoptConfig(); err != nil { // the settings that the older format could not hold
-		m.note(err)
+}
+
+// adoptSettings writes those that an older format could not hold. It goes by the config, since a write that failed may have raised the format.
+func (t *controller) adoptSettings() {
+	if t.adopted == t.Config.Format || !t.current() {
+		return
 	}
+	if err := t.member.adoptConfig(); err != nil {
+		t.member.note(err)
+		return
+	}
+	t.adopted = t.Config.Format
 }
 
 // newClusterID returns the id that the cluster takes as it reaches a level, or zero if it takes none.

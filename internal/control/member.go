@@ -195,6 +195,7 @@ func (m *Member) lead() error {
 	for !m.tasks.Stopped() && m.opts.Ledger.Leads() && t.current() {
 		t.round()
 		t.raiseFormat()
+		t.adoptSettings()
 		m.compact()
 		m.wake.Wait(core.Tick)
 	}
