@@ -41,4 +41,4 @@ An answer that writes nothing, such as "the bucket exists", costs one linearizab
 So "every request is harmless to repeat" was untrue of creation. Tokens need format 3.
 Tokens in the controller's memory would need no format, but a change of controller is just when they are needed. Comparing the bucket's id with the last one that the sender knew cannot tell two racing calls apart.
 
-A late repeat of a change of CORS rules can still overwrite a newer one. The tests are `TestBucketsComeAndGoWhileControllersRestart` and those in `internal/check/sim/bucketchange_test.go`.
+A late repeat of a change of CORS rules overwrote a newer one, so that has a token too, which is kept among the same 1,024. The tests are `TestBucketsComeAndGoWhileControllersRestart` and those in `internal/check/sim/bucketchange_test.go`.

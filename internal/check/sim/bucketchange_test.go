@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -49,6 +50,26 @@ func TestALateCreationBringsNoDeletedBucketBack(t *testing.T) {
 	s.Run(20 * time.Second)
 	if s.nodes[0].coord.Config().BucketNamed("b") != nil {
 		t.Error("the bucket is back")
+	}
+}
+
+func TestALateChangeOfCORSOverwritesNoNewerOne(t *testing.T) {
+	s := scripted(t, 4, time.Hour)
+	s.do(t, s.nodes[0], createB)
+	s.net.Meddle = func(p *world.Packet) {
+		if b := p.Request.Bucket; b != nil && len(b.CORS) > 0 {
+			p.Repeat = 10 * time.Second
+		}
+	}
+	for _, rules := range [][]config.CORSRule{{{Origins: []string{"*"}, Methods: []string{"GET"}}}, nil} {
+		s.do(t, s.nodes[0], func(c *object.Service) error { return c.SetCORS("b", rules) })
+		if got := s.nodes[0].coord.Config().BucketNamed("b").CORS; len(got) != len(rules) {
+			t.Fatalf("the rules are %v, want %v", got, rules)
+		}
+	}
+	s.Run(20 * time.Second)
+	if got := s.nodes[0].coord.Config().BucketNamed("b").CORS; len(got) > 0 {
+		t.Errorf("the deleted rules are back: %v", got)
 	}
 }
 

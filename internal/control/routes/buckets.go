@@ -15,15 +15,19 @@ const maxChainToClose = 64
 
 // ChangeBucket carries out a server's request. It returns nil if that must wait for a later draft.
 func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
+	token := req.Token
+	if d.Config.Format < 3 {
+		token = 0
+	}
 	if req.Action == wire.CreateBucket {
-		return d.createBucket(req.Name, req.Token)
+		return d.createBucket(req.Name, token)
 	}
 	b := d.Config.Bucket(req.ID)
 	if b == nil {
 		return &wire.Reply{Status: wire.Absent}
 	}
 	if req.Action == wire.SetCORS {
-		d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: req.CORS})
+		d.setCORS(config.CORSChange{Bucket: b.ID, Rules: req.CORS}, token)
 		return &wire.Reply{}
 	}
 	routes := OfBucket(d.Config, b)
@@ -58,10 +62,18 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	return &wire.Reply{}
 }
 
-func (d *Draft) createBucket(name string, token config.Creation) *wire.Reply {
-	if d.Config.Format < 3 {
-		token = 0
+// setCORS skips a repeat, which could overwrite newer rules.
+func (d *Draft) setCORS(change config.CORSChange, token config.Token) {
+	if d.Config.Spent(token) || slices.Contains(d.Delta.Spend, token) {
+		return
 	}
+	d.Delta.CORS = append(d.Delta.CORS, change)
+	if token != 0 {
+		d.Delta.Spend = append(d.Delta.Spend, token)
+	}
+}
+
+func (d *Draft) createBucket(name string, token config.Token) *wire.Reply {
 	switch {
 	case name == "":
 		return wire.Fail(errors.New("a bucket needs a name"))

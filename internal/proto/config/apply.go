@@ -23,7 +23,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		Format: c.Format, Cluster: c.Cluster, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		LastGroup: c.LastGroup, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
-		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, deleted: c.deleted,
+		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, spent: c.spent,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
@@ -35,6 +35,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.RecallMembers, e.recallMember), each(d.SalvageGroups, e.salvageGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS),
+		each(d.Spend, e.spend),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
@@ -160,20 +161,24 @@ func (c *Config) addBucket(b *Bucket) {
 	c.buckets.Set(b.ID, b)
 }
 
+func (e *editor) spend(token Token) error {
+	if token != 0 {
+		e.spent = slices.Concat(e.spent[max(0, len(e.spent)+1-keptTokens):], []Token{token})
+	}
+	return nil
+}
+
 func (e *editor) deleteBucket(id record.BucketID) error {
 	b, ok := e.buckets.Delete(id)
 	if !ok {
 		return errors.New("no such bucket")
 	}
 	e.names.Delete(b.Name)
-	if b.Token != 0 {
-		e.deleted = slices.Concat(e.deleted[max(0, len(e.deleted)+1-keptCreations):], []Creation{b.Token})
-	}
 	for _, ref := range b.Routes {
 		e.routes.Delete(ref.ID)
 		e.changed = append(e.changed, ref.ID)
 	}
-	return nil
+	return e.spend(b.Token)
 }
 
 func (e *editor) settle(p Progress) error {

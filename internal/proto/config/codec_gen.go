@@ -431,7 +431,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Token")
 					return
 				}
-				z.Token = Creation(zb0008)
+				z.Token = Token(zb0008)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1131,39 +1131,11 @@ func (z Codec) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Creation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint64(o, uint64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Creation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint64
-		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Creation(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Creation) Msgsize() (s int) {
-	s = msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(40)
-	var zb0001Mask uint64 /* 40 bits */
+	zb0001Len := uint32(41)
+	var zb0001Mask uint64 /* 41 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1257,65 +1229,69 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Settle == nil {
+	if z.Spend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.AllPulled == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Complete == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.ForgetPlans == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.PutPlans == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.SealGroups == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.DeleteGroups == nil {
+	if z.SealGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Unplan == nil {
+	if z.DeleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Plan == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Fix == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Open == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Vouch == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Redeploy == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Changes == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
+	}
+	if z.Changes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1673,173 +1649,181 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "Settle"
-			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0024 := range z.Settle {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0024].Route))
-				o, err = z.Settle[za0024].Window.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0024, "Window")
-					return
-				}
+			// string "Spend"
+			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Spend)))
+			for za0024 := range z.Spend {
+				o = msgp.AppendUint64(o, uint64(z.Spend[za0024]))
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "AllPulled"
-			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0025 := range z.AllPulled {
+			// string "Settle"
+			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
+			for za0025 := range z.Settle {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0025].Route))
-				o, err = z.AllPulled[za0025].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0025].Route))
+				o, err = z.Settle[za0025].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0025, "Window")
+					err = msgp.WrapError(err, "Settle", za0025, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0026 := range z.Complete {
+			// string "AllPulled"
+			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
+			for za0026 := range z.AllPulled {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0026].Route))
-				o, err = z.Complete[za0026].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0026].Route))
+				o, err = z.AllPulled[za0026].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0026, "Window")
+					err = msgp.WrapError(err, "AllPulled", za0026, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0027 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0027]))
-			}
-		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0028 := range z.PutPlans {
-				o, err = z.PutPlans[za0028].MarshalMsg(o)
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0027 := range z.Complete {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0027].Route))
+				o, err = z.Complete[za0027].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0028)
+					err = msgp.WrapError(err, "Complete", za0027, "Window")
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0028 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0028]))
+			}
+		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "SealGroups"
-			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
-			for za0029 := range z.SealGroups {
-				o, err = z.SealGroups[za0029].MarshalMsg(o)
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0029 := range z.PutPlans {
+				o, err = z.PutPlans[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0029)
+					err = msgp.WrapError(err, "PutPlans", za0029)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "DeleteGroups"
-			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
-			for za0030 := range z.DeleteGroups {
-				o, err = z.DeleteGroups[za0030].MarshalMsg(o)
+			// string "SealGroups"
+			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
+			for za0030 := range z.SealGroups {
+				o, err = z.SealGroups[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0030)
+					err = msgp.WrapError(err, "SealGroups", za0030)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0031 := range z.Unplan {
-				o, err = z.Unplan[za0031].MarshalMsg(o)
+			// string "DeleteGroups"
+			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
+			for za0031 := range z.DeleteGroups {
+				o, err = z.DeleteGroups[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0031)
+					err = msgp.WrapError(err, "DeleteGroups", za0031)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0032 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0032].Route))
-				o, err = z.Plan[za0032].Planned.MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0032 := range z.Unplan {
+				o, err = z.Unplan[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0032, "Planned")
+					err = msgp.WrapError(err, "Unplan", za0032)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0033 := range z.Fix {
-				o, err = z.Fix[za0033].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0033 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0033].Route))
+				o, err = z.Plan[za0033].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0033)
+					err = msgp.WrapError(err, "Plan", za0033, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0034 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0034].Route))
-				o, err = z.Open[za0034].Window.MarshalMsg(o)
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0034 := range z.Fix {
+				o, err = z.Fix[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0034, "Window")
+					err = msgp.WrapError(err, "Fix", za0034)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0035 := range z.Vouch {
-				o, err = z.Vouch[za0035].MarshalMsg(o)
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0035 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0035].Route))
+				o, err = z.Open[za0035].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0035)
+					err = msgp.WrapError(err, "Open", za0035, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0036 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0036].MarshalMsg(o)
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0036 := range z.Vouch {
+				o, err = z.Vouch[za0036].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0036)
+					err = msgp.WrapError(err, "Vouch", za0036)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0037 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0037].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteBuckets", za0037)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -1852,14 +1836,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-			for za0037 := range z.Changes {
-				o, err = z.Changes[za0037].MarshalMsg(o)
+			for za0038 := range z.Changes {
+				o, err = z.Changes[za0038].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0037)
+					err = msgp.WrapError(err, "Changes", za0038)
 					return
 				}
 			}
@@ -2828,51 +2812,78 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Settle":
+		case "Spend":
 			var zb0047 uint32
 			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settle")
+				err = msgp.WrapError(err, "Spend")
 				return
 			}
 			if zb0047 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0047) {
-				z.Settle = (z.Settle)[:zb0047]
+			if cap(z.Spend) >= int(zb0047) {
+				z.Spend = (z.Spend)[:zb0047]
 			} else {
-				z.Settle = make([]Progress, zb0047)
+				z.Spend = make([]Token, zb0047)
 			}
-			for za0024 := range z.Settle {
-				var zb0048 uint32
-				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0024)
-					return
-				}
-				for zb0048 > 0 {
-					{
-						var zb0049 uint64
-						zb0049, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0024, "Route")
-							return
-						}
-						z.Settle[za0024].Route = RouteID(zb0049)
-					}
-					if zb0048--; zb0048 == 0 {
-						break
-					}
-					bts, err = z.Settle[za0024].Window.UnmarshalMsg(bts)
+			for za0024 := range z.Spend {
+				{
+					var zb0048 uint64
+					zb0048, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0024, "Window")
+						err = msgp.WrapError(err, "Spend", za0024)
 						return
 					}
-					if zb0048--; zb0048 == 0 {
+					z.Spend[za0024] = Token(zb0048)
+				}
+			}
+		case "Settle":
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settle")
+				return
+			}
+			if zb0049 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settle) >= int(zb0049) {
+				z.Settle = (z.Settle)[:zb0049]
+			} else {
+				z.Settle = make([]Progress, zb0049)
+			}
+			for za0025 := range z.Settle {
+				var zb0050 uint32
+				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0025)
+					return
+				}
+				for zb0050 > 0 {
+					{
+						var zb0051 uint64
+						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settle", za0025, "Route")
+							return
+						}
+						z.Settle[za0025].Route = RouteID(zb0051)
+					}
+					if zb0050--; zb0050 == 0 {
 						break
 					}
-					for ; zb0048 > 0; zb0048-- {
+					bts, err = z.Settle[za0025].Window.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settle", za0025, "Window")
+						return
+					}
+					if zb0050--; zb0050 == 0 {
+						break
+					}
+					for ; zb0050 > 0; zb0050-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2882,50 +2893,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "AllPulled":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0050 > zf88ce922limitArrays {
+			if zb0052 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0050) {
-				z.AllPulled = (z.AllPulled)[:zb0050]
+			if cap(z.AllPulled) >= int(zb0052) {
+				z.AllPulled = (z.AllPulled)[:zb0052]
 			} else {
-				z.AllPulled = make([]Progress, zb0050)
+				z.AllPulled = make([]Progress, zb0052)
 			}
-			for za0025 := range z.AllPulled {
-				var zb0051 uint32
-				zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0026 := range z.AllPulled {
+				var zb0053 uint32
+				zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0025)
+					err = msgp.WrapError(err, "AllPulled", za0026)
 					return
 				}
-				for zb0051 > 0 {
+				for zb0053 > 0 {
 					{
-						var zb0052 uint64
-						zb0052, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0054 uint64
+						zb0054, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0025, "Route")
+							err = msgp.WrapError(err, "AllPulled", za0026, "Route")
 							return
 						}
-						z.AllPulled[za0025].Route = RouteID(zb0052)
+						z.AllPulled[za0026].Route = RouteID(zb0054)
 					}
-					if zb0051--; zb0051 == 0 {
+					if zb0053--; zb0053 == 0 {
 						break
 					}
-					bts, err = z.AllPulled[za0025].Window.UnmarshalMsg(bts)
+					bts, err = z.AllPulled[za0026].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0025, "Window")
+						err = msgp.WrapError(err, "AllPulled", za0026, "Window")
 						return
 					}
-					if zb0051--; zb0051 == 0 {
+					if zb0053--; zb0053 == 0 {
 						break
 					}
-					for ; zb0051 > 0; zb0051-- {
+					for ; zb0053 > 0; zb0053-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2935,50 +2946,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0053 > zf88ce922limitArrays {
+			if zb0055 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0053) {
-				z.Complete = (z.Complete)[:zb0053]
+			if cap(z.Complete) >= int(zb0055) {
+				z.Complete = (z.Complete)[:zb0055]
 			} else {
-				z.Complete = make([]Progress, zb0053)
+				z.Complete = make([]Progress, zb0055)
 			}
-			for za0026 := range z.Complete {
-				var zb0054 uint32
-				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0027 := range z.Complete {
+				var zb0056 uint32
+				zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0026)
+					err = msgp.WrapError(err, "Complete", za0027)
 					return
 				}
-				for zb0054 > 0 {
+				for zb0056 > 0 {
 					{
-						var zb0055 uint64
-						zb0055, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0057 uint64
+						zb0057, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0026, "Route")
+							err = msgp.WrapError(err, "Complete", za0027, "Route")
 							return
 						}
-						z.Complete[za0026].Route = RouteID(zb0055)
+						z.Complete[za0027].Route = RouteID(zb0057)
 					}
-					if zb0054--; zb0054 == 0 {
+					if zb0056--; zb0056 == 0 {
 						break
 					}
-					bts, err = z.Complete[za0026].Window.UnmarshalMsg(bts)
+					bts, err = z.Complete[za0027].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0026, "Window")
+						err = msgp.WrapError(err, "Complete", za0027, "Window")
 						return
 					}
-					if zb0054--; zb0054 == 0 {
+					if zb0056--; zb0056 == 0 {
 						break
 					}
-					for ; zb0054 > 0; zb0054-- {
+					for ; zb0056 > 0; zb0056-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2988,169 +2999,169 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetPlans":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
-				return
-			}
-			if zb0056 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.ForgetPlans) >= int(zb0056) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0056]
-			} else {
-				z.ForgetPlans = make([]PlanID, zb0056)
-			}
-			for za0027 := range z.ForgetPlans {
-				{
-					var zb0057 uint64
-					zb0057, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0027)
-						return
-					}
-					z.ForgetPlans[za0027] = PlanID(zb0057)
-				}
-			}
-		case "PutPlans":
 			var zb0058 uint32
 			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0058) {
-				z.PutPlans = (z.PutPlans)[:zb0058]
+			if cap(z.ForgetPlans) >= int(zb0058) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0058]
 			} else {
-				z.PutPlans = make([]Plan, zb0058)
+				z.ForgetPlans = make([]PlanID, zb0058)
 			}
-			for za0028 := range z.PutPlans {
-				bts, err = z.PutPlans[za0028].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0028)
-					return
+			for za0028 := range z.ForgetPlans {
+				{
+					var zb0059 uint64
+					zb0059, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0028)
+						return
+					}
+					z.ForgetPlans[za0028] = PlanID(zb0059)
 				}
 			}
-		case "SealGroups":
-			var zb0059 uint32
-			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SealGroups")
-				return
-			}
-			if zb0059 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.SealGroups) >= int(zb0059) {
-				z.SealGroups = (z.SealGroups)[:zb0059]
-			} else {
-				z.SealGroups = make([]record.GroupID, zb0059)
-			}
-			for za0029 := range z.SealGroups {
-				bts, err = z.SealGroups[za0029].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0029)
-					return
-				}
-			}
-		case "DeleteGroups":
+		case "PutPlans":
 			var zb0060 uint32
 			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DeleteGroups")
+				err = msgp.WrapError(err, "PutPlans")
 				return
 			}
 			if zb0060 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteGroups) >= int(zb0060) {
-				z.DeleteGroups = (z.DeleteGroups)[:zb0060]
+			if cap(z.PutPlans) >= int(zb0060) {
+				z.PutPlans = (z.PutPlans)[:zb0060]
 			} else {
-				z.DeleteGroups = make([]record.GroupID, zb0060)
+				z.PutPlans = make([]Plan, zb0060)
 			}
-			for za0030 := range z.DeleteGroups {
-				bts, err = z.DeleteGroups[za0030].UnmarshalMsg(bts)
+			for za0029 := range z.PutPlans {
+				bts, err = z.PutPlans[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0030)
+					err = msgp.WrapError(err, "PutPlans", za0029)
 					return
 				}
 			}
-		case "Unplan":
+		case "SealGroups":
 			var zb0061 uint32
 			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
+				err = msgp.WrapError(err, "SealGroups")
 				return
 			}
 			if zb0061 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0061) {
-				z.Unplan = (z.Unplan)[:zb0061]
+			if cap(z.SealGroups) >= int(zb0061) {
+				z.SealGroups = (z.SealGroups)[:zb0061]
 			} else {
-				z.Unplan = make([]Unplanning, zb0061)
+				z.SealGroups = make([]record.GroupID, zb0061)
 			}
-			for za0031 := range z.Unplan {
-				bts, err = z.Unplan[za0031].UnmarshalMsg(bts)
+			for za0030 := range z.SealGroups {
+				bts, err = z.SealGroups[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0031)
+					err = msgp.WrapError(err, "SealGroups", za0030)
 					return
 				}
 			}
-		case "Plan":
+		case "DeleteGroups":
 			var zb0062 uint32
 			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Plan")
+				err = msgp.WrapError(err, "DeleteGroups")
 				return
 			}
 			if zb0062 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0062) {
-				z.Plan = (z.Plan)[:zb0062]
+			if cap(z.DeleteGroups) >= int(zb0062) {
+				z.DeleteGroups = (z.DeleteGroups)[:zb0062]
 			} else {
-				z.Plan = make([]Planning, zb0062)
+				z.DeleteGroups = make([]record.GroupID, zb0062)
 			}
-			for za0032 := range z.Plan {
-				var zb0063 uint32
-				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0031 := range z.DeleteGroups {
+				bts, err = z.DeleteGroups[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0032)
+					err = msgp.WrapError(err, "DeleteGroups", za0031)
 					return
 				}
-				for zb0063 > 0 {
+			}
+		case "Unplan":
+			var zb0063 uint32
+			zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unplan")
+				return
+			}
+			if zb0063 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unplan) >= int(zb0063) {
+				z.Unplan = (z.Unplan)[:zb0063]
+			} else {
+				z.Unplan = make([]Unplanning, zb0063)
+			}
+			for za0032 := range z.Unplan {
+				bts, err = z.Unplan[za0032].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unplan", za0032)
+					return
+				}
+			}
+		case "Plan":
+			var zb0064 uint32
+			zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+			if zb0064 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Plan) >= int(zb0064) {
+				z.Plan = (z.Plan)[:zb0064]
+			} else {
+				z.Plan = make([]Planning, zb0064)
+			}
+			for za0033 := range z.Plan {
+				var zb0065 uint32
+				zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Plan", za0033)
+					return
+				}
+				for zb0065 > 0 {
 					{
-						var zb0064 uint64
-						zb0064, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0066 uint64
+						zb0066, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0032, "Route")
+							err = msgp.WrapError(err, "Plan", za0033, "Route")
 							return
 						}
-						z.Plan[za0032].Route = RouteID(zb0064)
+						z.Plan[za0033].Route = RouteID(zb0066)
 					}
-					if zb0063--; zb0063 == 0 {
+					if zb0065--; zb0065 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0032].Planned.UnmarshalMsg(bts)
+					bts, err = z.Plan[za0033].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0032, "Planned")
+						err = msgp.WrapError(err, "Plan", za0033, "Planned")
 						return
 					}
-					if zb0063--; zb0063 == 0 {
+					if zb0065--; zb0065 == 0 {
 						break
 					}
-					for ; zb0063 > 0; zb0063-- {
+					for ; zb0065 > 0; zb0065-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3160,73 +3171,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0065 uint32
-			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0067 uint32
+			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0065 > zf88ce922limitArrays {
+			if zb0067 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0065) {
-				z.Fix = (z.Fix)[:zb0065]
+			if cap(z.Fix) >= int(zb0067) {
+				z.Fix = (z.Fix)[:zb0067]
 			} else {
-				z.Fix = make([]Fix, zb0065)
+				z.Fix = make([]Fix, zb0067)
 			}
-			for za0033 := range z.Fix {
-				bts, err = z.Fix[za0033].UnmarshalMsg(bts)
+			for za0034 := range z.Fix {
+				bts, err = z.Fix[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0033)
+					err = msgp.WrapError(err, "Fix", za0034)
 					return
 				}
 			}
 		case "Open":
-			var zb0066 uint32
-			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0068 uint32
+			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0066 > zf88ce922limitArrays {
+			if zb0068 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0066) {
-				z.Open = (z.Open)[:zb0066]
+			if cap(z.Open) >= int(zb0068) {
+				z.Open = (z.Open)[:zb0068]
 			} else {
-				z.Open = make([]Progress, zb0066)
+				z.Open = make([]Progress, zb0068)
 			}
-			for za0034 := range z.Open {
-				var zb0067 uint32
-				zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0035 := range z.Open {
+				var zb0069 uint32
+				zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0034)
+					err = msgp.WrapError(err, "Open", za0035)
 					return
 				}
-				for zb0067 > 0 {
+				for zb0069 > 0 {
 					{
-						var zb0068 uint64
-						zb0068, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0070 uint64
+						zb0070, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0034, "Route")
+							err = msgp.WrapError(err, "Open", za0035, "Route")
 							return
 						}
-						z.Open[za0034].Route = RouteID(zb0068)
+						z.Open[za0035].Route = RouteID(zb0070)
 					}
-					if zb0067--; zb0067 == 0 {
+					if zb0069--; zb0069 == 0 {
 						break
 					}
-					bts, err = z.Open[za0034].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0035].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0034, "Window")
+						err = msgp.WrapError(err, "Open", za0035, "Window")
 						return
 					}
-					if zb0067--; zb0067 == 0 {
+					if zb0069--; zb0069 == 0 {
 						break
 					}
-					for ; zb0067 > 0; zb0067-- {
+					for ; zb0069 > 0; zb0069-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3236,48 +3247,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0069 uint32
-			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0071 uint32
+			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0069 > zf88ce922limitArrays {
+			if zb0071 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0069) {
-				z.Vouch = (z.Vouch)[:zb0069]
+			if cap(z.Vouch) >= int(zb0071) {
+				z.Vouch = (z.Vouch)[:zb0071]
 			} else {
-				z.Vouch = make([]Vouching, zb0069)
+				z.Vouch = make([]Vouching, zb0071)
 			}
-			for za0035 := range z.Vouch {
-				bts, err = z.Vouch[za0035].UnmarshalMsg(bts)
+			for za0036 := range z.Vouch {
+				bts, err = z.Vouch[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0035)
+					err = msgp.WrapError(err, "Vouch", za0036)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0070 uint32
-			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0072 uint32
+			zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0070 > zf88ce922limitArrays {
+			if zb0072 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0070) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0070]
+			if cap(z.DeleteBuckets) >= int(zb0072) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0072]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0070)
+				z.DeleteBuckets = make([]record.BucketID, zb0072)
 			}
-			for za0036 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0036].UnmarshalMsg(bts)
+			for za0037 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0036)
+					err = msgp.WrapError(err, "DeleteBuckets", za0037)
 					return
 				}
 			}
@@ -3299,25 +3310,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0071 uint32
-			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0073 uint32
+			zb0073, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0071 > zf88ce922limitArrays {
+			if zb0073 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0071) {
-				z.Changes = (z.Changes)[:zb0071]
+			if cap(z.Changes) >= int(zb0073) {
+				z.Changes = (z.Changes)[:zb0073]
 			} else {
-				z.Changes = make([]Change, zb0071)
+				z.Changes = make([]Change, zb0073)
 			}
-			for za0037 := range z.Changes {
-				bts, err = z.Changes[za0037].UnmarshalMsg(bts)
+			for za0038 := range z.Changes {
+				bts, err = z.Changes[za0038].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0037)
+					err = msgp.WrapError(err, "Changes", za0038)
 					return
 				}
 			}
@@ -3412,53 +3423,53 @@ func (z *Delta) Msgsize() (s int) {
 			s += z.CORS[za0022].Rules[za0023].Msgsize()
 		}
 	}
-	s += 7 + msgp.ArrayHeaderSize
-	for za0024 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0024].Window.Msgsize()
+	s += 6 + msgp.ArrayHeaderSize + (len(z.Spend) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
+	for za0025 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0025].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0025 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0025].Window.Msgsize()
+	for za0026 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0026].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0026 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0026].Window.Msgsize()
+	for za0027 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0027].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0028 := range z.PutPlans {
-		s += z.PutPlans[za0028].Msgsize()
+	for za0029 := range z.PutPlans {
+		s += z.PutPlans[za0029].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0029 := range z.SealGroups {
-		s += z.SealGroups[za0029].Msgsize()
+	for za0030 := range z.SealGroups {
+		s += z.SealGroups[za0030].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0030 := range z.DeleteGroups {
-		s += z.DeleteGroups[za0030].Msgsize()
+	for za0031 := range z.DeleteGroups {
+		s += z.DeleteGroups[za0031].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0031 := range z.Unplan {
-		s += z.Unplan[za0031].Msgsize()
+	for za0032 := range z.Unplan {
+		s += z.Unplan[za0032].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0032 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0032].Planned.Msgsize()
+	for za0033 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0033].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0033 := range z.Fix {
-		s += z.Fix[za0033].Msgsize()
+	for za0034 := range z.Fix {
+		s += z.Fix[za0034].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0034 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0034].Window.Msgsize()
+	for za0035 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0035].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0035 := range z.Vouch {
-		s += z.Vouch[za0035].Msgsize()
+	for za0036 := range z.Vouch {
+		s += z.Vouch[za0036].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0036 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0036].Msgsize()
+	for za0037 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0037].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -3467,8 +3478,8 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0037 := range z.Changes {
-		s += z.Changes[za0037].Msgsize()
+	for za0038 := range z.Changes {
+		s += z.Changes[za0038].Msgsize()
 	}
 	return
 }
@@ -5064,7 +5075,7 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Token")
 					return
 				}
-				z.Token = Creation(zb0005)
+				z.Token = Token(zb0005)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -7158,7 +7169,7 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Deleted == nil {
+	if z.Spent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
@@ -7334,11 +7345,11 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Cluster.Upgraded)
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
-			// string "Deleted"
-			o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
-			for za0010 := range z.Deleted {
-				o = msgp.AppendUint64(o, uint64(z.Deleted[za0010]))
+			// string "Spent"
+			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Spent)))
+			for za0010 := range z.Spent {
+				o = msgp.AppendUint64(o, uint64(z.Spent[za0010]))
 			}
 		}
 	}
@@ -7732,31 +7743,31 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Deleted":
+		case "Spent":
 			var zb0014 uint32
 			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Deleted")
+				err = msgp.WrapError(err, "Spent")
 				return
 			}
 			if zb0014 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Deleted) >= int(zb0014) {
-				z.Deleted = (z.Deleted)[:zb0014]
+			if cap(z.Spent) >= int(zb0014) {
+				z.Spent = (z.Spent)[:zb0014]
 			} else {
-				z.Deleted = make([]Creation, zb0014)
+				z.Spent = make([]Token, zb0014)
 			}
-			for za0010 := range z.Deleted {
+			for za0010 := range z.Spent {
 				{
 					var zb0015 uint64
 					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Deleted", za0010)
+						err = msgp.WrapError(err, "Spent", za0010)
 						return
 					}
-					z.Deleted[za0010] = Creation(zb0015)
+					z.Spent[za0010] = Token(zb0015)
 				}
 			}
 		default:
@@ -7831,7 +7842,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 8 + msgp.ArrayHeaderSize + (len(z.Deleted) * (msgp.Uint64Size))
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size))
 	return
 }
 
@@ -7888,6 +7899,34 @@ func (z *Time) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Time) Msgsize() (s int) {
 	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Token) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Token(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Token) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 

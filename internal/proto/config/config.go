@@ -72,19 +72,22 @@ type Bucket struct {
 	Routes  []RouteRef
 	Quota   Quota      `msg:",omitempty"`
 	CORS    []CORSRule `msg:",omitempty"`
-	Token   Creation   `msg:",omitempty"`
+	Token   Token      `msg:",omitempty"`
 }
 
-// Creation is a random number that names one call to create a bucket. Zero names none.
-type Creation uint64
+// Token is a random number that names one call to create a bucket, or to set its CORS rules. Zero names none.
+type Token uint64
 
-// keptCreations is how many deleted buckets' tokens a config remembers.
-const keptCreations = 1024
+// keptTokens is how many tokens a config remembers besides those of its buckets.
+const keptTokens = 1024
+
+// Spent reports whether a call has lately set CORS rules, or created a bucket that has lately been deleted.
+func (c *Config) Spent(token Token) bool { return slices.Contains(c.spent, token) }
 
 // Created reports whether a call has created its bucket, which may have been deleted since.
-func (c *Config) Created(name string, token Creation) bool {
+func (c *Config) Created(name string, token Token) bool {
 	b := c.BucketNamed(name)
-	return token != 0 && (b != nil && b.Token == token || slices.Contains(c.deleted, token))
+	return token != 0 && (b != nil && b.Token == token || c.Spent(token))
 }
 
 // RouteRef says that a route serves the hashes from From up to the next route's.
@@ -113,7 +116,7 @@ type Config struct {
 
 	servers []*Server // in order of id
 	domains map[string]bool
-	deleted []Creation // of the buckets deleted last, oldest first
+	spent   []Token // oldest first
 	names   btree.Map[string, *Bucket]
 	buckets btree.Map[record.BucketID, *Bucket]
 	routes  btree.Map[RouteID, *Route]

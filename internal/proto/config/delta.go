@@ -34,6 +34,7 @@ type Delta struct {
 	RevokeKeys     []KeyID           `msg:",omitempty"`
 	Quotas         []QuotaChange     `msg:",omitempty"`
 	CORS           []CORSChange      `msg:",omitempty"`
+	Spend          []Token           `msg:",omitempty"`
 	Settle         []Progress        `msg:",omitempty"`
 	AllPulled      []Progress        `msg:",omitempty"`
 	Complete       []Progress        `msg:",omitempty"`
@@ -79,7 +80,7 @@ type NewBucket struct {
 	Name    string
 	Created Time
 	Owners  Owners
-	Token   Creation `msg:",omitempty"`
+	Token   Token `msg:",omitempty"`
 }
 
 // Progress names a window that has reached a state.

@@ -45,8 +45,8 @@ type Snapshot struct {
 	Groups     []*Group
 	LastGroup  record.GroupID
 	OpenEra    record.Era
-	Cluster    ClusterID  `msg:",omitzero"`
-	Deleted    []Creation `msg:",omitempty"`
+	Cluster    ClusterID `msg:",omitzero"`
+	Spent      []Token   `msg:",omitempty"`
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -109,7 +109,7 @@ func (c *Config) Encode() []byte {
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
-		c.Cluster, c.deleted,
+		c.Cluster, c.spent,
 	})
 }
 
@@ -128,7 +128,7 @@ func Decode(b []byte) (*Config, error) {
 	}
 	c := &Config{
 		Version: s.Version, Hash: s.Hash, Format: s.Format, Cluster: s.Cluster, Settings: s.Settings, Redeploy: s.Redeploy, Changes: s.Changes,
-		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan, LastGroup: s.LastGroup, OpenEra: s.OpenEra, deleted: s.Deleted,
+		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan, LastGroup: s.LastGroup, OpenEra: s.OpenEra, spent: s.Spent,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {
 		return nil, errors.New("config snapshot: too many earlier versions")

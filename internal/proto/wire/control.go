@@ -145,8 +145,8 @@ type BucketChange struct {
 	ID       record.BucketID
 	ClosedAt config.Version
 	CORS     []config.CORSRule `msg:",omitempty"`
-	// Token is the same in every attempt of one CreateBucket, so that they create one bucket, and all answer OK.
-	Token config.Creation `msg:",omitempty"`
+	// Token is the same in every attempt of one CreateBucket or SetCORS, so that they take effect once, and all answer OK.
+	Token config.Token `msg:",omitempty"`
 }
 
 // The Problems that a sender acts on.

@@ -15,8 +15,8 @@ const changePause = 200 * time.Millisecond
 // ChangeBucket has the controller act on a bucket, and returns its answer. Every change is harmless to repeat, and a repeat gets
 // the first one's answer. So one whose answer is lost is sent again, for long enough that a new controller can take over.
 func (c *Coordinator) ChangeBucket(b wire.BucketChange) (*wire.Reply, error) {
-	if b.Action == wire.CreateBucket {
-		b.Token = config.Creation(c.Runtime.Uint64())
+	if b.Action == wire.CreateBucket || b.Action == wire.SetCORS {
+		b.Token = config.Token(c.Runtime.Uint64())
 	}
 	reply, unsure, err := c.awaitAnswer(&wire.Request{Bucket: &b})
 	switch {
