@@ -48,3 +48,6 @@ That is three copies of under three seconds of writes.
   has had its route for less than that does not vouch that nothing is held.
 - **A slow clock stopped a server's sweep.** To save messages, the sweep skipped a floor that was too young by its window's start. Under frequent renewals, a server whose
   clock was behind found every floor too young. One seed in about 800 ended with a blob left over. It now pauses a route after a refusal, by its own monotonic clock.
+- **A note that was tried once in a renewal period.** The sweep's test can be had only from a floor's rise to the next window, which is short while a route keeps moving.
+  Under `erase-within=24s`, with moves ordered about every 1.3 s, such notes stayed for up to 37 s, and status said that erasing was late after three runs of five.
+  Notes are now tried eight times in a floor's longest life, and it said so after none of four. The default is not affected. The test is `TestANoteFindsTheShortTimesInWhichItCanBeTested`.

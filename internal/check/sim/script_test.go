@@ -73,7 +73,10 @@ func repairs() requests {
 func newScript(t *testing.T) *script { return newScriptWithGrace(t, time.Second) }
 
 func newScriptWithGrace(t *testing.T, grace time.Duration) *script {
-	settings := config.Settings{RenewEvery: time.Hour, Grace: grace, ReplaceAfter: time.Hour, UploadExpiry: time.Hour}
+	return newScriptWith(t, config.Settings{RenewEvery: time.Hour, Grace: grace, ReplaceAfter: time.Hour, UploadExpiry: time.Hour})
+}
+
+func newScriptWith(t *testing.T, settings config.Settings) *script {
 	s := &script{sim: scriptedWith(t, scriptServers, settings, filesBucket), t: t, blocks: map[int]requests{}, engaged: map[*node]bool{}}
 	if os.Getenv("SIM_TRACE") != "" {
 		s.Trace = t.Output()

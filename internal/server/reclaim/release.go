@@ -17,6 +17,8 @@ const (
 	pageBlobs = 2048
 	// longestRetry is the usual wait before notes that are left over are tried again.
 	longestRetry = 5 * time.Second
+	// triesPerFloor shortens it under a short erase-within. The sweep's test can be had for only a part of each floor's life.
+	triesPerFloor = 8
 	// retryShare is the least ratio of that wait to the time that trying them took.
 	retryShare = 10
 	// roomyFor is how long the controller's word that every disk has room is believed. It outlasts an election.
@@ -41,7 +43,8 @@ func (r *releaser) pass() error {
 			return err
 		}
 		now := r.Runtime.Elapsed()
-		r.nextRetry = now + env.Jitter(r.Runtime, max(min(longestRetry, cfg.Settings.RenewalPeriod()), retryShare*(now-began)))
+		usual := min(longestRetry, cfg.Settings.RenewalPeriod(), cfg.Settings.FloorLifetime()/triesPerFloor)
+		r.nextRetry = now + env.Jitter(r.Runtime, max(usual, retryShare*(now-began)))
 	}
 	// Holds protect a download once its owners have heard of it. The rest of grace is a margin, for which there must be room.
 	grace := wire.HoldHeard
