@@ -260,8 +260,12 @@ func TestTwoDeadServersOfAWideGroupHealWithNoOperator(t *testing.T) {
 			equal(c, "groups that are short", c.groupCounts().Short, 0)
 			c.store(gib)
 			c.code()
-			s := must(c.admin.Wait(c.Context(), api.Coded, time.Second, nil))(c).Storage
-			equal(c, "the code for new blobs", s.Code, map[int]string{6: "none", 7: "none", 12: "3+3", 24: "5+4"}[servers])
+			// The five that are left of seven keep wide groups open, whose new copies they cannot code.
+			_, err := c.admin.Wait(c.Context(), api.Coded, time.Second, nil)
+			if (err != nil) != (servers == 7) || err != nil && !strings.Contains(err.Error(), "too few servers") {
+				c.Fatalf("with %d servers the wait ended with %v", servers, err)
+			}
+			equal(c, "the code for new blobs", c.storage().Code, map[int]string{6: "none", 7: "none", 12: "3+3", 24: "5+4"}[servers])
 		})
 	}
 }
