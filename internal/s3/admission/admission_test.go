@@ -123,17 +123,17 @@ func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 	}
 }
 
-// Thousands of clients must wait somewhere. It is those that are refused who do, and not those that are served.
+// Thousands of clients must wait somewhere. They do so in the queue, where 4,000 take 0.4 s on average.
 func TestRefusalsKeepToTheirBudget(t *testing.T) {
 	for name, load := range map[string]*team{"a pool": {rate: 2 * capacity, pool: 4000}, "retries at once": {clients: 4000}} {
 		load.first, load.buckets = 1, 8
 		m := newModel(load)
 		m.run(10 * second)
 		m.run(10 * second)
-		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || len(load.waits) < 99*capacity/10 {
-			t.Errorf("%s: %d were served and %d refused", name, len(load.waits), load.refused)
+		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || load.delayed > 0 || len(load.waits) < 99*capacity/10 {
+			t.Errorf("%s: %d were served and %d refused, %d of them late", name, len(load.waits), load.refused, load.delayed)
 		}
-		if load.p99() > 110*time.Millisecond {
+		if load.p99() > second {
 			t.Errorf("%s: the p99 was %v", name, load.p99())
 		}
 	}
@@ -526,5 +526,40 @@ func TestASuspectGetsTheWholeServerOnceTheOthersHaveGone(t *testing.T) {
 	m.run(second)
 	if len(job.waits) < capacity*99/100 {
 		t.Fatalf("it got only %d", len(job.waits))
+	}
+}
+
+func TestASlowServerRefusesMoreAndNotLaterOnceItsQueueIsLong(t *testing.T) {
+	load := &team{first: 1, buckets: 8, rate: 0.7 * capacity, pool: 4000}
+	m := newModel(load)
+	m.speed = 0.2
+	m.run(10 * second)
+	m.run(10 * second)
+	if load.refused == 0 || load.delayed > 0 || m.longestQueue > 1200 { // half a second is 1,000
+		t.Fatalf("%d were refused, %d of them late, and up to %d waited", load.refused, load.delayed, m.longestQueue)
+	}
+}
+
+func TestWritesDoNotCrowdOutOverloadedReads(t *testing.T) {
+	readers, writers := everyone(0.78*0.7), everyone(0.22*0.7)
+	writers.writes = 1
+	m := newModel(readers, writers)
+	m.run(3 * second)
+	readers.rate, writers.rate = 0.78*2*capacity, 0.22*2*capacity
+	m.run(3 * second)
+	m.run(3 * second)
+	if share := float64(len(writers.waits)) / (3 * capacity); share < 0.18 || share > 0.26 {
+		t.Fatalf("writes were 22%% of the load, and %.0f%% of what was served", 100*share)
+	}
+}
+
+func TestAFloodIsFoundWithinTwentyRequestsThoughItsBucketWasInUse(t *testing.T) {
+	noisy := &team{first: 1, buckets: 1, rate: 0.001 * capacity}
+	m := newModel(noisy, everyone(0.01))
+	m.run(20 * second)
+	noisy.clients, noisy.rate = 20, 0
+	m.run(transit)
+	if !m.floods(1) {
+		t.Fatal("it was not")
 	}
 }

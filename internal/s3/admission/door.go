@@ -10,10 +10,9 @@ const (
 	maxWaiting = 8192
 	maxWait    = 20 * time.Second
 
-	// A refusal costs about a third of a small request, so refusing all of an overload could leave time for little else.
-	// Refusals past so many a second for each core are delayed, which holds back any client whose connections are bounded.
-	refusalsPerCore = 500
-	refusalDelay    = 2 * time.Second
+	// While reads are overloaded, writes get this part of their limit. A write costs several reads, so with equal limits
+	// writes would take most of the cores.
+	writesYield = 3
 )
 
 // bucket exists while it has requests here, or floods.
@@ -37,13 +36,12 @@ type door struct {
 	buckets     map[uint64]*bucket
 	restraint   restraint
 	readWeight  float64 // of the last reads
-	// refusalGap is what each refusal takes from the budget, which is spent until refusedUntil.
-	refusalGap, refusedUntil time.Duration
+	budget      budget
 }
 
 func (d *door) init(cores int, admitted func(*Ticket)) {
 	d.admitted, d.buckets, d.readWeight = admitted, map[uint64]*bucket{}, 1
-	d.refusalGap = time.Second / time.Duration(refusalsPerCore*cores)
+	d.budget.gap = time.Second / time.Duration(refusalsPerCore*cores)
 	for id := range d.lanes {
 		d.lanes[id].id, d.lanes[id].limit = id, min(limitPerCore*cores, limit)
 	}
@@ -76,7 +74,7 @@ func (d *door) arrive(t *Ticket, id uint64, now time.Duration) {
 	case len(l.waiting) == 0 && d.mayStart(t):
 		l.start(t, d.now)
 		return
-	case len(l.waiting) >= maxWaiting, l.overloaded() && l.crowded() && l.ahead(t) > mostAhead:
+	case len(l.waiting) >= maxWaiting, d.sheds(t) && !d.budget.holdsBack(l, d.now):
 		d.refuse(t)
 	default:
 		l.enqueue(t)
@@ -84,10 +82,15 @@ func (d *door) arrive(t *Ticket, id uint64, now time.Duration) {
 	b.heldBack = d.now
 }
 
+// sheds reports whether a request is part of an overload's excess.
+func (d *door) sheds(t *Ticket) bool {
+	l := t.lane
+	return l.overloaded() && (l.crowded() || l.limit < d.lanes[reads].limit) && l.ahead(t) > mostAhead
+}
+
 func (d *door) refuse(t *Ticket) {
 	t.lane.lastRefusal = d.now
-	d.refusedUntil = min(max(d.refusedUntil, d.now-time.Second)+d.refusalGap, d.now+refusalDelay)
-	t.delay = max(d.refusedUntil-d.now, 0)
+	t.delay = d.budget.spend(t.lane, d.now)
 	d.forget(t)
 }
 
@@ -173,6 +176,10 @@ func (d *door) advance(now time.Duration) {
 		d.lanes[id].endTick(d.now, d.now-d.ticked)
 	}
 	d.ticked = d.now
+	d.lanes[writes].limit = d.lanes[reads].limit
+	if d.lanes[reads].overloaded() {
+		d.lanes[writes].limit /= writesYield
+	}
 	r := &d.restraint
 	unrestrained, watched := d.lanes[reads].running.len+d.lanes[writes].running.len, d.now-r.heard <= lonely
 	if !watched {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A bucket floods if it has surge times as many requests here as all buckets usually have, and leastFlood more,
-	// and if its part of the last recentArrivals is as far above its part of the last habitArrivals.
+	// and if its part of the latest arrivals, at most recentArrivals, is as far above its part of the last habitArrivals.
 	// A hiccup meets the first test, and not the second.
 	surge, leastFlood             = 3, 8
 	recentArrivals, habitArrivals = 256, 16384
@@ -29,18 +29,24 @@ const (
 type habit struct {
 	recent, usual float64
 	at            uint64 // the arrival at which they were right
+	// lead gains one with each of their arrivals, and loses surge times their odds with each other one. It stays above zero,
+	// so it grows from the first request of a surge, however quiet they were before.
+	lead float64
 }
 
 func (h *habit) count(arrival uint64) {
 	since := float64(arrival - h.at)
-	*h = habit{h.recent*math.Exp(-since/recentArrivals) + 1, h.usual*math.Exp(-since/habitArrivals) + 1, arrival}
+	h.recent, h.usual, h.at = h.recent*math.Exp(-since/recentArrivals)+1, h.usual*math.Exp(-since/habitArrivals)+1, arrival
 }
 
-// surges compares odds and not shares, so that it also finds a bucket that was large already.
+// surges counts the last of all arrivals. It compares odds and not shares, so that it also finds a bucket that was large already.
 func (h *habit) surges(all habit) bool {
+	others := float64(all.at - h.at - 1)
+	h.count(all.at)
 	before := h.usual - h.recent
 	odds := before / max(all.usual-all.recent-before, recentArrivals/4-before, 1) // a server that has just started assumes no habit
-	return h.recent >= leastFlood+surge*odds*(all.recent-h.recent+leastFlood)
+	h.lead = min(max(h.lead-surge*odds*others, 0)+1, h.recent)
+	return h.lead >= leastFlood*(1+2*surge*odds) // chance gives a larger bucket longer leads
 }
 
 // restraint finds the buckets that flood, and how many of their requests may run without slowing the others.
@@ -79,8 +85,7 @@ func (r *restraint) hear(b *bucket, now time.Duration) {
 // arrive marks a bucket that begins to flood. By the time that harm could be seen, it would have filled the server.
 func (r *restraint) arrive(b *bucket, now time.Duration) {
 	r.all.count(r.all.at + 1)
-	h := &r.habits[b.id%uint64(len(r.habits))]
-	h.count(r.all.at)
+	surges := r.habits[b.id%uint64(len(r.habits))].surges(r.all)
 	if b.floods {
 		return
 	}
@@ -88,7 +93,7 @@ func (r *restraint) arrive(b *bucket, now time.Duration) {
 	alone := len(r.floods) == 0 && now-r.heardBefore > lonely
 	// Of buckets that surge together, the last would not pile up, since the first are restrained by then.
 	piled := float64(b.present) >= leastFlood+surge*r.usualPresent || len(r.floods) > 1 && now-r.began < tick
-	if alone || r.usual == 0 || !piled || !h.surges(r.all) {
+	if alone || r.usual == 0 || !piled || !surges {
 		return
 	}
 	b.floods, b.heldBack = true, now

@@ -40,6 +40,9 @@ func (o *overload) overloaded() bool { return o.strain >= 1 }
 
 func (l *lane) crowded() bool { return l.running.weight+l.waitingWeight >= crowded }
 
+// takes reports whether serving the queue would take longer than d.
+func (l *lane) takes(d time.Duration) bool { return float64(l.waitingWeight) > l.served*d.Seconds() }
+
 // endTick judges the span that has passed.
 func (l *lane) endTick(now, span time.Duration) {
 	seconds := span.Seconds()
@@ -56,8 +59,7 @@ func (l *lane) endTick(now, span time.Duration) {
 	l.arrivals, l.completions = 0, 0
 
 	stalled := l.served < min(l.peak, l.offered)/4
-	swamped := !stalled && l.excused < crowded && min(l.offered, arriving) > clearly*max(l.served, serving) &&
-		float64(l.waitingWeight) > l.served*longWait.Seconds()
+	swamped := !stalled && l.excused < crowded && min(l.offered, arriving) > clearly*max(l.served, serving) && l.takes(longWait)
 	// The queue of a closed loop does not grow. It may stand for ever, unless the clients are very many.
 	growing := l.offered > 1.05*l.served
 	standing := l.offered > 0.85*l.served && len(l.waiting) >= crowded

@@ -1,0 +1,41 @@
+package admission
+
+import "time"
+
+const (
+	// A refusal costs about a third of a small request, so refusing all of an overload could leave time for little else.
+	// Past so many a second for each core, requests wait instead, which holds back any client whose connections are bounded.
+	refusalsPerCore = 500
+	// A lane whose queue would take urgentWait may refuse urgency times as many. Or the slowest server would gather every connection.
+	urgentWait, urgency = 500 * time.Millisecond, 4
+	// If mostHeld wait even so, waiting holds nobody back. The excess is then refused after all, but up to refusalDelay late.
+	mostHeld     = maxWaiting / 2
+	refusalDelay = 2 * time.Second
+)
+
+// budget bounds the rate of refusals. Each takes gap from it, and it is spent until the time until.
+type budget struct{ gap, until time.Duration }
+
+func (b *budget) cost(l *lane) time.Duration {
+	if l.id != floods && l.takes(urgentWait) {
+		return b.gap / urgency
+	}
+	return b.gap
+}
+
+// holdsBack reports whether a request should wait because the budget is spent. Once it is overdrawn, the queue is kept short
+// until the clients relent.
+func (b *budget) holdsBack(l *lane, now time.Duration) bool {
+	spent, overdrawn := b.until+b.cost(l) > now, b.until > now
+	return spent && !overdrawn && len(l.waiting) < mostHeld
+}
+
+// spend returns how late a refusal must be.
+func (b *budget) spend(l *lane, now time.Duration) time.Duration {
+	saved := refusalDelay // clears the backlog of a slight overload
+	if excess := (l.offered - l.served) * b.gap.Seconds(); excess > 2 || l.id == floods {
+		saved = tick // a burst would clear nothing, and take the cores from other requests
+	}
+	b.until = min(max(b.until, now-saved)+b.cost(l), now+refusalDelay)
+	return max(b.until-now, 0)
+}
