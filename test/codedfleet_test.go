@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/ops/local"
@@ -22,22 +23,28 @@ func startCodingUnderLoad(t *testing.T, servers int, settings ...string) (*clust
 	return c, l
 }
 
-func (c *cluster) awaitCoded() api.Storage {
+func (c *cluster) awaitCoded() {
 	c.t.Helper()
 	c.prints("wait --until coded --timeout "+patience.String(), "for each byte")
-	return c.status().Storage
 }
 
 // expectCoding checks the code that new groups get, and how many servers the weakest coded blob can lose.
+// All that is due now must be coded by then, except in groups that have too few servers. Only those may hold up the operator's wait.
 func (c *cluster) expectCoding(code string, failures int) {
 	c.t.Helper()
+	var s api.Storage
+	began := time.Now()
 	c.eventually(func() error {
-		if s := c.awaitCoded(); s.Code != code || s.CodedFailuresTolerated == nil || *s.CodedFailuresTolerated != failures {
+		s = c.status().Storage
+		if s.Overdue > time.Since(began) || s.Code != code || s.CodedFailuresTolerated == nil || *s.CodedFailuresTolerated != failures {
 			out, _ := c.typed("status")
-			return fmt.Errorf("want %s, and coded blobs that can lose %d servers:\n%s", code, failures, out)
+			return fmt.Errorf("want no old backlog, %s, and coded blobs that can lose %d servers:\n%s", code, failures, out)
 		}
 		return nil
 	})
+	if s.PausedGroups == 0 {
+		c.awaitCoded()
+	}
 }
 
 func TestACodedClusterDrainsToThreeServersAndGrowsUnderLoad(t *testing.T) {

@@ -36,17 +36,21 @@ func (t *Tracker) describeStorage(c *config.Config, groups []Group, alive func(c
 		s.WideGroups += core.OneIf(g.IsWide())
 		var bytes int64
 		var overdue time.Duration
+		longest := &s.Overdue
 		switch {
 		case !g.IsWide() && !chosen.code.IsZero():
 			bytes, overdue = g.Bytes, t.heldFor(g, now)-c.Settings.CodingAge()
 			s.NarrowGroups += core.OneIf(overdue > 0)
 		case g.IsWide() && c.Settings.Code != config.NoCode:
 			bytes, overdue = g.backlog(now, c.Settings.CodingAge())
-			s.PausedGroups += core.OneIf(!c.Codes(g.Group))
+			if !c.Codes(g.Group) {
+				s.PausedGroups++
+				longest = &s.PausedOverdue
+			}
 		}
 		if overdue > 0 {
 			s.BacklogBytes += bytes
-			s.Overdue = max(s.Overdue, overdue)
+			*longest = max(*longest, overdue)
 		}
 	}
 	if weakest < math.MaxInt {

@@ -18,12 +18,14 @@ type Storage struct {
 	CodedBytes  int64 `json:"coded_bytes"`  // the part of those that is coded
 	StoredBytes int64 `json:"stored_bytes"` // of all their copies and shards
 
-	// BacklogBytes is about how much is older than code-after and still in copies. The oldest of it has been so for Overdue.
-	BacklogBytes int64         `json:"backlog_bytes"`
-	Overdue      time.Duration `json:"overdue_ns"`
-	WideGroups   int           `json:"wide_groups"`
-	NarrowGroups int           `json:"narrow_groups"` // they have blobs that are due, and no slots for shards yet
-	PausedGroups int           `json:"paused_groups"` // wide, and on too few servers, hosts or zones to code further blobs
+	// BacklogBytes is about how much is older than code-after and still in copies.
+	// The oldest of it has been so for PausedOverdue in the paused groups, and for Overdue in the others.
+	BacklogBytes  int64         `json:"backlog_bytes"`
+	Overdue       time.Duration `json:"overdue_ns"`
+	PausedOverdue time.Duration `json:"paused_overdue_ns"`
+	WideGroups    int           `json:"wide_groups"`
+	NarrowGroups  int           `json:"narrow_groups"` // they have blobs that are due, and no slots for shards yet
+	PausedGroups  int           `json:"paused_groups"` // wide, and on too few servers, hosts or zones to code further blobs
 
 	// FailuresTolerated is how many more servers may fail without the loss of any blob. It is -1 if one cannot be read now.
 	// CodedFailuresTolerated is the same for the coded blobs alone, if there are any.
@@ -42,7 +44,7 @@ type Repair struct {
 
 // CodingHoldUp returns nil if every blob that was due for coding that long ago is coded or gone.
 func (s *Status) CodingHoldUp(ago time.Duration) error {
-	if s.Storage.Overdue <= ago {
+	if max(s.Storage.Overdue, s.Storage.PausedOverdue) <= ago {
 		return nil
 	}
 	causes := s.Troubles()
