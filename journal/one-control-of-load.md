@@ -12,7 +12,7 @@ Three packages each kept their own record of which servers were slow or silent.
 | A request that hangs | Stops counting after a time | Stops counting once a like request that began much later has ended. A slow disk overtakes nothing. |
 | The queue | In order of arrival | Fair by bucket and weight |
 | Floods | One bucket, found by its surge or by its share of the time | Any number, found by their surge alone. They share one allowance. |
-| Refusals past the budget | Wait in the queue | Are refused late, so the queue stays short |
+| Refusals past the budget | Wait in the queue | Were refused late, and [now wait again](#three-figures-that-had-got-worse) |
 | Health | `peers`, `blob/holders.go` and `reclaim/calls.go` | `peers/health.go`: one record for each server and kind of call, which also probes |
 | Background copies | A gate for each holder | `pace.Turn`, for repair, moves and coding |
 | A holder says "busy" | At 128 MiB queued, or after a call of 5 s | Also at 8 MiB and a second behind. It is `NotReady`, which format 2 already takes for "try elsewhere". |
@@ -97,6 +97,61 @@ A slower rise of the allowance did not mend it, so the guess is now the eight or
 
 **Slow clients.** `baton-lab slow --duration 20s`, one run, with three servers on five cores: none of 43,878 transfers failed. The others' median doubled, and their p99 rose from 4 or 5 ms to between 84 and 121, or 21 to 27 times.
 The old gate was not run on so few cores, and gave 3 to 9 times on 32. The collector is still the first suspect.
+
+## Three figures that had got worse
+Goodput at 300 KB, the wait for `SlowDown` at 4 KiB, and a flood's onset were all worse than at a984b69. Alternate runs confirmed each.
+They used the command above on an idle 32-vCPU AMD EPYC VM, up to six clusters at once, with one generator program for all. Cells are the median and range of three runs.
+The first of the three rounds was disturbed each time, and gives most of the extremes: its peaks were low, which inflates goodput.
+
+**What refusals must cost.** At twice the peak, a share r / (s - r) of goodput goes to them, where r is a refusal's cost and s a request's.
+At 300 KB, s is 1,290 µs. We estimate r at 32 µs and 22% of a 300 KB read, under 70 µs, so they take about 5%. They were not the cause, and neither was reading their bodies.
+At 4 KiB, [r is 30% of s](shedding-load.md#the-wrong-guess-that-refusing-is-what-saves-goodput), so they would take 44%. Somebody has to wait there.
+
+| Cause | How we knew | Change |
+|---|---|---|
+| Equal limits gave the cores to writes | In 8 s at the peak, 2,445 PUTs and 8,783 GETs were served. At twice the peak, 2,448 and 5,308, with the same profile. | While reads are overloaded, writes get a third of their limit. |
+| A short queue left the clients nowhere else to wait | 4,096 connections over 3,000 refusals a second is 1.4 s each. | Past the budget requests wait. Refusals are late only once 4,096 do. |
+| A bucket in use needed about 70 requests to be found | By arithmetic: it was compared with the last 256 arrivals, which on a quiet server go back 3 s. | A cumulative sum, which starts with the surge and needs about 12. |
+
+Each change was first measured by a switch in one build. The second did nothing for the p99 at that point.
+
+| | a984b69 | No change | With it |
+|---|---|---|---|
+| 300 KB, goodput, %: half the writes' limit | 100 (98 to 198) | 68 (64 to 92) | 94 (78 to 107) |
+| The same with a third, and the other changes | | | 103 (101 to 105) |
+| 4 KiB, goodput, %: half the writes' limit | 90 (75 to 111) | 83 (50 to 91) | 94 (77 to 101) |
+| 4 KiB, median `SlowDown`, ms: waiting | 9 (9 to 16) | 545 (275 to 603) | 50 (27 to 55) |
+| Its p99 | 607 (598 to 748) | 1,524 (1,226 to 1,547) | 1,881 (1,071 to 2,012) |
+| 300 KB, a flood, the others' p99 as a multiple: the sum | 2.8 (2.0 to 4.2) | 7.2 (6.6 to 7.9) | 2.1 (2.1 to 4.2) |
+
+What failed:
+- **Waiting alone.** The slowest lane gathered the connections and passed a bound of 2 s on its queue. Its refusals then stayed late. That bound is gone, and a queue of half a second may refuse four times as many.
+- **Judging that half second by bucket** broke the test of twice the capacity on 16 of 30 seeds. **A budget for each lane** nearly doubled the refusals on one seed.
+- **A lower threshold for the sum** restrained an innocent bucket on one seed of 30.
+- **Half of both limits** gave 87% (75 to 98). A first allowance of 0.4, a harm of 1.2 and a slower trial each left the flood at 2.3 to 2.5 times.
+
+| The result | a984b69 | 3c7335c | Goal |
+|---|---|---|---|
+| 300 KB: goodput, % | 91 (85 to 188) | 122 (119 to 141) | 90 |
+| Writes, % of those served (22 offered) | 22 | 19 | |
+| p99 when served, ms | 3,164 (2,982 to 3,485) | 1,197 (938 to 1,215) | 1,000 |
+| p99 of `SlowDown`, ms | 212; 346; none came | 46 (45 to 61) | 100 |
+| 4 KiB: goodput, % | 91 (65 to 98) | 88 (51 to 90) | 90 |
+| p99 when served, ms | 1,103 (1,103 to 1,451) | 2,034 (1,566 to 5,706) | 1,000 |
+| p99 of `SlowDown`, ms | 616 (87 to 743) | 353 (157 to 608) | 100 |
+| A flood of 300 KB: the others' p99, as a multiple | 2.3 (2.1 to 3.4) | 2.7 (2.4 to 2.9) | 2 |
+| The same in four buckets | | 3.4 (3.0 to 9.7) | 2 |
+| A flood of 4 KiB | 3.4 (3.3 to 4.8) | 8.8 (5.7 to 19) | 2 |
+| Capped disks: p99 when served, ms | | 737 (697 to 940) | 1,000 |
+
+Goodput passes 100% partly because reads replace writes. The peak, from runs of 3 s on a new cluster, is probably low too.
+At 300 KB the p99 comes from the overload's first 3 s, and is mostly 0.3 s after them. With capped disks, two runs again found a peak that the cap does not allow.
+
+**Two figures at 4 KiB are still worse than at a984b69.** Served calls wait longer, most in the first seconds. The wait moved from the refused to them, and the writes' smaller lane probably holds the longest.
+And a flood's first second gives the others a p99 of 70 to 224 ms, against 43 to 74. A trace shows the flood marked within its first 100 ms and held to one request, while 4,096 connections arrive in 0.4 s.
+So we suspect the cost of accepting them, which comes before the gate. Why that would have risen is not known.
+
+`TestRefusalsKeepToTheirBudget` again allows no late refusal. Its bound of 110 ms on the p99 became 1 s: 4,000 clients at 10,000 a second wait 0.4 s, either in the queue or for a refusal.
 
 ## Repair
 A piece had counted as a last copy until the group's other members had answered, so every refill began at full speed. It no longer does. The allowance now also starts a piece while under 2 MiB, which makes six of 300 KB and not five.
