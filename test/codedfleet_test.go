@@ -29,18 +29,20 @@ func (c *cluster) awaitCoded() {
 }
 
 // expectCoding checks the code that new groups get, and how many servers the weakest coded blob can lose.
-// All that is due now must be coded by then, except in groups that have too few servers. Only those may hold up the operator's wait.
+// The cluster must be complete, and all that is due now coded, except in groups that have too few servers.
+// Only those may hold up the operator's wait.
 func (c *cluster) expectCoding(code string, failures int) {
 	c.t.Helper()
 	var s api.Storage
 	began := time.Now()
 	c.eventually(func() error {
-		s = c.status().Storage
+		status := c.status()
+		s = status.Storage
 		if s.Overdue > time.Since(began) || s.Code != code || s.CodedFailuresTolerated == nil || *s.CodedFailuresTolerated != failures {
 			out, _ := c.typed("status")
 			return fmt.Errorf("want no old backlog, %s, and coded blobs that can lose %d servers:\n%s", code, failures, out)
 		}
-		return nil
+		return status.HoldUp(api.Complete)
 	})
 	if s.PausedGroups == 0 {
 		c.awaitCoded()

@@ -265,6 +265,10 @@ func TestTwoDeadServersOfAWideGroupHealWithNoOperator(t *testing.T) {
 			if (err != nil) != (servers == 7) || err != nil && !strings.Contains(err.Error(), "too few servers") {
 				c.Fatalf("with %d servers the wait ended with %v", servers, err)
 			}
+			status := must(c.admin.Status())(c)
+			if err := status.HoldUp(api.Complete); err != nil || status.Storage.Overdue > time.Second {
+				c.Fatalf("with %d servers, more than the groups that cannot code holds up the wait: %v, %+v", servers, err, status.Storage)
+			}
 			equal(c, "the code for new blobs", c.storage().Code, map[int]string{6: "none", 7: "none", 12: "3+3", 24: "5+4"}[servers])
 		})
 	}
