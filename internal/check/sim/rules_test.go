@@ -105,6 +105,7 @@ func TestAPausedReadersWriteBackBringsTheBytes(t *testing.T) {
 	})
 	s.beginGet(reader, c)
 	s.until("sending the write-back", func() bool { return sent })
+	s.wait(2 * ms) // it must know that those calls have failed, and not have tried again yet: a request that has, starts afresh
 	reader.process.Pause()
 	noRepair()
 	settle()
