@@ -13,6 +13,7 @@ import (
 // Orders, faults and changes of controller come in any order. No change is invalid, rule B7 holds throughout, and
 // once every server is back the groups heal and then stay as they are.
 func TestGroupsHealAfterChurn(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			settings := config.DefaultSettings()

@@ -91,6 +91,7 @@ func (c *cluster) cram(id config.ServerID, full bool) {
 
 // Each set of servers that have room asks for groups of its own, and some of those sets lack a zone.
 func TestServersThatAreFullByTurnsAddNoGroups(t *testing.T) {
+	t.Parallel()
 	for _, turn := range []time.Duration{time.Second, 2 * groups.FullAfter} {
 		t.Run(turn.String(), func(t *testing.T) {
 			withBoundedGroups(t, 9, 2, func(c *cluster, random *rand.Rand) {

@@ -51,6 +51,7 @@ func TestGroupsExistWithTheThirdServerAndSpreadByTheFirstBucket(t *testing.T) {
 }
 
 func TestServersThatJoinOneByOneGetTheirShareOfOpenGroups(t *testing.T) {
+	t.Parallel()
 	for name, bytes := range map[string]int64{"empty": 0, "in use": mib} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 3, Options{}, func(c *cluster) {

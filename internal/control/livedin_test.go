@@ -95,6 +95,7 @@ func (c *cluster) wantZonesApart() {
 }
 
 func TestEveryOrderGoesThroughOnALivedInFleet(t *testing.T) {
+	t.Parallel()
 	for name, order := range map[string]func(*cluster){
 		"move": func(c *cluster) {
 			for replace := 3; replace > 0; replace-- {
@@ -150,6 +151,7 @@ func TestEveryOrderGoesThroughOnALivedInFleet(t *testing.T) {
 }
 
 func TestARebalanceEvensOutALivedInFleetAndMovesLittle(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ servers, added config.ServerID }{{6, 0}, {12, 0}, {12, 3}, {24, 3}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			withLivedInFleet(t, test.servers, func(c *cluster) {

@@ -185,6 +185,7 @@ func TestRoutesListsEveryWindowWithItsEnd(t *testing.T) {
 
 // Whatever was ordered and whatever failed, every route completes once the faults stop.
 func TestChurn(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Logf("seed %d", seed)
 		withCluster(t, 7, Options{Settings: config.Settings{RenewEvery: 5 * time.Second}, CompactEvery: 20}, func(c *cluster) {

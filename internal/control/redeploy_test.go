@@ -233,6 +233,7 @@ func TestAFailedRestartKeepsItsLoansUntilItIsRepeatedOrAbandoned(t *testing.T) {
 
 // The driver ends after each number of steps in turn, and the controller changes with it.
 func TestARedeployResumesFromAnyStep(t *testing.T) {
+	t.Parallel()
 	for steps, ended := 1, false; !ended && !t.Failed(); steps++ {
 		withFleet(t, 4, 8, func(f *fleet) {
 			var running sync.WaitGroup

@@ -280,6 +280,7 @@ func TestFrequentMovesDoNotStarveTheFloor(t *testing.T) {
 }
 
 func TestCancellingOneOfTwoDrainsLeavesTheOther(t *testing.T) {
+	t.Parallel()
 	drain := func(c *cluster, in time.Duration) *api.Moved {
 		return must(c.admin.Drain(api.Drain{Server: "s1", Order: api.Order{In: in}}))(c)
 	}

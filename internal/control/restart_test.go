@@ -119,6 +119,7 @@ func TestACrashLoopGrowsTheChainOnlySoFar(t *testing.T) {
 }
 
 func TestOrdinaryRestartsOnALongLoanEarnNoProbation(t *testing.T) {
+	t.Parallel()
 	settings := config.DefaultSettings()
 	settings.EraseWithin = 30 * 24 * time.Hour // or a renewal would end the loan's run of windows
 	withCluster(t, 4, Options{Settings: settings}, func(c *cluster) {

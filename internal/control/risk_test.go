@@ -69,6 +69,7 @@ func (c *cluster) compareExposure(stage string, share float64, mostTriples int) 
 }
 
 func TestGroupsAddNoWayToLoseDataOnSixtyServers(t *testing.T) {
+	t.Parallel()
 	withCluster(t, 0, replacing(1000), func(c *cluster) {
 		for id := range config.ServerID(60) {
 			c.boot(id+1, true)

@@ -59,6 +59,7 @@ func TestADrainGoesOnIfItsServerDies(t *testing.T) {
 }
 
 func TestARebalanceEvensOutDisksBySizeAndMovesLittle(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		servers, added int
 		size           float64 // of the new disks, relative to the old

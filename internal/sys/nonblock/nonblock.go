@@ -29,6 +29,9 @@ type conn struct {
 
 // Wrap takes a TCP connection. What it returns also has SyscallConn and CloseWrite.
 func Wrap(c net.Conn) net.Conn {
+	if raceDetector {
+		return c
+	}
 	socket := c.(tcp)
 	raw, _ := socket.SyscallConn() // it fails only for a nil connection
 	return &conn{socket, raw}
