@@ -32,7 +32,9 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			all = true
 			continue
 		}
-		report := &wire.Report{Term: term, Progress: progress, Groups: r.holder.Progress(all), Disks: r.holder.Disks()}
+		// The disks are read first. A report that shows one as failed must show its groups' losses too, or they would pass for complete.
+		report := &wire.Report{Term: term, Progress: progress, Disks: r.holder.Disks()}
+		report.Groups = r.holder.Progress(all)
 		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.Usage.Releasing = r.reclaim.Releasing()
 		report.Backups = r.owner.Backups()

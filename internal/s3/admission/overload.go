@@ -3,7 +3,7 @@ package admission
 import "time"
 
 const (
-	// A lane is crowded once it holds this weight, running or waiting. Only a crowded lane refuses.
+	// A lane is crowded once it holds this weight, running or waiting.
 	crowded = 512
 	// An overloaded lane refuses the requests that would wait behind more than this weight.
 	mostAhead = 256
