@@ -66,3 +66,30 @@ The Go client's medians are 1.3 and 1.2 times calm, and one run of each is over 
 **One figure got worse.** On one idle 32-vCPU VM, `baton-lab storms -- '--fault pause'` has files of 12 KB and clients that avoid the victim. Run alternately, 2b4720e had a p99.9 of 22, 26 and 22 ms, and d7aa2eb had 39, 27 and 65.
 The host kept the cores waiting in that last run. The guess was the [new pacer](repair-under-load.md), which gives pre-copy half a task where it had an eighth to a quarter. That was wrong:
 in a second series half a task gave 35, 33 and 32 ms, and an eighth gave 28, 33 and 64. So about 10 ms were lost somewhere between the two commits, and the cause is not known.
+
+## Again, with the new admission and caches
+The same twelve servers' shape, but six load machines, each with `--keys 1` and a sixth of the rate. Boundaries came every 36 s. Each cell has the p99.9 and the longest wait in ms.
+No call failed, and every promise held. Routes and groups were complete 0.2 to 1.4 s after the server was back.
+
+| Clients | Calm | One server | Three boundaries | Commit |
+|---|---|---|---|---|
+| Plain | 235, 1,132 | Hung disk | 198, 683; 189, 1,059; 187, 1,064 | 9fc03aa |
+| | | Slow disk | 197, 1,037; 183, 1,035; 159, 435 | |
+| HAProxy | 123, 726 | Paused | 130, 918; 131, 923; 129, 924 | 9fc03aa |
+| HAProxy, 2,400 a second | 105, 224 | Paused | 108, 910; 104, 893; 107, 912 | 5530db8 |
+| Go client | 124, 341 | Paused | 189, 418; 187, 426; 181, 500 | 5530db8 |
+
+The Go client is at 1.5 times calm, which is the goal's edge, and worse than its 150 ms before. We do not know why. At 2,400 a second the p99.9 meets its goal of 120 ms.
+The longest wait does not meet 250: it is HAProxy's two failed checks.
+
+**The waits of just over a second are not in the servers.** They now log every request that takes over 1 s, and logged none during the plain clients' run. The clients had 17 such waits,
+and their kernels sent 26 SYNs again (`nstat`). No listen queue overflowed where we looked, on the machines below. So a lost SYN fits, though we matched no wait to its packet.
+
+**A first set of machines gave far worse figures**, at f9dcceb with three load machines. With plain clients the p99.9 over the whole run was 4.9 s, and the first calm span's was 3.0 s. The servers again logged no slow request.
+The hosts stole up to 7% of the CPU, one server sent 85,000 segments again, and the clients sent 2,200 SYNs again. Through HAProxy one load machine fell behind and 28,143 of its calls failed.
+Servers also queued and shed some calls in that run, and one call on another machine failed with `SlowDown`. We took new machines and halved each client's share. The old build was not run there,
+so that the network alone was at fault is an inference.
+
+**A mistake in our script filled every disk.** Each run keeps files of its own, and the fourth found no room. A run of the Go client then overwrote files on full disks, while two schedules paused servers and one restarted them all.
+Every promise held, but 36% of the calls failed, GETs among them. They began to fail in the first second, before any pause. PUTs got 503 for want of room and were sent again with their bodies, and
+reads of bytes between servers then took over a second. We think that those retries filled the links. Refusing such a PUT before its body is read would be the next thing to try.
