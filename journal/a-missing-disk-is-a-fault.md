@@ -66,5 +66,10 @@ Completing on two faults is caught late because a late disk that returns to a ho
 
 - A disk that goes back by less than the inventory lags passes for whole.
 - A disk whose index was rebuilt counts as lost, though it may have every piece. Two in one group, before either has finished an epoch, need a salvage.
+- A group that the store refuses at a start awaits every disk that is away, even a dead one that never had it. Seed 1013441 at `5530db8` still fails on this, as `untidy`.
+  There s1 had lost one disk for good, and made that good. It then started without a second disk, which had a part of group 45, and went on counting as a fault after that disk was back.
+  Alone, that heals with the next epoch. But a disk of s5 had been rolled back, so the group counted two faults, and only `salvage` would release it. The file stayed readable.
+  Awaiting only the disks whose shelves list the group makes the seed pass. I did not keep that: an absent disk can return and take a part in a run that saves no inventory.
+  The exact fix is for the store to name the missing parts' disks, which its layout knows, and for `loseUnlisted` to await only those.
 - A salvaged group stays marked, so it is never deleted, and each later move of it costs the old holder a listing.
 - On a fleet that is 75% full, a server that loses its largest disk for good has no room to refill. Its groups stay incomplete until `replace-after` moves the slots, or the disk is replaced.

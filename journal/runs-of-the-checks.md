@@ -76,6 +76,15 @@ It did not reproduce that release's loss of pieces under wrong names: the cluste
 
 It did not cover power cuts, partitions, slow disks, TLS, erasing, the Go client, `redeploy` or format 1.
 
+## Two of 100,000 seeds at `5530db8`
+
+Replay one with `go test ./internal/check/sim -run TestReplay -seed N`.
+
+- **1032322, a blob "synced on 1 servers": the check was wrong.** A replaced machine woke and took a write before its successor had registered. The blob was synced on its disk and on one other,
+  but the check opened the successor's empty disk. [Four seeds](what-the-simulator-found.md) showed the same for records.
+- **1013441, a group that never completes: Baton is too cautious, and this is not fixed.** It counts two faults where one is real, and waits for a `salvage`.
+  [A missing disk is a fault](a-missing-disk-is-a-fault.md#what-is-left) has the cause.
+
 ## ceph/s3-tests
 
 Of the 883 tests in `test_s3.py` and `test_headers.py` at its commit `8f0ae7b`, **260 pass**, 93 skip themselves and 530 fail.
