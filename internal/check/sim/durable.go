@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -63,13 +65,15 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 		return
 	}
 	owners := config.OwnersOf(r.Windows)
-	disks := make([]*records.Store, len(owners))
+	disks := make([][]*records.Store, len(owners))
 	var mine *record.Record
 	for i, id := range owners {
-		disks[i] = s.synced(s.node(id), s.node(id).disk)
-		if disks[i] != nil {
-			if held := s.recordOf(disks[i], k); held.Origin == v {
-				mine = &held
+		for _, n := range s.machinesFor(c, id) {
+			if st := s.synced(n, n.disk); st != nil {
+				disks[i] = append(disks[i], st)
+				if held := s.recordOf(st, k); held.Origin == v {
+					mine = &held
+				}
 			}
 		}
 	}
@@ -77,7 +81,7 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 		found, excused := 0, 0
 		for i, id := range owners {
 			n := s.node(id)
-			if disks[i] != nil && has(disks[i]) {
+			if slices.ContainsFunc(disks[i], has) {
 				found++
 			} else if n.rotten || n.lostStep > began {
 				excused = 1

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
@@ -93,11 +94,31 @@ func (s *sim) replaceMachine(n *node) (old *node) {
 	s.Logf("%s freezes, and a new machine takes its place", n.name)
 	old = new(*n)
 	old.process.Pause()
+	n.predecessor = old
 	n.process, n.store, n.pieces, n.coord, n.bays = nil, nil, nil, nil, nil
 	s.replaceDisk(n, nil)
 	s.addBays(n)
 	s.boot(n)
 	return old
+}
+
+// noteFormer is told of each write as a process begins it. A replaced process may count its own disks until it can know of
+// its successor, as long as that loss has yet to be made good. The write has then met only that one fault.
+func (s *sim) noteFormer(c *call, id config.ServerID, p *world.Process) {
+	n := s.node(id)
+	if old := n.predecessor; old != nil && old.process == p {
+		if n.unregistered != nil || old.coord.Config().Version < n.lostAt && s.hasLost(n) {
+			c.former = old
+		}
+	}
+}
+
+// machinesFor returns the machines whose disks may stand for a server in a write. Together they count once.
+func (s *sim) machinesFor(c *call, id config.ServerID) []*node {
+	if c.former != nil && c.former.id == id {
+		return []*node{s.node(id), c.former}
+	}
+	return []*node{s.node(id)}
 }
 
 // wakeLater replaces a server's machine, and has the old one wake up and take writes.

@@ -26,6 +26,8 @@ type losses struct {
 	lostAt, hiddenAt config.Version
 	lostStep         int
 	pieceLoss        pieceLoss
+	// predecessor is the last machine whose place this one took.
+	predecessor *node
 }
 
 // loss is a disk that has gone back in time.

@@ -215,10 +215,12 @@ func (s *sim) checkBlobsSynced(c *call, r *record.Record, began int) {
 		for _, id := range s.membersOf(b.ID) {
 			n := s.node(id)
 			ok := false
-			s.inSyncedPieces(n, func(st *pieces.Store) {
-				ok = readable(st, b, c.content, offset)
-				shards |= shardsIn(st, g, b.ID)
-			})
+			for _, machine := range s.machinesFor(c, id) {
+				s.inSyncedPieces(machine, func(st *pieces.Store) {
+					ok = readable(st, b, c.content, offset) || ok
+					shards |= shardsIn(st, g, b.ID)
+				})
+			}
 			lost := n.rotten || max(n.lostStep, n.pieceLoss.step) > began || n.pieceLoss.process == n.process
 			if ok {
 				found++
