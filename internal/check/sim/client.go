@@ -48,7 +48,7 @@ type call struct {
 	source  io.Reader // of a copy
 	// began is the step at which the first attempt at the write began. A later attempt may acknowledge what that one stored.
 	began int
-	// former is the replaced machine that began the write before it could know of its successor, if any.
+	// former is the replaced machine that acknowledged the write before it could know of its successor, if any.
 	former *node
 	// writers are the coordinators that were given the write, and origins the versions that they have sent it under.
 	writers   []*node

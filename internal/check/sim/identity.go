@@ -97,16 +97,18 @@ func (s *sim) replaceMachine(n *node) (old *node) {
 	n.predecessor = old
 	n.process, n.store, n.pieces, n.coord, n.bays = nil, nil, nil, nil, nil
 	s.replaceDisk(n, nil)
+	n.replacedStep = n.lostStep
 	s.addBays(n)
 	s.boot(n)
 	return old
 }
 
-// noteFormer is told of each write as a process begins it. A replaced process may count its own disks until it can know of
+// noteFormer is told of each write as a process acknowledges it. A replaced process may count its own disks until it can know of
 // its successor, as long as that loss has yet to be made good. The write has then met only that one fault.
 func (s *sim) noteFormer(c *call, id config.ServerID, p *world.Process) {
 	n := s.node(id)
-	if old := n.predecessor; old != nil && old.process == p {
+	c.former = nil
+	if old := n.predecessor; old != nil && old.process == p && n.lostStep == n.replacedStep {
 		if n.unregistered != nil || old.coord.Config().Version < n.lostAt && s.hasLost(n) {
 			c.former = old
 		}

@@ -26,8 +26,9 @@ type losses struct {
 	lostAt, hiddenAt config.Version
 	lostStep         int
 	pieceLoss        pieceLoss
-	// predecessor is the last machine whose place this one took.
-	predecessor *node
+	// predecessor is the last machine whose place this one took, and replacedStep the lostStep of that.
+	predecessor  *node
+	replacedStep int
 }
 
 // loss is a disk that has gone back in time.

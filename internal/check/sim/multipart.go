@@ -164,7 +164,6 @@ func (s *sim) complete(n *node, u *upload) {
 	s.on(n, func(co *object.Service) {
 		s.Logf("%s: complete %v as %v", n.name, u, writeText{c})
 		bucket, began := s.bucketID(u.key), s.Steps()
-		s.noteFormer(c, n.id, process)
 		file, err := co.Complete(req)
 		s.Logf("%s: complete %v as %v: %v, error %v", n.name, u, writeText{c}, recordText{&file}, err)
 		if err != nil {
@@ -173,6 +172,7 @@ func (s *sim) complete(n *node, u *upload) {
 		}
 		u.completed = true
 		if s.putOf(&file) == c {
+			s.noteFormer(c, n.id, process)
 			s.checkSynced(c, bucket, file.Origin, began)
 			s.reach(uploadCompleted)
 		} else { // another attempt wrote the file, and this one has only read it

@@ -92,11 +92,11 @@ func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(r
 		s.Logf("%s: %v", n.name, writeText{c})
 		bucket := s.bucketID(c.key)
 		c.began = cmp.Or(c.began, s.Steps())
-		s.noteFormer(c, n.id, process)
 		version, err := s.stageAndCommit(co, c, w)
 		s.Logf("%s: %v: version %v, error %v", n.name, writeText{c}, versionText(version), err)
 		switch {
 		case err == nil:
+			s.noteFormer(c, n.id, process)
 			s.checkSynced(c, bucket, version, c.began)
 			s.acknowledged(c.key, bucket, version)
 			s.countWrite(c)
