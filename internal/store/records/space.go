@@ -72,7 +72,8 @@ func (p *space) room() int64 {
 func (p *space) offered() int64 { return p.room() + min(p.copied.Load(), p.tuning.Reserve/4) }
 
 // low reports whether the disk is so nearly full that any garbage is worth compacting.
-func (p *space) low() bool { return p.free.Load() < p.tuning.Reserve+p.tuning.Reserve/2 }
+// That must be so before the pieces on the same disk run out of room, at up to 1.6 times this reserve and one blob more.
+func (p *space) low() bool { return p.free.Load() < p.tuning.Reserve*7/4 }
 
 // wrote accounts for bytes that a lane has allocated, and reports whether it has just found the disk low.
 func (p *space) wrote(n int64) (low bool) {
