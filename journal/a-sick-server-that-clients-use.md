@@ -69,7 +69,7 @@ in a second series half a task gave 35, 33 and 32 ms, and an eighth gave 28, 33 
 
 ## Again, with the new admission and caches
 The same twelve servers' shape, but six load machines, each with `--keys 1` and a sixth of the rate. Boundaries came every 36 s. Each cell has the p99.9 and the longest wait in ms.
-No call failed, and every promise held. Routes and groups were complete 0.2 to 1.4 s after the server was back.
+No call failed, and every promise held. With caches, routes and groups were complete 0.2 to 1.4 s after the server was back.
 
 | Clients | Calm | One server | Three boundaries | Commit |
 |---|---|---|---|---|
@@ -77,6 +77,7 @@ No call failed, and every promise held. Routes and groups were complete 0.2 to 1
 | | | Slow disk | 197, 1,037; 183, 1,035; 159, 435 | |
 | HAProxy | 123, 726 | Paused | 130, 918; 131, 923; 129, 924 | 9fc03aa |
 | HAProxy, 2,400 a second | 105, 224 | Paused | 108, 910; 104, 893; 107, 912 | 5530db8 |
+| HAProxy, 3,460 a second, with `--cache 0` and the page cache dropped every 250 ms | 184, 699 | Paused | 168, 934; 153, 958; 154, 961 | c2c3312 |
 | Go client | 124, 341 | Paused | 189, 418; 187, 426; 181, 500 | 5530db8 |
 
 The Go client is at 1.5 times calm, which is the goal's edge, and worse than its 150 ms before. We do not know why. At 2,400 a second the p99.9 meets its goal of 120 ms.

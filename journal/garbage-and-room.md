@@ -36,3 +36,10 @@ Notes that wait for a download or a dead server do not count, or a full cluster 
 ## Result
 `go test -tags faults ./test -run CrowdedDisks -v` overwrites 300 KiB files on six servers with disks of 160 MiB, 70% live. On a 32-vCPU AMD EPYC VM, shared with other work, it made 1,635 PUTs in 16 s and none failed.
 That rate is the room divided by the time that garbage stays, so it says nothing of larger disks.
+
+## A gap between two thresholds
+`TestADamagedStoreGivesWayOnceOthersHoldItsFiles` once left a server "full" for two minutes. Its 160 MiB disk holds 80 MiB of records, and about 10 MiB of garbage from a refill that ran out of room.
+The record store compacted at any cost only below 1.5 times its reserve, which is 48 MiB there. The piece store is full below its own reserve and one blob, which is 49.6 MiB.
+Between the two, nothing freed the garbage. On large disks the gap was from 4.7% to 5% free.
+
+We printed the free space at the end of that test. Eight runs ended with 48.5 to 60 MiB, and two of them were stuck. With the threshold at 1.75 times the reserve, six runs all ended with 59 to 60 MiB.

@@ -76,6 +76,20 @@ It did not reproduce that release's loss of pieces under wrong names: the cluste
 
 It did not cover power cuts, partitions, slow disks, TLS, erasing, the Go client, `redeploy` or format 1.
 
+## With erasure coding
+
+A model that had written none of the product wrote a new client and checker from the brief and the manual. It has 39 scenarios on real processes, on tmpfs: every fault, both upgrades, rotating the secret,
+and coded files raced by overwrites, drains and the loss of servers and zones. It catches 20 of 20 doctored histories.
+
+- **It lost files once, by trusting `wait --until coded`.** That ended while groups with too few servers still held copies, and the checker then destroyed as many servers as the code allows. The wait now names those groups.
+- **A move during a zone's outage** left two owners in one zone, and `status` did not say so. It does now.
+- At `c2c3312` it found no violation in 464,821 calls.
+- **On twelve 4-vCPU VMs,** at that commit and with `code-after=2s`, the power was cut twice on one server and twice on all of them. It found no violation in 109,877 calls, and the longest refusal was 15 s.
+  `baton audit --read` then checked 3,390 files, nearly all coded, and none was short.
+
+The fault suite itself found that `status` could show a disk as failed and every group as complete, for one report. A server read its groups before its disks, and the disk failed in between.
+Idle servers' timers had just been aligned, which probably made the probe meet the report. The disks are now read first.
+
 ## Two of 100,000 seeds at `5530db8`
 
 Replay one with `go test ./internal/check/sim -run TestReplay -seed N`.

@@ -123,3 +123,14 @@ Three copies of 256 MiB take this disk about 400 ms, and MinIO writes half as mu
 - **The rest is wake-ups**, for 2.7 calls an operation. With 30 pairs of servers, a pair has one call in 1.4 ms, so there is nothing to batch. Only a protocol with fewer calls would help, such as reads under a lease.
 - **TLS records cannot be larger** than 16 KiB, and this kernel has no TLS of its own. `sendfile` would skip the holder's checksum, and could send an extent that has been reused.
 - **The Go client does not read straight from a holder.** It cannot know a blob's group before the record has been read, so it would pay a second HTTP request to save a hop on a third of its reads. That was reasoned, not built.
+
+## Against Ceph on 8 cores
+On an idle 32-vCPU AMD EPYC VM, each store's servers ran under `taskset -c 0-7`, and the load generator on the other cores. The runs alternated, with the sustained command for 28 s.
+
+| | Operations a second | CPU for each, µs | p99.9, ms |
+|---|---|---|---|
+| f3576ee | 4,902; 5,892; 4,391 | 1,553; 1,282; 1,692 | 211; 109; 134 |
+| Ceph 16.2.15 | 1,668; 1,739; 1,528 | 4,053; 3,854; 4,284 | 507; 505; 570 |
+
+That is 2.9 times Ceph's rate, against a goal of 4. Both use nearly all of their cores, so the goal needs about 1,150 µs an operation. In Baton's third run the host kept the cores waiting.
+Its last 10 s were faster than its whole runs (5,818, 6,268 and 4,477), so a longer run would show it better.
