@@ -2,7 +2,7 @@
 
 ## The problem
 With 22% PUTs of 300 KB on six servers, an operation took 2,140 µs of server CPU, and on Ceph about 4,470. The goal was a quarter of Ceph's, and four times its rate on 8 cores.
-**The first is missed, and the second is not shown:** Ceph was not run on 8 cores, but at its cost it would do about 1,700 a second there, against Baton's 5,302.
+**Both are missed:** it takes 0.36 of Ceph's CPU, and does [2.9 times its rate on 8 cores](#against-ceph-on-8-cores).
 An operation now takes 0.36 of Ceph's CPU, where 0.2.0 takes 0.48, and the rate is 29% higher than 0.2.0's. [The manual](../docs/reference/performance.md#sustained-load) has the runs.
 
 All figures are from 32-vCPU AMD EPYC VMs with one virtio disk, ext4 and Linux 7.3. They have no hardware counters, so profiles are from `perf record -a -g -e cpu-clock`.

@@ -61,7 +61,7 @@ which restarts never ends its pull, and that one rotten inline body with no othe
 - In 100,000 seeds at 5530db8, four (1004917, 1024009, 1034386, 1080680) were "synced on 1 servers". In each, a frozen machine had been replaced, and woke and took a write
   before its successor had registered. The record was synced on its disk and on one other, but the check opened the successor's empty disk. Nothing can tell the old process
   so early, and registering makes it an ordinary lost disk: one fault, which healing makes good. Excusing the copy would have been weaker, so the check now opens the old machine's disks too,
-  only for a write that it began unaware and before the healing. `TestAWriteThatCountsAMachineBeingReplacedSurvivesIt` reads such a write back with both of its first servers gone.
+  only for a write that it acknowledged unaware and before the healing. The first form asked that at the write's start, which a reviewer found too lenient. `TestAWriteThatCountsAMachineBeingReplacedSurvivesIt` reads such a write back with both of its first servers gone.
 
 ## A stall that outlived its storm
 Seed 1021912 at commit 055ca94 failed the 5 s limit: one coordinator stayed on an old config. The simulator had stalled that server's config
