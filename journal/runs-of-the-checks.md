@@ -90,6 +90,9 @@ and coded files raced by overwrites, drains and the loss of servers and zones. I
 The fault suite itself found that `status` could show a disk as failed and every group as complete, for one report. A server read its groups before its disks, and the disk failed in between.
 Idle servers' timers had just been aligned, which probably made the probe meet the report. The disks are now read first.
 
+Both soaks passed at `5530db8` with `-soak 30m`, each on an 8-vCPU VM. `TestSoak` made 682,070 operations and 3,570 moves, and `TestSoakWhileCoding` 673,687 and 3,561.
+No call failed, the longest wait was 245 ms, and none of 161,000 conditional writes lost its outcome.
+
 ## Two of 100,000 seeds at `5530db8`
 
 Replay one with `go test ./internal/check/sim -run TestReplay -seed N`.
