@@ -65,3 +65,7 @@ A refused record leaves a write in doubt, so the cheapest cure is not to send on
   A read cannot show that it failed, since its value may have been deleted and forgotten.
 
 Not built: taking three refusals as proof that a record is nowhere. A request that the network repeats can be stored once and refused the second time.
+
+## Turns that were left behind
+Seed 1738 at `546bfac` had a conditional write wait over 5 s on healthy disks. An owner's usual sync was still long from a spell with a full disk, so a turn was seconds long.
+The proposals ahead had been abandoned 4 s earlier, but the wait began only when the new round came. It now counts from when any of them was last heard of.

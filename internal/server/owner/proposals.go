@@ -30,6 +30,8 @@ type proposal struct {
 	version record.Version
 	// over opens once no round needs to wait for the proposal any longer.
 	over *env.Latch
+	// heard is when its coordinator last asked about it, or when it last moved up in the line.
+	heard time.Duration
 }
 
 // proposals are a route's writes that are between their query and their commit. They are kept in memory only.
@@ -54,18 +56,19 @@ func (p *proposals) highest(subject uint64, own record.Version) uint64 {
 }
 
 // add remembers a proposal. It takes the place of the same attempt's lower one.
-func (p *proposals) add(subject uint64, v record.Version) {
+func (p *proposals) add(subject uint64, v record.Version, now time.Duration) {
 	sameAttempt := func(q proposal) bool {
 		return q.subject == subject && q.version.Write == v.Write && q.version.Attempt == v.Attempt
 	}
 	if i := slices.IndexFunc(p.open, sameAttempt); i >= 0 && !v.Above(p.open[i].version) {
+		p.open[i].heard = now
 		return
 	}
 	p.drop(sameAttempt)
 	if len(p.open) == maxProposals {
 		p.spill()
 	}
-	p.open = append(p.open, proposal{subject, v, new(env.Latch)})
+	p.open = append(p.open, proposal{subject, v, new(env.Latch), now})
 }
 
 // spill folds the lower half of the proposals into overflow.
@@ -80,15 +83,16 @@ func (p *proposals) spill() {
 }
 
 // ahead returns something that a round must wait for, which is another attempt's lower proposal, or nil.
-func (p *proposals) ahead(subject uint64, ballot record.Version) *env.Latch {
+// heard is when any such proposal was last heard of.
+func (p *proposals) ahead(subject uint64, ballot record.Version) (over *env.Latch, heard time.Duration) {
 	for _, other := range p.open {
 		// A reservation is announced with no attempt's number, and belongs to all of them.
 		own := other.version.Write == ballot.Write && (other.version.Attempt == ballot.Attempt || other.version.Attempt == 0)
 		if other.subject == subject && !own && ballot.Above(other.version) && !other.over.IsOpen() {
-			return other.over
+			over, heard = cmp.Or(over, other.over), max(heard, other.heard)
 		}
 	}
-	return nil
+	return over, heard
 }
 
 // drop forgets the proposals that match.
@@ -130,7 +134,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	subject := subjectOf(q.Key)
 	highest := a.held.proposals.highest(subject, q.Version)
 	if !q.Version.IsZero() {
-		a.held.proposals.add(subject, q.Version)
+		a.held.proposals.add(subject, q.Version, o.Runtime.Elapsed())
 	}
 	return highest
 }
@@ -142,15 +146,16 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 // No answer's safety depends on the wait.
 func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error) {
 	turn := turnWait + turnSyncs*o.syncs.Time()
-	deadline := o.Runtime.Elapsed() + turn
+	var deadline time.Duration
 	for waited := false; ; waited = true {
 		var ahead *env.Latch
 		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
 			highest := o.hearProposal(q, a)
+			var heard time.Duration
+			ahead, heard = a.held.proposals.ahead(subjectOf(q.Key), q.Version)
 			if !waited {
-				proposed = highest
+				proposed, deadline = highest, heard+turn // what was left behind long ago has had its turn
 			}
-			ahead = a.held.proposals.ahead(subjectOf(q.Key), q.Version)
 			if ahead != nil || !a.counts || q.Intent == wire.Turn {
 				return nil
 			}

@@ -139,3 +139,16 @@ func TestARoundWaitsForLowerProposals(t *testing.T) {
 		r.Withdraw(&wire.Withdraw{Route: u.Route, Ballot: queryOf(u, "a", wire.Promise, counter).Version})
 	}
 }
+
+func TestAProposalThatWasLeftLongAgoHoldsUpNoRound(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	r.propose(u, "a", 50)
+	r.do(func() { r.process.NewSignal().Wait(2 * turnWait) })
+	began := r.world.Elapsed()
+	var reply *wire.Reply
+	r.do(func() { reply = r.Query(queryOf(u, "a", wire.Turn, 60)) })
+	if took := r.world.Elapsed() - began; reply.Status != wire.OK || took > turnWait/10 {
+		t.Fatalf("%v after %v", reply.Status, took)
+	}
+}
