@@ -93,6 +93,11 @@ Idle servers' timers had just been aligned, which probably made the probe meet t
 Both soaks passed at `5530db8` with `-soak 30m`, each on an 8-vCPU VM. `TestSoak` made 682,070 operations and 3,570 moves, and `TestSoakWhileCoding` 673,687 and 3,561.
 No call failed, the longest wait was 245 ms, and none of 161,000 conditional writes lost its outcome.
 
+**Two failures are open.** Both came while the fault suite, the independent checker and a race build shared 32 vCPUs, at a load average over 300. Neither was run again, and no answer was wrong.
+
+- At `e821892`, `TestOneFaultAtABoundary/pause_old-owner_at` had one conditional write of the Go client time out with an unknown outcome. Such writes had just been [hedged sooner](failing-over-every-write.md), which may be related.
+- At `79c9079`, the checker's scenario with a backlog of coding did not end within its 280 s. It had passed at `e821892`.
+
 ## Two of 100,000 seeds at `5530db8`
 
 Replay one with `go test ./internal/check/sim -run TestReplay -seed N`.
