@@ -28,7 +28,7 @@ const (
 	// Oldest is the lowest level to which this program can confine what it writes. It still reads what format 1 stored.
 	Oldest Level = 2
 	// Newest is the highest level that this program understands.
-	Newest Level = 3
+	Newest Level = 4
 )
 
 // ErrUnsupported means that data or a peer is sound, but of a level that this program does not speak.
