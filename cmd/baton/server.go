@@ -87,6 +87,25 @@ func serverCommand() *cobra.Command {
 	return cmd
 }
 
+// readPlaces tidies the zone and the hosts, or refuses them.
+func (f *serverFlags) readPlaces() (err error) {
+	if f.zone, err = config.ParseZone(f.zone); err != nil {
+		return fmt.Errorf("--zone: %w", err)
+	}
+	if f.advertise != "" {
+		if f.advertise, err = config.ParseHost(f.advertise); err != nil {
+			return fmt.Errorf("--advertise: %w", err)
+		}
+	}
+	for i, address := range f.controls {
+		f.controls[i] = strings.TrimSpace(address)
+		if _, _, err := net.SplitHostPort(f.controls[i]); err != nil {
+			return fmt.Errorf("--controls: %q is not HOST:PORT", address)
+		}
+	}
+	return nil
+}
+
 // advertised returns the address at which others reach a port that this server listens on.
 func (f *serverFlags) advertised(listen string) (string, error) {
 	host, port, err := net.SplitHostPort(listen)
@@ -110,6 +129,9 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return fmt.Errorf("--weight is %v, and must be from 0.01 to 1000", f.weight)
 	}
 	if err := f.leave.check(); err != nil {
+		return err
+	}
+	if err := f.readPlaces(); err != nil {
 		return err
 	}
 	domains, err := config.ParseDomains(f.domains)

@@ -28,6 +28,7 @@ func register(d *core.Draft, req *wire.Register) *wire.Reply {
 		// Only a process at the same address shows, by holding the port, that the earlier one has ended.
 		return core.NotReady(fmt.Sprintf("a process at %s is still reporting as %s: stop it, or give this one another name", s.Address, s.Name))
 	case s == nil && req.Previous == 0, s != nil && req.Previous == s.Boot:
+		boot.Zone = d.Config.SpellZone(boot)
 		d.Delta.Boots = append(d.Delta.Boots, boot)
 		// A drained server that comes back with another disk is a new machine under an old name.
 		if s != nil && s.Leaves != 0 && !boot.Intact && !d.Term.Needs(s.ID) {

@@ -43,14 +43,22 @@ func chooseCode(c *config.Config, sets *place.Copysets, left []config.ServerID) 
 			code = config.NewCode(3, 3)
 		}
 	}
+	if err := code.CheckSaving(); err != nil {
+		return chosenCode{whyNone: err.Error()}
+	}
 	if !sets.HasRoomFor(code, left) {
 		return chosenCode{whyNone: fmt.Sprintf("%s needs %d servers, with at most %d of them in one zone", code, code.Width(), code.Rows())}
 	}
 	return chosenCode{code: code}
 }
 
-// isOutdated reports whether a group has another code than new blobs should get.
-func (d *survey) isOutdated(g Group) bool { return g.IsWide() && !d.code.IsZero() && g.Code != d.code }
+// isOutdated reports whether a group has another code than new blobs should get. If they should get none, that is any group that codes.
+func (d *survey) isOutdated(g Group) bool {
+	if d.code.IsZero() {
+		return d.Config.Codes(g.Group)
+	}
+	return g.IsWide() && g.Code != d.code
+}
 
 // heldFor returns how long a group of copies has had blobs. One that is older than the term may have had them for any time.
 func (t *Tracker) heldFor(g Group, now time.Duration) (longest time.Duration) {

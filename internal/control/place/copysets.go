@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"baton.example/baton/internal/proto/config"
 )
@@ -35,9 +34,9 @@ func NewCopysets(c *config.Config) *Copysets {
 	var names []string
 	var zones [][]config.ServerID
 	for server := range c.Servers() {
-		z := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, server.Zone) })
+		z := slices.Index(names, server.ZoneKey())
 		if z < 0 {
-			z, names, zones = len(names), append(names, server.Zone), append(zones, nil)
+			z, names, zones = len(names), append(names, server.ZoneKey()), append(zones, nil)
 		}
 		s.zone, s.weight = append(s.zone, z), append(s.weight, cmp.Or(server.Weight, 1))
 		zones[z] = append(zones[z], server.ID)

@@ -55,7 +55,7 @@ func (d *Draft) restore(layout *place.Layout, p *place.Item, backups []backup) (
 		if p.Owners.Has(s.ID) {
 			continue
 		}
-		slot := slices.IndexFunc(p.Owners[:], func(id config.ServerID) bool { return !isChosen(id) && d.Config.Server(id).Zone == s.Zone })
+		slot := slices.IndexFunc(p.Owners[:], func(id config.ServerID) bool { return !isChosen(id) && d.Config.Server(id).ZoneKey() == s.ZoneKey() })
 		if slot < 0 {
 			slot = slices.IndexFunc(p.Owners[:], func(id config.ServerID) bool { return !isChosen(id) })
 		}

@@ -1,8 +1,6 @@
 package status
 
 import (
-	"strings"
-
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
 )
@@ -17,7 +15,7 @@ type zones struct {
 func zonesOf(c *config.Config) zones {
 	of, staying := make([]string, c.ServerCount()+1), map[string]bool{}
 	for server := range c.Servers() {
-		of[server.ID] = strings.ToLower(server.Zone)
+		of[server.ID] = server.ZoneKey()
 		if server.Leaves == 0 {
 			staying[of[server.ID]] = true
 		}

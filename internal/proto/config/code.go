@@ -67,6 +67,15 @@ func (c Code) check() error {
 	return nil
 }
 
+// CheckSaving refuses a code under which no blob would be coded, since its shards take over nine tenths of the space of copies.
+// It is no part of check, because older releases put such codes in configs.
+func (c Code) CheckSaving() error {
+	if !c.IsZero() && 10*c.Width() >= 9*Copies*c.K {
+		return fmt.Errorf("%s would save less than a tenth of the space of three copies: K+M must be under 2.7 times K", c)
+	}
+	return nil
+}
+
 // CodeChoice is the setting "code": NoCode, AutoCode, or one that ChooseCode returns.
 type CodeChoice int64
 

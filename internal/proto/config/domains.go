@@ -20,15 +20,19 @@ func ParseDomains(given []string) (domains []string, err error) {
 	if len(given) > maxDomains {
 		return nil, fmt.Errorf("a server takes at most %d domains", maxDomains)
 	}
-	valid := regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`)
 	for _, text := range given {
 		name := HostName(strings.TrimSpace(text))
-		if len(name) > 253 || !valid.MatchString(name) {
+		if !isHostName(name) {
 			return nil, fmt.Errorf("%q is not a host name such as s3.example.com", text)
 		}
 		domains = append(domains, name)
 	}
 	return domains, nil
+}
+
+// isHostName takes a name in lower case, without a final dot.
+func isHostName(name string) bool {
+	return len(name) <= 253 && regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`).MatchString(name)
 }
 
 // HasDomain reports whether a HostName names the cluster, so that NAME is in path style and BUCKET.NAME names a bucket.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -167,7 +168,8 @@ func ParseOverrides(assignments []string) (Overrides, error) {
 		}
 		o[name] = value
 	}
-	if err := o.On(DefaultSettings().spelledOut()).checkRanges(); err != nil {
+	given := o.On(DefaultSettings().spelledOut())
+	if err := cmp.Or(given.checkRanges(), given.Code.Code().CheckSaving()); err != nil {
 		return nil, fmt.Errorf("--set: %w", err)
 	}
 	return o, nil

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
-	"net"
 	"slices"
-	"strings"
 
 	"baton.example/baton/internal/proto/record"
 )
@@ -110,7 +108,7 @@ func (g *Group) Survives(lost []ServerID) bool {
 
 // ShardsInOneZone returns the most slots of a group that the loss of a zone would take. It is zero if the cluster has only one zone.
 func (c *Config) ShardsInOneZone(holders []ServerID) int {
-	return c.mostInOnePlace(holders, func(s *Server) string { return s.Zone })
+	return c.mostInOnePlace(holders, (*Server).ZoneKey)
 }
 
 // mostInOnePlace counts the slots in the place that has most. It is zero if the cluster has no other place.
@@ -119,26 +117,17 @@ func (c *Config) mostInOnePlace(holders []ServerID, placeOf func(*Server) string
 	for _, id := range holders {
 		place, n := placeOf(c.Server(id)), 1
 		for _, other := range places {
-			if strings.EqualFold(place, other) {
+			if place == other {
 				n++
 			}
 		}
 		places, most = append(places, place), max(most, n)
 	}
-	elsewhere := func(s *Server) bool { return s.Leaves == 0 && !strings.EqualFold(placeOf(s), places[0]) }
+	elsewhere := func(s *Server) bool { return s.Leaves == 0 && placeOf(s) != places[0] }
 	if most == len(holders) && !slices.ContainsFunc(c.servers, elsewhere) {
 		return 0
 	}
 	return most
-}
-
-// Host names the machine that a server's address suggests. Servers on one machine fail together.
-func (s *Server) Host() string {
-	host, _, err := net.SplitHostPort(s.Address)
-	if err != nil {
-		host = s.Name
-	}
-	return strings.ToLower(host)
 }
 
 // Codes reports whether blobs of a group may begin to be coded. They may not while shards would be less safe than copies:
