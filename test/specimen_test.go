@@ -3,6 +3,7 @@ package test
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -36,7 +37,7 @@ import (
 const (
 	specimenDir     = "testdata/specimens"
 	specimenFacts   = "facts.json"
-	specimenServers = 4
+	specimenServers = 4 // unless the facts say otherwise
 	specimenSecret  = "this-secret-is-public-and-only-for-the-test-specimens"
 )
 
@@ -48,6 +49,8 @@ type specimen struct {
 	Halves    []half
 	Plans     []api.Moved
 	Changes   []api.Change
+	Servers   int
+	Coded     bool // the large files of the first half have shards
 }
 
 // half is a bucket, and a split one that is named after it.
@@ -125,6 +128,9 @@ func TestSpecimensStillOpen(t *testing.T) {
 			for _, h := range s.Halves {
 				c.expectFiles(h)
 			}
+			if s.Coded {
+				c.expectCoded(s.Halves[0])
+			}
 			// The old records must also survive this build's handovers and sweeps.
 			// A clock from before the specimen would have to wait for those, since no window starts before the last.
 			if c.status().Time.After(s.Changes[len(s.Changes)-1].Time) {
@@ -144,7 +150,7 @@ func TestSpecimensStillOpen(t *testing.T) {
 
 func openSpecimen(t *testing.T, path string) (*cluster, specimen) {
 	dir, s := unpackSpecimen[specimen](t, path)
-	return startSpecimen(t, dir, specimenServers, s.Addresses), s
+	return startSpecimen(t, dir, cmp.Or(s.Servers, specimenServers), s.Addresses), s
 }
 
 func unpackSpecimen[Facts any](t *testing.T, path string) (dir string, facts Facts) {
@@ -253,6 +259,14 @@ func (c *cluster) expectFiles(h half) {
 	must(t, err)
 	if len(uploads.Uploads) != 1 || *uploads.Uploads[0].UploadId != h.Open.ID {
 		t.Errorf("the open uploads are %+v, not just %s", uploads.Uploads, h.Open.ID)
+	}
+}
+
+func (c *cluster) expectCoded(h half) {
+	for _, key := range []string{"chunked", "assembled"} {
+		if blobs := c.locate(h.Bucket, key).Blobs; len(blobs) == 0 || len(blobs[0].Shards) == 0 {
+			c.t.Errorf("%s does not begin with a coded blob: %+v", key, blobs)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -29,11 +30,16 @@ func TestWriteSpecimen(t *testing.T) {
 	}
 	dir := t.TempDir()
 	writeSpecimenSecret(t, dir)
-	c := startCluster(t, local.Options{Dir: dir, Port: specimenPort, Servers: specimenServers, Settings: []string{"upload-expiry=0s"}})
-	s := specimen{Root: keyPair{c.AccessKey, c.SecretKey}}
+	s := specimen{Servers: 7, Coded: true} // one server can be drained, and six remain for the shards
+	settings := []string{"upload-expiry=0s", "code=3+3", "code-after=20s"}
+	c := startCluster(t, local.Options{Dir: dir, Port: specimenPort, Servers: s.Servers, Settings: settings})
+	s.Root = keyPair{c.AccessKey, c.SecretKey}
 
 	// A server flushes its index as it stops, and not again for 30 s. So the second half is only in the logs.
 	s.Halves = append(s.Halves, c.writeHalf("indexed"))
+	time.Sleep(20 * time.Second)
+	scripted[any](c, "wait --until coded")
+	c.expectCoded(s.Halves[0])
 	for _, name := range c.serversBut() {
 		must(t, c.Terminate(name))
 		c.restart(name)
