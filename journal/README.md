@@ -75,7 +75,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Saying why a request was slow](logging-slow-requests.md)
 - [Formats that can change](formats-that-can-change.md)
 - [Leaving format 1](leaving-format-1.md)
-- [A crash in Go's collector, still unexplained](a-crash-in-the-collector.md)
+- [A crash in Go's collector](a-crash-in-the-collector.md)
+- [A crash in the race detector](a-crash-in-the-race-detector.md)
 
 ## S3, teams and the Go client
 

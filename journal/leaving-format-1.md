@@ -56,7 +56,7 @@ no state for their route, so a floor that rose without that server did not drop 
 Two scripts passed against their mutants at first. A coordinator's commit to itself does not cross the network, so blocking commits still left a record that went on to win. And a migrator that
 put its blobs on a client's small file was stopped by the store, which refuses a record with both a body and blobs.
 
-700 seeds then passed. **One thing is not explained,** even after [a second look](a-crash-in-the-collector.md). Five runs of 1,500 or 2,000 seeds, with Go 1.26.8 on a machine whose load average reached several hundred, died in the garbage collector
+700 seeds then passed. **One thing was [explained only later](a-crash-in-the-collector.md).** Five runs of 1,500 or 2,000 seeds, with Go 1.26.8 on a machine whose load average reached several hundred, died in the garbage collector
 ("found pointer to free object", or "found bad pointer in Go heap"). One of them had `GOEXPERIMENT=nogreenteagc`, so the new collector, which was the first guess, is not the cause.
 The race detector (12 seeds) and `checkptr` (60) found nothing. The tests then stopped using `rand.ChaCha8` for their files' bytes, and two runs went without a crash until they were cut off
 after 170 and 150 s. That is too little to blame it: an earlier run with it had lasted 300 s.

@@ -82,7 +82,7 @@ func (l *fakeLedger) Read(after config.Version, wait time.Duration) (deltas [][]
 		}
 	}
 	l.set(read)
-	if len(deltas) == 0 && snapshot == nil {
+	if len(deltas) == 0 && snapshot == nil && wait > 0 { // see env's Wait for why no timer may be due when it is made
 		select {
 		case <-grown:
 			l.set(read)

@@ -86,13 +86,22 @@ func (q *request) explain(err error) *apiError {
 	return &apiError{http.StatusInternalServerError, "InternalError", "The request failed. The server's log has the cause."}
 }
 
+// hangUp breaks the connection, which is the only way left to tell a client that an answer has failed once its status is sent.
+//
+// net/http's way is a panic. But a collection during a panic can follow stale pointers in the frames that it crosses.
+func (q *request) hangUp() {
+	_ = http.NewResponseController(q.w).Flush()
+	_ = q.conn.Close()
+}
+
 func (q *request) fail(err error) {
 	e := q.explain(err)
 	q.trace.code, q.trace.cause = e.code, err
 	if q.answerBegun && q.r.Header[extension.ReservationHeader] == nil {
 		// Some clients take any whole answer of status 200 for success. One that reserves is Baton's own, and reads the document.
 		q.trace.Status = e.status
-		panic(http.ErrAbortHandler)
+		q.hangUp()
+		return
 	}
 	document := struct {
 		XMLName       xml.Name `xml:"Error"`

@@ -159,9 +159,7 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 		if !d.abandoned() {
 			d.Log.Warn("download cut short", "bucket", d.bucket, "sent", n, "of", length, "error", err)
 		}
-		// The status has already been sent. Breaking the connection is the only way left to tell the client that the body is
-		// incomplete.
-		panic(http.ErrAbortHandler)
+		d.hangUp()
 	}
 	return nil
 }

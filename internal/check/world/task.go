@@ -82,6 +82,7 @@ func (t *task) suspend() {
 // Close kills every process and unwinds its tasks, so that no goroutine is left.
 // Their deferred calls run now, when nobody is looking any more.
 func (w *World) Close() {
+	defer pauseCollector()()
 	w.Trace, w.Stall = nil, nil
 	for _, t := range w.tasks {
 		t.wake.process.dead = true

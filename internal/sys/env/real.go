@@ -33,6 +33,10 @@ func (s channelSignal) Wait(timeout time.Duration) bool {
 		<-s
 		return true
 	}
+	// Goroutines of one synctest bubble that receive from timers which are already due crash the race detector (Go issue 78156).
+	if timeout <= 0 {
+		return false
+	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
