@@ -19,6 +19,7 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/spool"
 )
 
 // body is a request's decoded body. Nothing read from it may be trusted until finish has succeeded.
@@ -171,7 +172,7 @@ func readFailure(err error) error {
 	if _, ok := errors.AsType[*sigv4.Error](err); ok {
 		return err
 	}
-	if _, ok := errors.AsType[*apiError](err); ok {
+	if _, ok := errors.AsType[*apiError](err); ok || errors.Is(err, spool.ErrDamaged) {
 		return err
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {

@@ -2,10 +2,12 @@
 //
 // Queues share a few files, since a descriptor for each would halve the clients that a server can have. The files have
 // no names and are never synced: what they hold is worth nothing once the process has ended.
+// Each block has a checksum in memory, and a queue gives out no byte before it has checked that byte's block.
 package spool
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -30,12 +32,16 @@ var (
 	ErrNoRoom = errors.New("no room on disk to spool")
 	// ErrStalled means that the disk is holding up another write.
 	ErrStalled = errors.New("the spool's disk has stalled")
+	// ErrDamaged means that the disk has not given back what was written.
+	ErrDamaged = errors.New("the spool's disk has damaged some bytes")
 )
 
 // Spool is safe for concurrent use. A nil Spool has no room.
 type Spool struct {
 	files []*file
 	next  atomic.Uint32
+	// filling counts the queues that have slots. Each may have most of its last slot still to write.
+	filling atomic.Int64
 }
 
 type file struct {
@@ -95,14 +101,14 @@ func (f *file) write(p []byte, offset int64) error {
 }
 
 // borrow returns the lowest free slot, which keeps the file short.
-func (f *file) borrow() (int, error) {
+func (f *file) borrow(unwritten int64) (int, error) {
 	defer f.lock()()
 	slot := slices.Index(f.lent, false)
 	if slot >= 0 {
 		f.lent[slot] = true
 		return slot, nil
 	}
-	if err := f.checkRoom(); err != nil {
+	if err := f.checkRoom(unwritten); err != nil {
 		return 0, err
 	}
 	f.lent = append(f.lent, true)
@@ -110,15 +116,14 @@ func (f *file) borrow() (int, error) {
 }
 
 // checkRoom keeps the spool from growing into the last 1/16 of the disk, or its last 4 GiB, which is twice the store's
-// reserve. Any lent slot may still be unwritten, so all of them count against the free space, and as many
-// for each other file.
-func (f *file) checkRoom() error {
+// reserve. The bytes that are lent and still unwritten count against the free space.
+func (f *file) checkRoom(unwritten int64) error {
 	var disk unix.Statfs_t
 	if err := unix.Fstatfs(int(f.Fd()), &disk); err != nil {
 		return err
 	}
 	free, capacity := int64(disk.Bavail)*disk.Frsize, int64(disk.Blocks)*disk.Frsize
-	if free-fileCount*int64(len(f.lent))*slotBytes < min(max(capacity/16, 64<<20), 4<<30) {
+	if free-unwritten < min(max(capacity/16, 64<<20), 4<<30) {
 		return ErrNoRoom
 	}
 	return nil
@@ -153,6 +158,7 @@ type Queue struct {
 	slots []int
 	// The unread bytes are [head, tail) of the slots, taken in order.
 	head, tail int64
+	sums       sums // of [0, tail)
 }
 
 // Queue returns an empty queue, which takes no room until it is written.
@@ -188,6 +194,7 @@ func (q *Queue) Write(p []byte) (int, error) {
 		}
 		written += len(part)
 	}
+	q.sums.add(q.tail, p)
 	q.tail += int64(len(p))
 	return len(p), nil
 }
@@ -196,11 +203,14 @@ func (q *Queue) grow() error {
 	if len(q.slots) == 0 {
 		q.file = q.spool.files[q.spool.next.Add(1)%fileCount]
 	}
-	slot, err := q.file.borrow()
-	if err == nil {
-		q.slots = append(q.slots, slot)
+	slot, err := q.file.borrow((q.spool.filling.Load() + 1) * slotBytes)
+	if err != nil {
+		return err
 	}
-	return err
+	if q.slots = append(q.slots, slot); len(q.slots) == 1 {
+		q.spool.filling.Add(1)
+	}
+	return nil
 }
 
 // Read takes the oldest bytes. Once it has taken the last, the queue's room is free for others.
@@ -208,17 +218,44 @@ func (q *Queue) Read(p []byte) (int, error) {
 	if q.Len() == 0 {
 		return 0, io.EOF
 	}
-	offset, part := q.locate(q.head, p[:min(int64(len(p)), q.Len())])
-	n, err := q.file.ReadAt(part, offset)
-	q.head += int64(n)
-	if q.Len() == 0 {
+	var n int
+	if whole := len(p) / blockBytes * blockBytes; whole > 0 && q.head%blockBytes == 0 {
+		blocks, err := q.readBlocks(q.head, p[:whole])
+		if err != nil {
+			return 0, err
+		}
+		n = len(blocks)
+	} else {
+		within := q.head % blockBytes
+		block, err := q.readBlocks(q.head-within, make([]byte, blockBytes))
+		if err != nil {
+			return 0, err
+		}
+		n = copy(p, block[within:])
+	}
+	if q.head += int64(n); q.Len() == 0 {
 		q.Reset()
 	}
-	return n, err
+	return n, nil
+}
+
+// readBlocks returns checked bytes from the start of a block, up to the end of p, of the slot or of the queue.
+func (q *Queue) readBlocks(place int64, p []byte) ([]byte, error) {
+	offset, blocks := q.locate(place, p[:min(int64(len(p)), q.tail-place)])
+	if _, err := q.file.ReadAt(blocks, offset); err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrDamaged, err.Error()) // not wrapped, since an io.EOF must not pass for the queue's end
+	}
+	if !q.sums.match(place, blocks) {
+		return nil, ErrDamaged
+	}
+	return blocks, nil
 }
 
 // Reset empties the queue. Every queue that may hold anything must be reset in the end.
 func (q *Queue) Reset() {
+	if len(q.slots) > 0 {
+		q.spool.filling.Add(-1)
+	}
 	if len(q.slots) > 0 && q.spool.stalled() {
 		go q.file.giveBack(q.slots) // no queue gets a slot meanwhile, so these are few
 	} else if len(q.slots) > 0 {
