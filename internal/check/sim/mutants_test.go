@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,9 +17,21 @@ import (
 	"baton.example/baton/internal/check/sim"
 )
 
-// atOnce is how many mutants are hunted at a time. Each hunt uses every core, so a few keep the cores busy while
-// others are being compiled.
-const atOnce = 4
+// coresEach is what one hunt may use. Most end within a few seeds, and on more cores those would run more seeds for nothing.
+const coresEach = 4
+
+// hunts bounds how many mutants are hunted at a time. A build leaves most of its cores idle, so hunts overlap.
+var hunts = make(chan struct{}, max(2, 2*runtime.GOMAXPROCS(0)/coresEach))
+
+// goTest runs tests on the product with a mutant's edits, and returns what they print.
+func goTest(t *testing.T, m mutant, args ...string) []byte {
+	hunts <- struct{}{}
+	defer func() { <-hunts }()
+	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", m.overlay(t), "-vet=off", "-timeout=0"}, args...)...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresEach))
+	out, _ := cmd.CombinedOutput() // the caller looks for the failure that it expects
+	return out
+}
 
 // mutant is the product with one rule broken. The compiler reads its edits through an overlay, so no file changes
 // and no binary that is shipped can have them.
@@ -91,15 +104,13 @@ func TestMutantsApply(t *testing.T) {
 }
 
 func TestMutantsAreCaught(t *testing.T) {
-	caught, slots := regexp.MustCompile(`seed (\d+): (.*)`), make(chan struct{}, atOnce)
+	t.Parallel()
+	caught := regexp.MustCompile(`seed (\d+): (.*)`)
 	for _, m := range mutants() {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			slots <- struct{}{}
-			defer func() { <-slots }()
 			test, run := m.hunter()
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.overlay(t), "-vet=off", "-timeout=0", "-v", ".",
-				"-run", test, "-first", fmt.Sprint(flags.first), "-seeds", fmt.Sprint(m.seeds), "-checks", m.checks).CombinedOutput()
+			out := goTest(t, m, "-v", ".", "-run", test, "-first", fmt.Sprint(flags.first), "-seeds", fmt.Sprint(m.seeds), "-checks", m.checks)
 			match := caught.FindSubmatch(out)
 			if match == nil {
 				t.Fatalf("not caught in %d seeds:\n%.2000s", m.seeds, out)

@@ -3,7 +3,6 @@
 package sim_test
 
 import (
-	"os/exec"
 	"regexp"
 	"slices"
 	"testing"
@@ -106,14 +105,11 @@ func TestScriptedMutantsApply(t *testing.T) {
 
 // That each of these tests passes without its mutant is for the ordinary suite to show.
 func TestScriptedMutantsAreCaught(t *testing.T) {
-	slots := make(chan struct{}, atOnce)
+	t.Parallel()
 	for _, m := range slices.Concat(scriptedMutants(), groupMutants()) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			slots <- struct{}{}
-			defer func() { <-slots }()
-			overlay := mutant{edits: m.edits}.overlay(t)
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "../../"+m.dir, "-run", "^"+m.test+"$").CombinedOutput()
+			out := goTest(t, mutant{edits: m.edits}, "../../"+m.dir, "-run", "^"+m.test+"$")
 			failure := regexp.MustCompile(`(?s)--- FAIL: ` + m.test + `.*?(?-s)(` + m.says + `.*)`).FindSubmatch(out)
 			if failure == nil {
 				t.Fatalf("%s did not fail with %q:\n%.2000s", m.test, m.says, out)
