@@ -18,6 +18,9 @@ import (
 // maxBuffers is the most that one pwritev call takes.
 const maxBuffers = 1024
 
+// spareInodes are left for the files that deletes and compaction make.
+const spareInodes = 64
+
 type osDir struct {
 	dir     *os.File
 	device  uint64
@@ -99,8 +102,15 @@ func (d osDir) Space() (free, total int64, err error) {
 }
 
 // spaceOf counts in Frsize. Bsize is only the best size for a transfer, and 256 times as much on Docker Desktop.
+//
+// A file system that is down to its last inodes has nothing free, since no store can grow without making files.
+// One that makes inodes as it needs them shows none at all.
 func spaceOf(s unix.Statfs_t) (free, total int64) {
-	return int64(s.Bavail) * s.Frsize, int64(s.Blocks) * s.Frsize
+	free, total = int64(s.Bavail)*s.Frsize, int64(s.Blocks)*s.Frsize
+	if s.Ffree < min(spareInodes, s.Files/8) {
+		return 0, total
+	}
+	return free, total
 }
 
 func (d osDir) Device() uint64 { return d.device }

@@ -23,3 +23,14 @@ func TestSpaceIsCountedInFragments(t *testing.T) {
 		t.Fatalf("%d of %d bytes are free", free, total)
 	}
 }
+
+func TestAFileSystemOutOfInodesIsFull(t *testing.T) {
+	for _, test := range []struct {
+		inodes, left uint64
+		full         bool
+	}{{1 << 20, 0, true}, {1 << 20, 63, true}, {1 << 20, 64, false}, {100, 50, false}, {0, 0, false}} {
+		if free, _ := spaceOf(unix.Statfs_t{Frsize: 4096, Blocks: 10, Bavail: 3, Files: test.inodes, Ffree: test.left}); (free == 0) != test.full {
+			t.Errorf("%+v: %d bytes are free", test, free)
+		}
+	}
+}
