@@ -67,6 +67,6 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 func exitWith(log *slog.Logger) func(error) {
 	return func(err error) {
 		log.Error("stopping", "error", err)
-		os.Exit(1)
+		exitAtOnce()
 	}
 }

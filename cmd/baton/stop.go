@@ -47,7 +47,7 @@ func untilSignal() context.Context {
 func exitSoon(log *slog.Logger) {
 	time.AfterFunc(closeTimeout, func() {
 		log.Error("closing takes too long: exiting without it; the next start replays the log")
-		os.Exit(1)
+		exitAtOnce()
 	})
 }
 
