@@ -79,7 +79,7 @@ func (f fitness) clearlyBetter(other fitness) bool {
 
 // choose returns the better of two random groups, or nil if there is none. With preferOwn, the first is one that this server
 // holds. It looks further only while some holder of the best is unfit or slow.
-func (c *Client) choose(cfg *config.Config, preferOwn bool) (best *config.Group, fit fitness) {
+func (c *Client) choose(cfg *config.Config, preferOwn bool, size int) (best *config.Group, fit fitness) {
 	all := c.currentChoices(cfg)
 	if len(all.open) == 0 {
 		return nil, fitness{}
@@ -89,11 +89,11 @@ func (c *Client) choose(cfg *config.Config, preferOwn bool) (best *config.Group,
 		first = all.own
 	}
 	best = first[c.Runtime.Uint64()%uint64(len(first))]
-	fit = c.judge(best)
+	fit = c.judge(best, size)
 	from := int(c.Runtime.Uint64() % uint64(len(all.open)))
 	for i := range min(len(all.open), mostConsidered) {
 		g := all.open[(from+i)%len(all.open)]
-		if f := c.judge(g); f.clearlyBetter(fit) {
+		if f := c.judge(g, size); f.clearlyBetter(fit) {
 			best, fit = g, f
 		}
 		if fit.unfit == 0 && (i >= quickConsidered || !slower(fit.wait, time.Duration(c.usualWait.Load()))) {
@@ -103,7 +103,7 @@ func (c *Client) choose(cfg *config.Config, preferOwn bool) (best *config.Group,
 	return best, fit
 }
 
-func (c *Client) judge(g *config.Group) (f fitness) {
+func (c *Client) judge(g *config.Group, size int) (f fitness) {
 	excused := c.currentChoices(c.Feed.Current()).excused
 	for _, id := range g.Holders[:config.Copies] {
 		h := c.Peers.Health(id, peers.WritingBytes)
@@ -116,7 +116,7 @@ func (c *Client) judge(g *config.Group) (f fitness) {
 		if h.Room > 0 && (f.room == 0 || h.Room < f.room) {
 			f.room = h.Room
 		}
-		if h.Failing {
+		if h.Failing || !h.Fits(size) && c.Peers.LacksRoom(id, size) {
 			f.unfit++
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -11,6 +13,11 @@ const (
 	adviceLag = 600 * time.Millisecond
 	// maxWaitingForRoom keeps the writes to a full cluster from taking the turns of all reads and deletes.
 	maxWaitingForRoom = 64
+	// roomPatience outlasts the garbage that there was when a write came, with time for a busy cluster to drop it.
+	roomPatience = 4 * wire.HoldHeard
+	// Once a write has waited that long in vain, garbage is not making room, and for vainFor others wait only for briefPatience.
+	vainFor       = time.Minute
+	briefPatience = time.Second
 )
 
 // roomWatch decides whether a blob that no group has room for should wait for garbage to be released.
@@ -18,6 +25,7 @@ type roomWatch struct {
 	// garbageAt and noGarbageAt are when the controller last said that something waits to be released, and that nothing does.
 	garbageAt, noGarbageAt atomic.Int64 // each a time.Duration
 	waiting                atomic.Int32
+	vainUntil              atomic.Int64 // a time.Duration
 }
 
 // HearReleasing takes the controller's word on whether any server has replaced blobs that are about to be released.
@@ -26,6 +34,7 @@ func (c *Client) HearReleasing(releasing bool) {
 	if releasing {
 		c.room.garbageAt.Store(now)
 	} else {
+		c.room.vainUntil.Store(0) // the next garbage is news
 		c.room.noGarbageAt.Store(now)
 	}
 }
@@ -46,13 +55,17 @@ func (s *staging) waitForRoom() error {
 			return s.errFull()
 		}
 	}
+	now := s.Runtime.Elapsed()
 	switch {
 	case s.lastTry:
+		return s.errFull()
+	case now-s.fullSince >= roomPatience, now-s.fullSince >= briefPatience && now < time.Duration(s.room.vainUntil.Load()):
+		s.room.vainUntil.Store(int64(now + vainFor))
 		return s.errFull()
 	case s.room.quietSince(s.fullSince):
 		s.lastTry = true // the refusal may be older than the last release
 		s.sendMissing()
-	case s.Runtime.Elapsed() >= s.restUntil:
+	case now >= s.restUntil:
 		s.sendMissing()
 	}
 	return nil

@@ -81,7 +81,7 @@ func (s *staging) send() {
 		return
 	}
 	cfg := s.Feed.Current()
-	if g, _ := s.choose(cfg, s.preferOwn); g != nil {
+	if g, _ := s.choose(cfg, s.preferOwn, len(s.data)); g != nil {
 		s.restart(cfg, g)
 	}
 }
@@ -102,14 +102,27 @@ func (s *staging) enter(g *config.Group) {
 	s.sendMissing()
 }
 
+// sendMissing sends the body only where there may be room, and nowhere unless that is enough to make it durable.
 func (s *staging) sendMissing() {
+	for slot, id := range s.group.Holders[:config.Copies] {
+		switch {
+		case s.copies[slot] != unsent && s.copies[slot] != refusedAsFull:
+		case s.Peers.LacksRoom(id, len(s.data)):
+			s.copies[slot], s.problem = refusedAsFull, fmt.Errorf("server %d has no room", id)
+		default:
+			s.copies[slot] = unsent
+		}
+	}
+	if s.count(refusedAsFull) >= config.Quorum {
+		return
+	}
 	put := wire.Request{PutCopy: &wire.PutCopy{Blob: s.id, Epoch: s.group.Epoch, Key: s.key, Sums: s.sums}, Payload: s.data}
 	answers, timeout := s.answers, copyTimeout<<min(s.rounds, 3)
 	s.restUntil = s.Runtime.Elapsed() + firstRest<<min(s.rounds, 3)
 	s.rounds++
 	client, began, acks := s.Client, s.Runtime.Elapsed(), new(atomic.Int32)
 	for slot, id := range s.group.Holders[:config.Copies] {
-		if s.copies[slot] == unsent || s.copies[slot] == refusedAsFull {
+		if s.copies[slot] == unsent {
 			s.copies[slot] = underWay
 			s.Peers.Send(id, put, timeout, func(reply *wire.Reply, err error) {
 				if err == nil && reply.Status == wire.OK && acks.Add(1) == config.Quorum {
@@ -136,6 +149,9 @@ func (s *staging) await() error {
 		if err := s.reconsider(); err != nil {
 			return err
 		}
+	}
+	if s.room.vainUntil.Load() != 0 {
+		s.room.vainUntil.Store(0)
 	}
 	return nil
 }
@@ -178,7 +194,7 @@ func (s *staging) take(a peers.Answer) {
 // and otherwise sends again what is missing. Copies that are merely slow are left alone.
 func (s *staging) reconsider() error {
 	cfg := s.Feed.Current()
-	best, fit := s.choose(cfg, s.preferOwn)
+	best, fit := s.choose(cfg, s.preferOwn, len(s.data))
 	switch {
 	case best == nil:
 		s.problem = errors.New("the cluster has no group yet")
@@ -194,7 +210,7 @@ func (s *staging) reconsider() error {
 		s.restart(cfg, best)
 	case s.count(underWay)+s.count(acknowledged) == config.Copies:
 	case !rested && s.rounds > hastyMoves && s.fullSince == 0:
-	case fit.unfit < s.judge(present).unfit:
+	case fit.unfit < s.judge(present, len(s.data)).unfit:
 		s.restart(cfg, best)
 	case present.Epoch != s.group.Epoch:
 		s.enter(present)

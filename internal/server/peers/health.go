@@ -17,6 +17,10 @@ const (
 	// probeEvery is how often a server that has failed or is full is asked whether it has recovered.
 	probeEvery   = 500 * time.Millisecond
 	probeTimeout = time.Second
+	// askRoomEvery is how often a server that lacks room for a piece is asked again, while somebody has one for it.
+	askRoomEvery = 100 * time.Millisecond
+	// pieceOverhead is about what a piece's header and padding take.
+	pieceOverhead = 4 << 10
 )
 
 // Errand is a kind of call. Health is kept for each, because a server whose disk hangs still answers some.
@@ -172,10 +176,36 @@ func (p *Peers) Health(id config.ServerID, e Errand) Health {
 	}
 	p.mu.Unlock()
 	if probe {
-		// A Drop of nothing changes nothing, and its answer tells the room.
-		p.send(id, e, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
+		p.probe(id, e)
 	}
 	return h
+}
+
+// probe sends a Drop of nothing, which changes nothing. Its answer tells the room.
+func (p *Peers) probe(id config.ServerID, e Errand) {
+	p.send(id, e, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
+}
+
+// Fits reports whether the server had room for a piece when it last said that it had any.
+func (h Health) Fits(size int) bool { return h.Room <= 0 || int64(size)+pieceOverhead <= h.Room }
+
+// LacksRoom reports whether a server's last word was that a piece of this size would not fit. It then asks again, so that
+// nobody has to send a body to find out. It does not block.
+func (p *Peers) LacksRoom(id config.ServerID, size int) bool {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	k := p.peer(id)
+	c := &k.calls[WritingBytes]
+	lacks := !c.failed && (k.full || !Health{Room: k.room}.Fits(size))
+	probe := lacks && c.waiting == 0 && now-max(c.probed, c.heard) >= askRoomEvery
+	if probe {
+		c.probed = now
+	}
+	p.mu.Unlock()
+	if probe {
+		p.probe(id, WritingBytes)
+	}
+	return lacks
 }
 
 // Silent reports whether reclaiming should go on without waiting for a server.
