@@ -83,7 +83,9 @@ func TestNothingIsReplacedInAMassOutage(t *testing.T) {
 		equal(c, "the config", c.config().Version, version)
 		equal(c, "mass outage", must(c.admin.Status())(c).MassOutage, true)
 		c.silence(false, 7)
-		time.Sleep(time.Minute)
+		time.Sleep(55 * time.Second)
+		equal(c, "routes leaving before replace-after has passed again", len(c.leavingNow(1))+len(c.leavingNow(4)), 0)
+		time.Sleep(65 * time.Second)
 		equal(c, "routes on the one left in the zone", [3]int{c.naming(1), c.naming(4), c.naming(7)}, [3]int{0, 0, 30})
 	})
 }

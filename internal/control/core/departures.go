@@ -1,37 +1,49 @@
 package core
 
 import (
+	"slices"
+	"time"
+
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 )
 
-// massOutage is the fewest servers whose loss can be a mass outage. They must also be a third of those that hold anything.
-const massOutage = 3
-
-// InMassOutage reports whether so many servers are down that a zone or the network has failed, and not their disks.
-// Copying all that they hold would fill the others, and would most likely be in vain.
-func InMassOutage(inUse, down int) bool { return down >= massOutage && 3*down >= inUse }
-
 // Departures says, by server id, who is to lose its routes and slots now: those whose drain has begun, and the dead.
+// A server is dead once it has been down for replace-after, with no outage to explain that, and with no other server hearing it.
 func (d *Draft) Departures() (drained, dead []bool) {
 	drained, dead = make([]bool, len(d.Health)), make([]bool, len(d.Health))
-	inUse, missing := 0, 0
+	var inUse []config.ServerID
 	for s := range d.Config.Servers() {
 		state := &d.Term.Servers[s.ID]
 		drained[s.ID] = s.Leaves != 0 && s.Leaves <= d.Now
-		if len(state.Routes) == 0 && !state.IsMember || drained[s.ID] {
-			continue
-		}
-		inUse++
-		if d.Health[s.ID] == place.Down && !d.Resting(s.ID) {
-			missing++
-			dead[s.ID] = d.Elapsed-state.DownSince >= d.Config.Settings.ReplaceAfter
+		if (len(state.Routes) > 0 || state.IsMember) && !drained[s.ID] {
+			inUse = append(inUse, s.ID)
 		}
 	}
-	if InMassOutage(inUse, missing) {
-		clear(dead)
+	missing := func(id config.ServerID) bool { return d.Health[id] == place.Down && !d.Resting(id) }
+	waitedFor := Outage(d.Config, inUse, missing)
+	d.Term.Heartbeats.reprieve(waitedFor)
+	for _, id := range inUse {
+		if missing(id) && !slices.Contains(waitedFor, id) {
+			dead[id] = d.Elapsed-max(d.Term.Servers[id].DownSince, d.Term.Heartbeats.reprievedAt(id)) >= d.Config.Settings.ReplaceAfter
+		}
 	}
 	return drained, dead
+}
+
+// reprieve starts the wait of replace-after again for these servers.
+func (r *Heartbeats) reprieve(servers []config.ServerID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range servers {
+		r.reprieved[id] = r.rt.Elapsed()
+	}
+}
+
+func (r *Heartbeats) reprievedAt(id config.ServerID) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.reprieved[id]
 }
 
 // Leaving reports whether a drain of the server has been ordered.

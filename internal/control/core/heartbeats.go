@@ -26,11 +26,13 @@ type Heartbeats struct {
 	rt     env.Runtime
 	mu     sync.Mutex
 	latest map[config.ServerID]Heartbeat
+	// reprieved has the last time at which there was a reason to think that a silent server is not dead.
+	reprieved map[config.ServerID]time.Duration
 }
 
 // NewHeartbeats returns an empty set.
 func NewHeartbeats(rt env.Runtime) *Heartbeats {
-	return &Heartbeats{rt: rt, latest: map[config.ServerID]Heartbeat{}}
+	return &Heartbeats{rt: rt, latest: map[config.ServerID]Heartbeat{}, reprieved: map[config.ServerID]time.Duration{}}
 }
 
 // Hear takes reports in any order.

@@ -106,7 +106,8 @@ func (d *survey) usableServers() []bool {
 	}
 	// Short outages change nothing while writers have groups with three holders. In a mass outage two will do.
 	need := config.Copies
-	if core.InMassOutage(len(d.sets.Servers), len(d.sets.Servers)-core.CountFunc(d.sets.Servers, working)) {
+	if core.InMassOutage(len(d.sets.Servers), len(d.sets.Servers)-core.CountFunc(d.sets.Servers, working)) ||
+		len(core.Outage(d.Config, d.sets.Servers, func(id config.ServerID) bool { return d.Health[id] == place.Down && !d.isReplaced(id) })) > 0 {
 		need = config.Quorum
 	}
 	tests := []func(config.ServerID) bool{working, lasting, func(config.ServerID) bool { return true }}
