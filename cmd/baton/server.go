@@ -203,7 +203,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Busy: new(monitor.Busy).Share, Domains: domains, SecretDigest: self.Secret,
-		Pieces: held, RepairBytes: f.plan.Repair, Diskless: exitWith(log),
+		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		Unsupported: exitWith(log),
 	})
 	erasure.Follow(node)

@@ -26,6 +26,7 @@ type controller struct {
 	requests *queue
 	advice   atomic.Pointer[wire.ReportReply] // as of the last round
 	polled   time.Duration
+	reached  time.Duration   // when it last noted the servers' logs in the config
 	settings config.Settings // that the timers were drawn up under
 	adopted  format.Level    // the format for which this member's settings have been written
 }
@@ -93,6 +94,7 @@ func (t *controller) round() {
 	d.Groups.Review()
 	reviewed := d.Routes.Review()
 	d.Groups.CloseEras()
+	t.noteReaches(d.Draft)
 
 	err := m.commit(d.Draft, len(decided) > 0)
 	if err != nil {

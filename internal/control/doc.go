@@ -20,8 +20,7 @@ package control
 //   - After 16 renewals with none completing, a restarting server must stay up for 1 s, then 2 s, and so on up to 10
 //     minutes, to get the next.
 //
-// Before it vouches for a server (rule 8) in a cluster of over 100, the controller asks only the servers that share a
-// route with it.
+// While records change, the controller notes in the config how far the servers' logs have come, for the disk check (rule 8).
 //
 // # When the members start
 //

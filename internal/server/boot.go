@@ -3,24 +3,17 @@ package server
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/identity"
-	"baton.example/baton/internal/sys/env"
 )
 
 const (
 	controlAttempt = time.Second
-	// witnessWait is how long the disk check waits for servers that may be paused or cut off.
-	witnessWait = 300 * time.Millisecond
-	// In a cluster of more than askAllUpTo servers, it asks only those that share a route with this one.
-	// Asking all would take a million connections to restart a thousand servers.
-	askAllUpTo = 100
-	bootRetry  = 100 * time.Millisecond
+	bootRetry      = 100 * time.Millisecond
 	// complainEvery is how often a server says that it is still waiting to boot.
 	complainEvery = 5 * time.Second
 )
@@ -39,7 +32,8 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 	for {
 		self, err := s.tryToRegister(stored, boot)
 		if err == nil {
-			s.Log.Info("booted", "server", self.Name, "config", self.Boot, "disk_intact", self.Lost != self.Boot)
+			s.head() // the tip is this boot's from now on
+			s.Log.Info("booted", "server", self.Name, "config", self.Boot, "disk_in_doubt", self.Doubted == self.Boot, "disk_intact", self.Lost != self.Boot)
 			return self, nil
 		}
 		if errors.Is(err, format.ErrUnsupported) || errors.Is(err, identity.ErrStranger) {
@@ -66,7 +60,7 @@ func (s *Server) tryToRegister(stored *config.Config, boot config.Boot) (*config
 			return before, nil
 		}
 		registration.Previous = before.Boot
-		if registration.Boot.Intact, err = s.checkDisk(cfg, before); err != nil {
+		if err := s.checkDisk(cfg, before, &registration.Boot); err != nil {
 			return nil, err
 		}
 	} else {
@@ -125,49 +119,4 @@ func (s *Server) configOf(reply *wire.Reply) (*config.Config, error) {
 		return nil, fmt.Errorf("config %d has not arrived", reply.Version)
 	}
 	return cfg, nil
-}
-
-// checkDisk reports whether this disk continues the log of the server's last boot, as far as the config,
-// the controller or any witness that answers has seen that log reach. An empty disk, another server's or an old copy fails.
-func (s *Server) checkDisk(cfg *config.Config, before *config.Server) (bool, error) {
-	req := &wire.Request{Witness: &wire.Witness{Server: before.ID}}
-	reply, err := s.control.Call(req, controlAttempt, controlAttempt)
-	if err != nil {
-		return false, err
-	}
-	intact := s.Store.Continues(before.Log)
-	weigh := func(r *wire.Reply) {
-		if r != nil && r.Witness != nil && r.Witness.Boot == before.Boot && !s.Store.Continues(r.Witness.Log) {
-			intact = false
-		}
-	}
-	weigh(reply)
-
-	answers, asked := env.NewMailbox[*wire.Reply](s.Runtime), witnesses(cfg, before.ID)
-	for _, other := range asked {
-		s.Network.Send(other.Address, req, witnessWait, func(r *wire.Reply, _ error) { answers.Put(r) })
-	}
-	for range asked {
-		r, _ := answers.Take(env.Forever)
-		weigh(r)
-	}
-	return intact, nil
-}
-
-// witnesses returns the servers that the disk check asks. Those that share a route follow this server's log.
-func witnesses(cfg *config.Config, self config.ServerID) (asked []*config.Server) {
-	shares := make([]bool, cfg.ServerCount()+1)
-	for r := range cfg.Routes() {
-		if slices.ContainsFunc(r.Windows, func(w config.Window) bool { return w.Owners.Has(self) }) {
-			for _, id := range config.OwnersOf(r.Windows) {
-				shares[id] = true
-			}
-		}
-	}
-	for other := range cfg.Servers() {
-		if other.ID != self && (shares[other.ID] || cfg.ServerCount() <= askAllUpTo) {
-			asked = append(asked, other)
-		}
-	}
-	return asked
 }

@@ -38,6 +38,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.Usage.Releasing = r.reclaim.Releasing()
 		report.Backups = r.owner.Backups()
+		report.Changed = s.Store.Changed()
 		report.OldestEra = r.blobs.OldestEra()
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {

@@ -39,6 +39,8 @@ type Options struct {
 	Store   *records.Store
 	Pieces  *pieces.Store
 	Log     *slog.Logger
+	// Tip may be nil. The disk is then in doubt after every restart.
+	Tip Tip
 
 	Name, Zone string
 	Address    string   // where other servers reach it
@@ -128,7 +130,7 @@ func (s *Server) Boot() error {
 	r := &running{changed: handover.NewChanges(s.tasks), registered: self.Log}
 	r.peers = peers.New(peers.Options{
 		Runtime: s.Runtime, Network: s.Network, Feed: feed, Newest: newest, Self: self.ID, Boot: self.Boot,
-		Head: s.Store.Head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
+		Head: s.head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
 	})
 	r.owner, err = owner.Open(owner.Options{
 		Runtime: s.Runtime, Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,

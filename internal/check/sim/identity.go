@@ -95,7 +95,7 @@ func (s *sim) replaceMachine(n *node) (old *node) {
 	old = new(*n)
 	old.process.Pause()
 	n.predecessor = old
-	n.process, n.store, n.pieces, n.coord, n.bays = nil, nil, nil, nil, nil
+	n.process, n.store, n.pieces, n.coord, n.bays, n.tip = nil, nil, nil, nil, nil, nil
 	s.replaceDisk(n, nil)
 	n.replacedStep = n.lostStep
 	s.addBays(n)

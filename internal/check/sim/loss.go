@@ -24,8 +24,11 @@ type losses struct {
 	unregistered *loss
 	// lostAt is the version that registered the last loss, and hiddenAt the last that passed the disk check all the same.
 	lostAt, hiddenAt config.Version
-	lostStep         int
-	pieceLoss        pieceLoss
+	// sent is the end of the log as of the server's last request. forgotAt is the last hiddenAt whose disk fell short of that.
+	sent      record.Position
+	forgotAt  config.Version
+	lostStep  int
+	pieceLoss pieceLoss
 	// predecessor is the last machine whose place this one took, and replacedStep the lostStep of that.
 	predecessor  *node
 	replacedStep int
@@ -165,12 +168,17 @@ type tap struct {
 
 func (t tap) Send(address string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	l := t.n.unregistered
+	if req.From.Server != 0 {
+		t.n.sent = req.From.Log
+	}
 	var witnessed func(*wire.Reply)
 	switch {
 	case l != nil && req.Witness != nil:
 		witnessed = t.askWitness(l, t.s.nodeNamed(address))
 	case l != nil && req.Register != nil:
 		t.register(l, req.Register)
+	case req.Register != nil && !req.Register.Boot.Intact && req.Register.Previous == t.s.config.Server(t.n.id).Boot && !t.n.rotten:
+		t.s.failf(Restart, "%s failed the disk check, though its disk is whole", t.n.name)
 	}
 	t.next.Send(address, req, timeout, func(reply *wire.Reply, err error) {
 		if err == nil {
@@ -220,17 +228,8 @@ func (s *sim) registered(b config.Boot) {
 			n.hiddenAt = n.lostAt
 			s.reach(rollbackUnseen)
 		}
-	}
-}
-
-// vouched ends the run if the vouch reaches behind a rollback that nobody saw. The controller vouches only when
-// a second owner is in trouble, so this is exactly the design's known limit. Such a disk is otherwise no excuse.
-func (s *sim) vouched(v config.Vouching) {
-	n, r := s.node(v.Server), s.config.Route(v.Route)
-	if r != nil && slices.ContainsFunc(r.Windows, func(w config.Window) bool {
-		return w.FixedAt <= n.hiddenAt && w.Counts(n.id, s.config.Server(n.id).Lost)
-	}) {
-		s.reach(KnownLimit)
-		s.Fail(errKnownLimit)
+		if b.Intact && l.behind(n.sent) {
+			n.forgotAt = n.lostAt
+		}
 	}
 }

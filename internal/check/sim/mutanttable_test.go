@@ -40,10 +40,10 @@ func handoverMutants() []mutant {
 			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(records.Batch{Values: []records.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
 				"a.synced = o.Store.Submit(*b)")},
 		{"query-new-only", safety, usual, queryNewOnly},
-		{"pull-from-one", safety, usual, one("server/handover/assignment.go", "if config.Covered(a.windows,", "if len(a.heard) > 0 || config.Covered(a.windows,")},
+		{"pull-from-one", safety, usual, one("server/handover/assignment.go", "if cfg.Pulls(a.windows,", "if len(a.heard) > 0 || cfg.Pulls(a.windows,")},
 		{"pull-previous-only", safety, usual, previousOnly},
-		{"continuing-skips-pull", safety, usual, one("server/handover/assignment.go", "if config.Covered(a.windows,",
-			"if len(a.windows) > 1 && a.windows[len(a.windows)-2].Owners.Has(h.self) || config.Covered(a.windows,")},
+		{"continuing-skips-pull", safety, usual, one("server/handover/assignment.go", "if cfg.Pulls(a.windows,",
+			"if len(a.windows) > 1 && a.windows[len(a.windows)-2].Owners.Has(h.self) || cfg.Pulls(a.windows,")},
 		{"fixed-span-only", safety, usual, fixedSpan},
 		{"settle-on-one", safety, usual, one("control/routes/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
 		{"replace-in-place", safety, usual, slices.Concat(
@@ -110,7 +110,7 @@ func restartMutants() []mutant {
 			one("server/owner/admit.go", "= v.config.Since(v.route, o.Self),", "= 0,"),
 			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&"))},
 		{"vouch-blindly", safety, usual, one("proto/config/apply.go", "s.Lost = e.Version", "")},
-		{"no-witnesses", "restart", usual, one("server/boot.go", "intact = false", "")},
+		{"no-witnesses", "restart", usual, one("server/diskcheck.go", "seen = append(seen, r.Witness.Log)", "")},
 		{"full-disk-stops-scans", liveness, usual, one("server/handover/collect.go", "errors.Is(err, owner.ErrFull) &&", "false &&")},
 		{"full-disk-stops-the-server", "restart", usual, one("store/seglog/writer.go", `return fmt.Errorf("%w: %w", ErrNoRoom, err)`, `return fmt.Errorf("%w", err)`)},
 		{"no-vouch", liveness, usual, one("control/routes/review.go", "d.vouch(r, settled)", "")},

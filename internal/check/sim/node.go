@@ -40,6 +40,7 @@ type node struct {
 	hadFailure bool
 	backups    []*disk.Mem
 	losses
+	tip *tip
 
 	// These belong to one run of the server. store, pieces and coord are nil until it has come that far.
 	process *world.Process
@@ -119,6 +120,7 @@ func (s *sim) boot(n *node) {
 	s.Logf("%s starts", n.name)
 	p := s.NewProcess(n.name)
 	n.process, p.Skew, n.seen = p, n.skew, map[config.ServerID]wire.Sender{}
+	n.tip = n.tip.handOn()
 	p.Go(func() {
 		self, folders, err := s.introduce(n, p)
 		if err != nil {
@@ -131,7 +133,7 @@ func (s *sim) boot(n *node) {
 		erasure := &server.Erasure{}
 		s.openPieces(n, erasure)
 		srv := server.New(server.Options{
-			Pieces: n.pieces, Diskless: func(err error) { s.exit(n, err) },
+			Pieces: n.pieces, Tip: n.tip, Diskless: func(err error) { s.exit(n, err) },
 			Runtime: p, Network: s.lineOf(n, p), Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage,
 			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Controls: s.memberNames(),
 		})
@@ -230,6 +232,7 @@ func (s *sim) cutPower(n *node) {
 	for _, d := range n.disks() {
 		d.PowerLoss()
 	}
+	n.tip = nil
 	n.frozen, n.frozenPieces, s.changed = nil, nil, true
 }
 

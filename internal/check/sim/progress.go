@@ -114,6 +114,7 @@ func (s *sim) outlastOneFault() {
 	}
 	s.mendAll()
 	if p.faulty != nil {
+		p.awaitNoDoubt()
 		p.slowDisk = s.disable(p.faulty)
 	}
 	p.everyKey(p.read)

@@ -89,6 +89,9 @@ func newScriptWith(t *testing.T, settings config.Settings) *script {
 		for blocked := range maps.Values(s.blocks) {
 			p.Reset = p.Reset || p.Reply == nil && blocked(p)
 		}
+		if r := p.Request.Report; r != nil {
+			r.Changed = 0 // a put then leads to no new config, so its blob's era stays open until the script has changed something
+		}
 		if p.Reply != nil && s.onAnswer != nil {
 			s.onAnswer(p)
 		}

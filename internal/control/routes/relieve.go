@@ -23,7 +23,7 @@ func (d *Draft) relieveFull() {
 	var e *evictor
 	for _, id := range stuck.Sorted() {
 		r := d.Config.Route(id)
-		if r.Last().Closed || !serves(d.Config, r, alive) || len(r.Planned) > 2*maxPlanned {
+		if r.Last().Closed || !canServe(d.Config, r, alive) || len(r.Planned) > 2*maxPlanned {
 			continue
 		}
 		item := d.routeItem(r, start)

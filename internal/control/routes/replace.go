@@ -20,13 +20,24 @@ func copies(c *config.Config, r *config.Route, alive func(config.ServerID) bool)
 	return fewest
 }
 
-// serves reports whether every window that requests consult has a quorum of servers that are up and can count.
+// canServe reports whether every window that requests consult has a quorum of servers that are up and can count,
+// or can be pulled from them. A disk in doubt takes the word of every other owner.
+func canServe(c *config.Config, r *config.Route, alive func(config.ServerID) bool) bool {
+	windows := r.Consulted(r.Last().Num)
+	voters := votersOf(c, config.OwnersOf(windows), alive)
+	for i, v := range voters {
+		voters[i].Since = c.Server(v.Server).Proven()
+	}
+	return c.Pulls(windows, voters)
+}
+
+// serves reports whether every such window has a quorum of those servers, once all others are given up.
 func serves(c *config.Config, r *config.Route, alive func(config.ServerID) bool) bool {
 	windows := r.Consulted(r.Last().Num)
 	return config.Covered(windows, votersOf(c, config.OwnersOf(windows), alive))
 }
 
-// votersOf returns those of the servers that are alive, as they would count once vouched for.
+// votersOf returns those of the servers that are alive, as they count for all that they have not lost.
 func votersOf(c *config.Config, servers []config.ServerID, alive func(config.ServerID) bool) []config.Voter {
 	voters := make([]config.Voter, 0, len(servers))
 	for _, id := range servers {
@@ -53,7 +64,7 @@ func (d *Draft) replace() {
 	var waiting []*place.Item
 	for _, id := range affected.Sorted() {
 		switch r := d.Config.Route(id); {
-		case !serves(d.Config, r, alive) || len(r.Planned) > 2*maxPlanned:
+		case !canServe(d.Config, r, alive) || len(r.Planned) > 2*maxPlanned:
 		case retains(r, start, isDead) || retains(r, start, isDrained):
 			waiting = append(waiting, d.routeItem(r, start))
 		case slices.ContainsFunc(config.OwnersOf(r.Windows), isDead):

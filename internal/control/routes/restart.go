@@ -60,19 +60,19 @@ func probation(r *config.Route) time.Duration {
 }
 
 // vouch lets restarted servers count again where a window that requests consult would otherwise lack a quorum (rule 8).
-// A vouch trusts the disk check, so as few as possible are given, and none reaches behind a failed check.
+// None reaches behind a boot whose disk was not proven whole.
 func (d *Draft) vouch(r *config.Route, settled record.WindowNum) {
 	var vouched []config.ServerID
 	counts := func(w *config.Window, id config.ServerID) bool {
 		if slices.Contains(vouched, id) {
-			return w.Counts(id, d.Config.Server(id).Lost)
+			return w.Counts(id, d.Config.Server(id).Proven())
 		}
 		return w.Counts(id, d.Config.Since(r, id))
 	}
 	for n := settled; n <= r.Last().Num; n++ {
 		w := r.Window(n)
 		for _, id := range w.Owners {
-			if d.Health[id] != place.Up || counts(w, id) || !w.Counts(id, d.Config.Server(id).Lost) {
+			if d.Health[id] != place.Up || counts(w, id) || !w.Counts(id, d.Config.Server(id).Proven()) {
 				continue
 			}
 			trouble := slices.ContainsFunc(w.Owners[:], func(other config.ServerID) bool {

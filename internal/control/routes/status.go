@@ -85,7 +85,7 @@ func CountRisks(s *api.Status, c *config.Config, r *config.Route) {
 	if full > 0 && writable < config.Quorum {
 		s.Routes.Full++
 	}
-	if !serves(c, r, alive) {
+	if !canServe(c, r, alive) {
 		s.Routes.Refusing++
 	}
 }

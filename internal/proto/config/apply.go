@@ -39,7 +39,8 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
-		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Changes, e.noteChange))
+		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Changes, e.noteChange),
+		e.reach(d.Reached))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}
@@ -131,11 +132,15 @@ func (e *editor) boot(b Boot) error {
 	s.Formats, s.Domains = b.Formats, b.Domains
 	if old := e.ServerNamed(b.Name); old != nil {
 		s.ID, s.Lost, s.Leaves, s.WrittenOff, s.HoldsOld = old.ID, old.Lost, old.Leaves, old.WrittenOff, old.HoldsOld
+		s.Doubted = old.Doubted
 	} else {
 		s.ID = ServerID(len(e.servers) + 1)
 	}
 	if !b.Intact {
 		s.Lost = e.Version
+	}
+	if b.InDoubt {
+		s.Doubted = e.Version
 	}
 	e.setServer(&s)
 	return cmp.Or(require(b.Name != "", "a server needs a name"), e.checkServer(&s), e.renewGroupsOf(s.ID, b.Intact))

@@ -17,12 +17,16 @@ const (
 func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.InDoubt == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -71,6 +75,11 @@ func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0001 := range z.Domains {
 				o = msgp.AppendString(o, z.Domains[za0001])
 			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "InDoubt"
+			o = append(o, 0xa7, 0x49, 0x6e, 0x44, 0x6f, 0x75, 0x62, 0x74)
+			o = msgp.AppendBool(o, z.InDoubt)
 		}
 	}
 	return
@@ -175,6 +184,12 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "InDoubt":
+			z.InDoubt, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InDoubt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -193,6 +208,7 @@ func (z *Boot) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
+	s += 8 + msgp.BoolSize
 	return
 }
 
@@ -1134,8 +1150,8 @@ func (z Codec) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(41)
-	var zb0001Mask uint64 /* 41 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1292,6 +1308,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
+	}
+	if z.Reached == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1844,6 +1864,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Changes[za0038].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Changes", za0038)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+			// string "Reached"
+			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reached)))
+			for za0039 := range z.Reached {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, uint32(z.Reached[za0039].Server))
+				o, err = z.Reached[za0039].Log.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Reached", za0039, "Log")
 					return
 				}
 			}
@@ -3332,6 +3367,59 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Reached":
+			var zb0074 uint32
+			zb0074, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached")
+				return
+			}
+			if zb0074 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Reached) >= int(zb0074) {
+				z.Reached = (z.Reached)[:zb0074]
+			} else {
+				z.Reached = make([]Reach, zb0074)
+			}
+			for za0039 := range z.Reached {
+				var zb0075 uint32
+				zb0075, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reached", za0039)
+					return
+				}
+				for zb0075 > 0 {
+					{
+						var zb0076 uint32
+						zb0076, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Reached", za0039, "Server")
+							return
+						}
+						z.Reached[za0039].Server = ServerID(zb0076)
+					}
+					if zb0075--; zb0075 == 0 {
+						break
+					}
+					bts, err = z.Reached[za0039].Log.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reached", za0039, "Log")
+						return
+					}
+					if zb0075--; zb0075 == 0 {
+						break
+					}
+					for ; zb0075 > 0; zb0075-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3480,6 +3568,10 @@ func (z *Delta) Msgsize() (s int) {
 	s += 7 + msgp.ArrayHeaderSize
 	for za0038 := range z.Changes {
 		s += z.Changes[za0038].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0039 := range z.Reached {
+		s += 1 + msgp.Uint32Size + z.Reached[za0039].Log.Msgsize()
 	}
 	return
 }
@@ -5966,6 +6058,67 @@ func (z *QuotaChange) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Reach) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	o, err = z.Log.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Log")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Server")
+				return
+			}
+			z.Server = ServerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Log.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Reach) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Log.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Redeploy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -6527,8 +6680,8 @@ func (z RouteRef) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -6542,8 +6695,12 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Doubted == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -6608,6 +6765,18 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "HoldsOld"
 			o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x73, 0x4f, 0x6c, 0x64)
 			o = msgp.AppendBool(o, z.HoldsOld)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Doubted"
+			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
+			o = msgp.AppendUint64(o, uint64(z.Doubted))
+		}
+		// string "Reached"
+		o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+		o, err = z.Reached.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached")
+			return
 		}
 	}
 	return
@@ -6758,6 +6927,22 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HoldsOld")
 				return
 			}
+		case "Doubted":
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubted")
+					return
+				}
+				z.Doubted = Version(zb0007)
+			}
+		case "Reached":
+			bts, err = z.Reached.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6772,11 +6957,11 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Server) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 8 + msgp.ArrayHeaderSize
+	s = 3 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize()
 	return
 }
 

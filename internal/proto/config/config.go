@@ -62,6 +62,10 @@ type Server struct {
 	WrittenOff bool `msg:",omitempty"`
 	// HoldsOld is set while files may depend on bytes that it keeps in format 1.
 	HoldsOld bool `msg:",omitempty"`
+	// Doubted is the version that registered its last boot that passed the disk check, but had no proof that the disk was whole.
+	Doubted Version `msg:",omitempty"`
+	// Reached is how far its change log is known to have come since Boot.
+	Reached record.Seq `msg:",omitempty"`
 }
 
 // Bucket is a named key space. Its routes are sorted, and together cover every hash.
@@ -191,7 +195,7 @@ func (c *Config) Since(r *Route, id ServerID) Version {
 	s := c.Server(id)
 	for _, v := range r.Vouched {
 		if v.Server == id && v.Boot == s.Boot {
-			return s.Lost
+			return s.Proven()
 		}
 	}
 	return s.Boot

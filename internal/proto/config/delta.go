@@ -50,6 +50,7 @@ type Delta struct {
 	DeleteBuckets  []record.BucketID `msg:",omitempty"`
 	Redeploy       *Redeploy         `msg:",omitempty"`
 	Changes        []Change          `msg:"Audits,omitempty"` // stored under its first name
+	Reached        []Reach           `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.
@@ -61,6 +62,7 @@ type Boot struct {
 	Intact                        bool // it passed the disk check
 	Formats                       format.Range
 	Domains                       []string `msg:",omitempty"`
+	InDoubt                       bool     `msg:",omitempty"` // it passed, with no proof that the disk is whole
 }
 
 // Leaving sets a server's Leaves.

@@ -6925,8 +6925,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -7132,6 +7132,13 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 				o = msgp.AppendInt64(o, z.Backups[za0006].Files)
 			}
+		}
+		// string "Changed"
+		o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
+		o, err = z.Changed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed")
+			return
 		}
 	}
 	return
@@ -7535,6 +7542,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Changed":
+			bts, err = z.Changed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7581,6 +7594,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0006 := range z.Backups {
 		s += 1 + z.Backups[za0006].Route.Msgsize() + z.Backups[za0006].Finished.Msgsize() + msgp.Int64Size
 	}
+	s += 8 + z.Changed.Msgsize()
 	return
 }
 

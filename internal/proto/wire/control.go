@@ -56,6 +56,8 @@ type Report struct {
 	Files FileReport
 	// Backups are the routes of which it has records from before it failed the disk check.
 	Backups []Backup `msg:",omitempty"`
+	// Changed is the place in its log after which no record has changed.
+	Changed record.Seq `msg:",omitempty"`
 }
 
 // Backup describes the records that a rolled-back disk has of a route.

@@ -165,7 +165,7 @@ func (h *Handover) hear(a *assignment, voter config.Voter) bool {
 	})
 }
 
-// tryToEnd ends a pull that has read two owners of every window. This server is one of them if it counts:
+// tryToEnd ends a pull that has read enough owners of every window. This server may be one of them:
 // its own fence was synced before it asked anyone. The caller holds the lock.
 func (h *Handover) tryToEnd(a *assignment) {
 	cfg := h.Feed.Current()
@@ -173,7 +173,7 @@ func (h *Handover) tryToEnd(a *assignment) {
 	if r == nil {
 		return
 	}
-	if config.Covered(a.windows, append(slices.Clip(a.heard), config.Voter{Server: h.self, Since: cfg.Since(r, h.self)})) {
+	if cfg.Pulls(a.windows, append(slices.Clip(a.heard), config.Voter{Server: h.self, Since: cfg.Since(r, h.self)})) {
 		h.advance(a, heardEnough)
 	}
 }

@@ -96,8 +96,20 @@ func (h *Handover) follow(s *source) {
 					h.Log.Warn("cannot read a server's changes", "server", s.id, "error", err)
 					nextWarning = now + warnEvery
 				}
+				h.doWithout(p)
 				h.Tasks.Sleep(retryAfter)
 			}
+		}
+	}
+}
+
+// doWithout ends the pulls of a failed page that no longer need its source, which may have been given up meanwhile.
+func (h *Handover) doWithout(p *page) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, l := range p.links {
+		if l.assignment.state == pulling {
+			h.tryToEnd(l.assignment)
 		}
 	}
 }

@@ -15,9 +15,9 @@ import (
 //   - owners that hold the route have shown up, and the records are dropped; or
 //   - a salvage finds no owner that holds it, and the records are taken up again.
 
-// predatesLoss reports whether a route's records came with a disk that failed its check, and no floor has passed them since.
+// predatesLoss reports whether a route's records came with a disk that was lost or in doubt, and no floor has passed them since.
 func (o *Owner) predatesLoss(v view, h *holding) bool {
-	return h.loaded && v.route != nil && v.route.Windows[0].FixedAt <= v.config.Server(o.Self).Lost
+	return h.loaded && v.route != nil && v.route.Windows[0].FixedAt <= v.config.Server(o.Self).Proven()
 }
 
 // isAside reports whether records that rule 7 would drop must stay as they are. It takes them up if a salvage calls for that.
@@ -40,10 +40,11 @@ func (o *Owner) isAside(v view, h *holding) bool {
 // othersHold reports whether other servers have shown that they hold all that was acknowledged on a route up to its settled window.
 func (o *Owner) othersHold(v view) bool {
 	settled := v.route.Window(v.route.Settled)
-	if settled.FixedAt > v.config.Server(o.Self).Lost {
+	if settled.FixedAt > v.config.Server(o.Self).Proven() {
 		return true // two owners have pulled since the loss
 	}
-	var voters []config.Voter
+	// If this server owns the window and has not lost its disk, it has had no part in it, and one other owner has all that is left.
+	voters := []config.Voter{{Server: o.Self, Since: v.config.Server(o.Self).Lost}}
 	for _, id := range settled.Owners {
 		if o.HasShownUp(v.config, id) {
 			voters = append(voters, config.Voter{Server: id, Since: v.config.Server(id).Lost})
@@ -81,7 +82,9 @@ func (o *Owner) Backups() (backups []wire.Backup) {
 		v := o.applyConfig(id)
 		if h, held := o.held.Get(id); held && o.predatesLoss(v, h) {
 			left = true
-			if files, _ := o.Store.Size(h.Span.Bucket); files > 0 {
+			// What a disk in doubt still uses is no backup: its server is one of the route's survivors.
+			isBackup := v.aside || v.route.Windows[0].FixedAt <= v.config.Server(o.Self).Lost
+			if files, _ := o.Store.Size(h.Span.Bucket); files > 0 && isBackup {
 				backups = append(backups, wire.Backup{Route: id, Finished: h.Finished, Files: files})
 			}
 		} else if v.route == nil {

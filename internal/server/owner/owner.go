@@ -6,7 +6,6 @@
 package owner
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,17 +58,13 @@ type Owner struct {
 
 // Open loads the routes' states. A floor that has risen meanwhile is applied before the next decision on its route.
 func Open(opts Options) (*Owner, error) {
-	values, err := opts.Store.Values(statePrefix)
+	states, err := loadStates(opts.Store)
 	if err != nil {
-		return nil, fmt.Errorf("loading routes: %w", err)
+		return nil, err
 	}
 	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}}
 	loaded := opts.Store.Submit(records.Batch{})
-	for _, v := range values {
-		s, err := decodeState(v)
-		if err != nil {
-			return nil, err
-		}
+	for _, s := range states {
 		o.add(&holding{state: s, saved: loaded, loaded: true})
 	}
 	o.mayHaveBackups.Store(true)

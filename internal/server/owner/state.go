@@ -73,6 +73,20 @@ func (s *state) value() records.Value {
 	return records.Value{Name: stateName(s.Route), Data: data}
 }
 
+func loadStates(store *records.Store) ([]state, error) {
+	values, err := store.Values(statePrefix)
+	if err != nil {
+		return nil, fmt.Errorf("loading routes: %w", err)
+	}
+	states := make([]state, len(values))
+	for i, v := range values {
+		if states[i], err = decodeState(v); err != nil {
+			return nil, err
+		}
+	}
+	return states, nil
+}
+
 func decodeState(v records.Value) (s state, err error) {
 	if len(v.Data) == 0 || v.Data[0] != stateFormat {
 		return s, fmt.Errorf("%s is not in format %d", v.Name, stateFormat)
