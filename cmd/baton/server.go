@@ -24,6 +24,7 @@ import (
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/server/identity"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/nonblock"
@@ -245,8 +246,8 @@ func (f *serverFlags) serveS3(
 	defer spooled.Close()
 	front := s3.NewServer(s3.Options{
 		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key),
-		SecretOf: keySecrets(key), Confine: func(k *config.Key) (s3.Backend, s3.Multipart) {
-			confined := node.Objects().As(k)
+		SecretOf: keySecrets(key), Confine: func(c object.Caller) (s3.Backend, s3.Multipart) {
+			confined := node.Objects().For(c)
 			return confined, confined
 		},
 		ReservationKey: reservationKey(key), Now: node.Objects().Records.Peers.ClusterTime, Log: log,

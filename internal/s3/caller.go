@@ -13,9 +13,6 @@ type caller struct {
 	access  *config.Key
 	keyring *sigv4.Keyring
 	secret  string // that the keyring has
-	// These are confined to the key.
-	backend   Backend
-	multipart Multipart
 }
 
 // callers caches the derived signing keys of the access keys in use. An entry does not show that its key still exists. It is a
@@ -46,9 +43,9 @@ func (q *request) authenticate() (err error) {
 	if err != nil {
 		return err
 	}
-	cfg, err := q.root.backend.Recent()
+	cfg, err := q.handler.Backend.Recent()
 	if err == nil && cfg.Version < id.Born && cfg.Key(id) == nil {
-		cfg, err = q.root.backend.Latest()
+		cfg, err = q.handler.Backend.Latest()
 	}
 	if err != nil {
 		return err
@@ -59,11 +56,11 @@ func (q *request) authenticate() (err error) {
 	}
 	if c.access != key {
 		c = &caller{access: key, keyring: c.keyring, secret: c.secret}
-		c.backend, c.multipart = q.Confine(key)
 		slot.Store(c)
 	}
-	q.access, q.Backend, q.Multipart = key, c.backend, c.multipart
+	q.access = key
 	q.useConfig(cfg)
+	q.confine(key)
 	return nil
 }
 
@@ -74,7 +71,8 @@ func (q *request) authenticateRoot() error {
 	}
 	err := q.verify(keyring)
 	if err == nil {
-		q.access, q.Backend, q.Multipart = q.root.access, q.root.backend, q.root.multipart
+		q.access = q.root.access
+		q.confine(nil)
 	}
 	return err
 }

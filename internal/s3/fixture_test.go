@@ -21,7 +21,6 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server/blob"
@@ -92,7 +91,7 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: f.reservationKey, Next: f.next, Now: time.Now, Log: f.log,
-		Region: f.region, Spool: f.spool, SecretOf: secrets, Confine: func(*config.Key) (Backend, Multipart) { return f.backend, nil },
+		Region: f.region, Spool: f.spool, SecretOf: secrets, Confine: func(object.Caller) (Backend, Multipart) { return f.backend, f.multipart },
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {

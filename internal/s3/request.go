@@ -88,7 +88,7 @@ func (q *request) serve() (err error) {
 	if err := q.parsePath(); err != nil {
 		return err
 	}
-	q.useConfig(q.root.backend.Config())
+	q.useConfig(q.handler.Backend.Config())
 	if q.r.Method == http.MethodOptions {
 		return q.preflight()
 	}
@@ -113,7 +113,7 @@ func (q *request) serve() (err error) {
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.
 func (q *request) parsePath() error {
 	path, rooted := strings.CutPrefix(q.r.URL.Path, "/")
-	q.host = parseHost(q.r.Host, q.root.backend.Config())
+	q.host = parseHost(q.r.Host, q.handler.Backend.Config())
 	q.bucket, q.key = q.host.bucket, path
 	if q.bucket == "" {
 		q.bucket, q.key, _ = strings.Cut(path, "/")

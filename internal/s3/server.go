@@ -46,8 +46,8 @@ type Options struct {
 	Credentials sigv4.Credentials // the root's, which may do anything
 	// SecretOf derives the secrets of access keys. It has a function for each value that a config.Key's Secret may have.
 	SecretOf map[uint64]func(accessKey string) string
-	// Confine returns backends that reach only what the key may.
-	Confine func(*config.Key) (Backend, Multipart)
+	// Confine returns backends that reach only what one request may. It may be nil if there are no access keys.
+	Confine func(object.Caller) (Backend, Multipart)
 	// ReservationKey protects reservations from forgery. All servers of a cluster need the same one.
 	ReservationKey []byte
 	Now            func() time.Time
@@ -142,7 +142,7 @@ func newServer(o Options, l limits) *http.Server {
 		Options: o, limits: l, operations: operations(),
 		lines: newRequestLog(), refusals: newRefusals(), uploads: newBudgets(l), downloads: newBudgets(l),
 	}
-	h.root = caller{access: &config.Key{Admin: true}, keyring: sigv4.NewKeyring(o.Credentials), backend: o.Backend, multipart: o.Multipart}
+	h.root = caller{access: &config.Key{Admin: true}, keyring: sigv4.NewKeyring(o.Credentials)}
 	h.reservationKeys = [][]byte{o.ReservationKey}
 	if o.Next != nil {
 		h.nextRoot, h.reservationKeys = sigv4.NewKeyring(o.Next.Credentials), append(h.reservationKeys, o.Next.ReservationKey)

@@ -4,6 +4,7 @@ package coord
 
 import (
 	"errors"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 )
@@ -51,7 +52,13 @@ type Write struct {
 	If func(present *record.Record) error
 	// Abandoned reports whether the client has stopped waiting. It must ask the connection itself, not a cached state.
 	Abandoned func() bool
-	Call      Call
+	// Allowed, when set, is asked just before the record is sent. Its error is the write's.
+	Allowed func(record.BucketID) error
+	// Waited, when set, says how long ago the call arrived whole. A write that is late replaces nothing that began since.
+	Waited func() time.Duration
+	// Since, when set, was made for a write that is sent only once. It replaces nothing that began since, and never expires.
+	Since *Reservation
+	Call  Call
 	// Reserved, when set, makes this one of several attempts that take effect once between them. It is a swap exactly if If is set.
 	Reserved *Reservation
 }

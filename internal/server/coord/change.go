@@ -14,11 +14,12 @@ const changePause = 200 * time.Millisecond
 
 // ChangeBucket has the controller act on a bucket, and returns its answer. Every change is harmless to repeat, and a repeat gets
 // the first one's answer. So one whose answer is lost is sent again, for long enough that a new controller can take over.
-func (c *Coordinator) ChangeBucket(b wire.BucketChange) (*wire.Reply, error) {
+// A gate, if there is one, is asked before each sending.
+func (c *Coordinator) ChangeBucket(b wire.BucketChange, gate func() error) (*wire.Reply, error) {
 	if b.Action == wire.CreateBucket || b.Action == wire.SetCORS {
 		b.Token = config.Token(c.Runtime.Uint64())
 	}
-	reply, unsure, err := c.awaitAnswer(&wire.Request{Bucket: &b})
+	reply, unsure, err := c.awaitAnswer(&wire.Request{Bucket: &b}, gate)
 	switch {
 	case err != nil && unsure && b.Action != wire.CloseBucket: // a closing changes nothing that a client sees
 		return nil, fmt.Errorf("%w: %w", ErrIndeterminate, err)
@@ -33,9 +34,14 @@ func (c *Coordinator) ChangeBucket(b wire.BucketChange) (*wire.Reply, error) {
 }
 
 // awaitAnswer returns an error if no controller has decided. Then unsure says whether some attempt may have taken effect.
-func (c *Coordinator) awaitAnswer(req *wire.Request) (reply *wire.Reply, unsure bool, err error) {
+func (c *Coordinator) awaitAnswer(req *wire.Request, gate func() error) (reply *wire.Reply, unsure bool, err error) {
 	began, attempt := c.Runtime.Elapsed(), controlAttempt
 	for ; ; env.Sleep(c.Runtime, env.Jitter(c.Runtime, changePause)) {
+		if gate != nil {
+			if err := gate(); err != nil {
+				return nil, unsure, err
+			}
+		}
 		var doubt bool
 		silentOnDoubt := c.Feed.Current().Format < 3
 		reply, doubt, err = c.Control.Order(req, attempt, ControlPatience)

@@ -19,6 +19,14 @@ package coord
 // and counts past it, whatever the clocks say. A restart wipes announcements, so a restarted owner takes writes only under
 // later windows.
 //
+// # Late writes
+//
+// A proxy or a partition can hide that a client has gone. So a write keeps the first version that it has announced, if it can.
+// One that has to choose a version after it has waited for 100 ms is late. It is refused if the key's value dates from after
+// its arrival. If a write from then on is still under way, it goes through a round and gives its value a lineage, so that
+// the other does not take itself for replaced, and goes on top. A reserved write that needs a round does the same.
+// The cluster's time decides only whether to refuse.
+//
 // # Turns
 //
 // A refused record leaves its writer in doubt, so rounds take turns. A round first announces its ballot to two owners,

@@ -169,10 +169,12 @@ func (w *writer) judge(winner *record.Record) error {
 
 // test returns errPropose, or the error with which the write's condition rejects the winner.
 func (w *writer) test(winner *record.Record) error {
-	if w.If == nil {
-		return errPropose
+	if w.If != nil {
+		if err := w.If(winner); err != nil {
+			return err
+		}
 	}
-	return cmp.Or(w.If(winner), errPropose)
+	return cmp.Or(w.yieldTo(winner), errPropose)
 }
 
 // afterLosing is judge for a write that has had no effect, and whose version a later value has passed.
@@ -192,9 +194,10 @@ func (w *writer) afterLosing(winner *record.Record) error {
 }
 
 // propose commits the write's own value in place of the first of a succession of values.
+// A value with no lineage tells the writes that it has passed that they were replaced. One with a lineage sends them on top of it.
 func (w *writer) propose(ballot record.Version, succession []record.Version) error {
 	w.originate(ballot)
-	if w.If != nil {
+	if w.If != nil || w.mayHideLaterWrites() {
 		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
 	}
 	return w.commit()

@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -56,6 +57,10 @@ type writer struct {
 	untried bool
 	// seen is what a conditional write's last look found, if it may still yield to a rival's round.
 	seen *findings
+	// placed is set while an unsent write has a version that two owners have heard of, and that it means to keep.
+	placed bool
+	// before, once known, is no lower than the origin of any value that was confirmed before the call began.
+	before *record.Version
 	rivalry
 	replaced *record.Manifest
 }
@@ -71,9 +76,12 @@ func (o *op) put(req Write) (Written, error) {
 			w.id = callID(w.Call.Name, &w.Value)
 		}
 	}
+	if w.Since != nil {
+		w.before = &w.Since.Version
+	}
 	err := w.adoptReservation()
 	if err == nil {
-		err = w.run(w.pass)
+		err = w.endLate(w.run(w.pass))
 	}
 	if errors.Is(err, errBelowMark) && w.exposure == inDoubt {
 		err = w.lookBack()
@@ -150,6 +158,7 @@ func (w *writer) plainPass() error {
 	}
 	w.replaced = t.winner.Manifest
 	if t.promise.Above(w.Value.Version) {
+		w.placed = false
 		if w.exposure != unsent { // otherwise it can simply choose a higher version
 			w.needRound()
 		}
@@ -173,8 +182,21 @@ func (w *writer) plainQuery() (*findings, error) {
 		q.intent = wire.Propose
 		return w.query(q)
 	}
+	if w.placed && w.floor <= w.Value.Version.Window {
+		// Under the version that it has, it loses to every write that has begun since.
+		q.intent, q.version = wire.Propose, w.Value.Version
+		return w.query(q)
+	}
 	version, t, err := w.announce(w.id, w.attempt, q)
 	w.originate(version)
+	if err == nil {
+		w.before = cmp.Or(w.before, &t.winner.Version)
+		err = w.yieldTo(&t.winner)
+	}
+	if err == nil && (w.cameLater(t.counter()) || w.Since != nil) {
+		w.next, err = runRound, errAgain // a later write may be under way, and must not be hidden
+	}
+	w.placed = err == nil
 	return t, err
 }
 
@@ -200,6 +222,11 @@ func (w *writer) commit() (err error) {
 			return errAgain
 		}
 	}
+	if w.Allowed != nil && w.exposure != inDoubt {
+		if err := w.Allowed(w.key.Bucket); err != nil {
+			return err
+		}
+	}
 	// Two owners have heard of the version by now. So however long this server is paused after the check,
 	// any write that begins once the client has gone counts past this one.
 	if w.Abandoned != nil && w.Abandoned() {
@@ -210,6 +237,6 @@ func (w *writer) commit() (err error) {
 	}
 	assert.True(!w.Value.Version.IsZero(), "a value is sent only under a version")
 	assert.True(w.Reserved != nil || !w.first.Above(w.Value.Version), "a write's versions never fall, or it could not tell its own from a rival's")
-	w.exposure, w.pinned = inDoubt, true
+	w.exposure, w.pinned, w.placed = inDoubt, true, false
 	return w.send(w.Value)
 }

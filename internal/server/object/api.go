@@ -40,7 +40,10 @@ type Service struct {
 	blobs   *blob.Client
 	layout  Layout
 	holds   *blob.Holds
-	// As copies a Service, so all state is behind pointers.
+	caller  Caller
+	// root is the Service for work that outlives its request.
+	root *Service
+	// For copies a Service, so all state is behind pointers.
 	recency *recency
 	meters  *meters
 	tidying *atomic.Int32
@@ -51,10 +54,12 @@ type Layout func(extents []blob.Extent, k record.Key, r *record.Record, offset, 
 
 // New returns a Service.
 func New(records *coord.Coordinator, blobs *blob.Client, layout Layout) *Service {
-	return &Service{
+	s := &Service{
 		Records: records, rt: records.Runtime, peers: records.Peers, blobs: blobs, layout: layout, holds: blob.NewHolds(records.Peers),
 		recency: new(recency), meters: new(meters), tidying: new(atomic.Int32),
 	}
+	s.root = s
+	return s
 }
 
 // Write is a request to store or delete a file.
@@ -71,6 +76,7 @@ type Write struct {
 	Abandoned func() bool
 	Call      coord.Call
 	Reserved  *coord.Reservation
+	Since     *coord.Reservation
 }
 
 // Staged is a write whose bytes are stored, and which no record names yet. It must be closed.

@@ -19,7 +19,7 @@ func (s *Service) CreateBucket(name string) error {
 	if s.Config().BucketNamed(name) != nil && s.Records.ProbeBucket(name, coord.ControlPatience) == nil {
 		return ErrBucketExists
 	}
-	reply, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.CreateBucket, Name: name})
+	reply, err := s.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
 	switch {
 	case err != nil:
 		return err
@@ -39,7 +39,7 @@ func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
 			return err
 		}
 		// Absent means that the bucket was deleted, which the config will show.
-		reply, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules})
+		reply, err := s.change(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules})
 		if err != nil || reply.Status != wire.Absent {
 			return err
 		}
@@ -63,24 +63,41 @@ func (s *Service) DeleteBucket(name string) error {
 }
 
 func (s *Service) deleteIfEmpty(id record.BucketID) error {
-	closed, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.CloseBucket, ID: id})
+	closed, err := s.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
 	if err != nil {
 		return err
 	}
 	if closed.Status != wire.OK {
 		return coord.ErrReopened
 	}
-	if err := s.Records.Condemn(id, closed.Version); err != nil {
+	// The verdict is what commits a deletion, so the gate comes before that.
+	if err := s.Records.Condemn(id, closed.Version, func() error { return s.mayChange(id) }); err != nil {
 		// If this is lost, the controller reopens the bucket by itself.
-		_, _ = s.Records.ChangeBucket(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version})
+		_, _ = s.Records.ChangeBucket(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version}, nil)
 		return err
 	}
-	reply, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version})
+	reply, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.DeleteBucket, ID: id, ClosedAt: closed.Version}, nil)
 	if err == nil && reply.Status == wire.Conflict {
 		return coord.ErrReopened
 	}
 	if err != nil {
 		return fmt.Errorf("%w: the bucket is condemned: %w", coord.ErrIndeterminate, err)
+	}
+	return nil
+}
+
+// change has the controller make one of the caller's changes, each attempt at which has to pass the gate.
+func (s *Service) change(b wire.BucketChange) (*wire.Reply, error) {
+	return s.Records.ChangeBucket(b, func() error { return s.mayChange(b.ID) })
+}
+
+// mayChange is the gate for a change to a bucket itself.
+func (s *Service) mayChange(bucket record.BucketID) error {
+	if err := s.gate(bucket, config.Admin); err != nil {
+		return err
+	}
+	if s.caller.Abandoned != nil && s.caller.Abandoned() {
+		return coord.ErrAbandoned
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 	if err != nil {
 		return record.Record{}, err
 	}
-	written, err := m.put(m.ref(m.File), coord.Write{Value: held.file, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, If: func(present *record.Record) error {
+	written, err := m.put(m.ref(m.File), m.gated(coord.Write{Value: held.file, Waited: m.waited(), Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, If: func(present *record.Record) error {
 		if present.Manifest.Of(m.ID) {
 			return errCompleted
 		}
@@ -76,7 +76,7 @@ func (m *multipart) complete(req *Completion) (record.Record, error) {
 		// So whoever ends the upload and then reads the file has either made it fail, or meets the promise and settles the round.
 		_, err := m.state()
 		return err
-	}})
+	}}))
 	switch {
 	case errors.Is(err, coord.ErrIndeterminate):
 	case err == nil, errors.Is(err, errCompleted):
@@ -133,7 +133,7 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 			env.Sleep(s.rt, max(claimPoll, waited/4))
 			continue
 		}
-		if _, err := m.swap(state.Origin, coord.Write{}); errors.Is(err, errChanged) {
+		if _, err := m.swap(state.Origin, m.gated(coord.Write{})); errors.Is(err, errChanged) {
 			continue
 		} else if err != nil {
 			return err

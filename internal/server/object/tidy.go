@@ -79,6 +79,6 @@ func (m *multipart) tidySoon() {
 	}
 	m.rt.Go(func() {
 		defer m.tidying.Add(-1)
-		_ = m.Tidy(m.bucket, m.Upload) // package reclaim tries again
+		_ = m.root.Tidy(m.bucket, m.Upload) // package reclaim tries again
 	})
 }

@@ -74,7 +74,7 @@ func (c *content) store() (err error) {
 
 // Commit implements Staged. It keeps within the bucket's quota.
 func (c *content) Commit(meta record.Meta) (record.Version, error) {
-	req := &c.req
+	req, waited := &c.req, c.waited()
 	c.value.Meta = meta
 	if c.value.Live {
 		room, err := c.quotaOf(c.key, c.value.Size).takeRoom()
@@ -83,7 +83,10 @@ func (c *content) Commit(meta record.Meta) (record.Version, error) {
 		}
 		defer room.end()
 	}
-	w := coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved}
+	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since})
+	if !record.Internal(c.key.Name) { // any other is written once
+		w.Waited = waited
+	}
 	if c.upload != nil {
 		w.Bytes = c.upload
 	}

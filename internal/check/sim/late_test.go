@@ -1,0 +1,263 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+// In these tests no server is told that a client has gone, as behind a proxy or a partition that hides the close.
+
+func (s *script) remove() *call {
+	s.t.Helper()
+	c := s.newWrite(s.key, true, false)
+	s.write(s.outsider(), c, func(bool) {})
+	s.awaitOK("a delete", c)
+	s.wait(100 * ms)
+	return c
+}
+
+func TestAWriteThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		held                requests
+		conditional, delete bool
+	}{
+		"cut off, then a put":                {held: queries()},
+		"cut off, then a delete":             {held: queries(), delete: true},
+		"conditional, then a put and delete": {held: queries(), conditional: true, delete: true},
+		"waiting for its bytes":              {held: stages()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			n := s.outsider()
+			heal := s.block(test.held.from(n))
+			old := s.beginPut(n, test.conditional)
+			s.wait(300 * ms)
+			want := s.put().Value
+			if test.delete {
+				s.remove()
+				want = history.Absent
+			}
+			heal()
+			s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })
+			if got := s.read(); got != want {
+				t.Errorf("a read finds %v, want %v", got, want)
+			}
+		})
+	}
+}
+
+func TestAWriteThatWasHeldUpHidesNoLaterOneThatIsUnderWay(t *testing.T) {
+	s := newScript(t)
+	s.keepInline()
+	first, second := s.outsider(), s.outsider()
+	heal := s.block(queries().from(first))
+	old := s.beginPut(first, false)
+	s.wait(300 * ms)
+	deliver := s.block(commits().from(second))
+	later := s.beginPut(second, false)
+	s.wait(50 * ms)
+	heal()
+	s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })
+	deliver()
+	s.until("the later put's end", func() bool { return later.Outcome != history.Unknown })
+	if got := s.read(); later.Outcome == history.OK && got != later.Value {
+		t.Errorf("the later put was acknowledged, and a read finds %v", got)
+	}
+}
+
+func TestAWriteThatWasHeldUpSucceedsIfNothingFollowedIt(t *testing.T) {
+	s := newScript(t)
+	s.put()
+	n := s.outsider()
+	heal := s.block(queries().from(n))
+	slow := s.beginPut(n, false)
+	s.wait(aWhile)
+	heal()
+	s.awaitOK("the slow put", slow)
+	s.mustRead(slow)
+}
+
+func TestAWriteThatWasHeldUpPastAForgottenDeleteBringsNoFileBack(t *testing.T) {
+	s := newScript(t)
+	s.keepInline()
+	n := s.outsider()
+	heal := s.block(queries().from(n))
+	old := s.beginPut(n, false)
+	s.wait(300 * ms)
+	resume := s.pause(n.process)
+	s.remove()
+	s.plan(api.Move{})
+	s.awaitComplete()
+	a, b, c := s.owners()
+	s.until("forgetting", func() bool { return s.shows(a).Version.IsZero() && s.shows(b).Version.IsZero() && s.shows(c).Version.IsZero() })
+	heal()
+	resume()
+	s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })
+	if got := s.read(); got != history.Absent {
+		t.Errorf("a read finds %v", got)
+	}
+}
+
+func TestALateReservedAttemptHidesNoLaterWrite(t *testing.T) {
+	s := newScript(t)
+	s.keepInline()
+	n := s.outsider()
+	reserve := func() (r coord.Reservation) {
+		s.do(t, n, func(c *object.Service) (err error) {
+			r, err = c.Reserve(filesBucket, s.key.Name)
+			return err
+		})
+		return r
+	}
+	send := func(r coord.Reservation) (err error) {
+		c, ended := s.newWrite(s.key, false, false), false
+		s.attempt(n, c, &r, func(v record.Version, outcome error) {
+			s.answerWrite(c, v, outcome)
+			err, ended = outcome, true
+		})
+		s.until("an attempt's end", func() bool { return ended })
+		return err
+	}
+	old := reserve()
+	rival := s.outsider()
+	s.block(commits().from(rival))
+	s.beginPut(rival, true)
+	s.wait(time.Second)
+	s.kill(rival) // it leaves a promise
+	later := reserve()
+	if err := send(old); err != nil {
+		t.Fatal(err)
+	}
+	if err := send(later); !errors.Is(err, coord.ErrReservationExpired) {
+		t.Errorf("the later write got %v, though it cannot be read", err)
+	}
+}
+
+// arrive returns a caller whose request for bucket b has just reached a server.
+func (s *sim) arrive(n *node, key *config.Key) object.Caller {
+	arrived := s.Elapsed()
+	age := func() time.Duration { return s.Elapsed() - arrived }
+	c := object.Caller{Key: key, Bucket: "b", Age: age, Waited: age}
+	if b := n.coord.Config().BucketNamed("b"); b != nil {
+		c.Found = b.ID
+	}
+	return c
+}
+
+func (s *sim) makeKey(t *testing.T, order api.CreateKey) *config.Key {
+	var id config.KeyID
+	s.outside.Do(time.Minute, func() {
+		made, err := s.operator().CreateKey(order)
+		if err != nil {
+			s.Fail(err)
+			return
+		}
+		id, _ = config.ParseKeyID(made.AccessKey)
+	})
+	s.Run(time.Second)
+	if err := s.Err(); err != nil {
+		t.Fatal(err)
+	}
+	return s.config.Key(id)
+}
+
+func (s *sim) revoke(key *config.Key) {
+	s.outside.Do(time.Minute, func() {
+		if _, err := s.operator().RevokeKey(key.ID.String()); err != nil {
+			s.Fail(err)
+		}
+	})
+}
+
+func (s *sim) tryFor(n *node, c object.Caller, f func(*object.Service) error) error {
+	return s.try(n, func(co *object.Service) error { return f(co.For(c)) })
+}
+
+func setCORSOfB(origin string) func(*object.Service) error {
+	return func(c *object.Service) error {
+		return c.SetCORS("b", []config.CORSRule{{Origins: []string{origin}, Methods: []string{"GET"}}})
+	}
+}
+
+func TestASlowCallDoesNotReachABucketThatWasMadeAgain(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	n := s.nodes[0]
+	reader := s.makeKey(t, api.CreateKey{Name: "backup", ReadAll: true, Write: []string{"b"}})
+	root, team := s.arrive(n, nil), s.arrive(n, reader)
+	s.Run(time.Second)
+	s.do(t, n, deleteB)
+	s.do(t, n, createB)
+	for name, call := range map[string]func(*object.Service) error{
+		"put": putOf("b", "f", 1), "delete": putOf("b", "f", -1), "cors": setCORSOfB("*"), "delete bucket": deleteB,
+	} {
+		if err := s.tryFor(n, root, call); !errors.Is(err, coord.ErrNoSuchBucket) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	for _, c := range []object.Caller{team, s.arrive(n, reader)} {
+		if err := s.tryFor(n, c, putOf("b", "f", 1)); !errors.Is(err, object.ErrDenied) && !errors.Is(err, coord.ErrNoSuchBucket) {
+			t.Errorf("a key that may only read the new bucket: %v", err)
+		}
+	}
+}
+
+func TestNoCallWhoseClientHasGoneChangesAnything(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	n, u := s.nodes[0], record.Upload{File: "f"}
+	s.do(t, n, func(c *object.Service) (err error) {
+		u.ID, err = c.CreateUpload("b", u.File, nil, nil)
+		return err
+	})
+	for name, call := range map[string]func(*object.Service) error{
+		"create bucket": func(c *object.Service) error { return c.CreateBucket("other") },
+		"cors":          setCORSOfB("*"),
+		"delete bucket": deleteB,
+		"abort":         func(c *object.Service) error { return c.Abort("b", u) },
+	} {
+		if err := s.tryFor(n, object.Caller{Abandoned: func() bool { return true }}, call); !errors.Is(err, coord.ErrAbandoned) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestARevokedKeyFinishesNothingOnAServerThatHadNotHeard(t *testing.T) {
+	s := scripted(t, 6, time.Hour, "b")
+	n := s.nodes[0]
+	key := s.makeKey(t, api.CreateKey{Name: "admin", Admin: true})
+	caller := s.arrive(n, key)
+	var staged object.Staged
+	s.do(t, n, func(c *object.Service) (err error) {
+		staged, err = c.For(caller).Stage(object.Write{Bucket: "b", Key: "f", Body: blob.From(bytes.NewReader([]byte{1})), Size: 1})
+		return err
+	})
+	news := time.Hour
+	s.net.Meddle = func(p *world.Packet) {
+		p.Reset = p.Reset || p.From == n.name && p.Request.Watch != nil && s.Elapsed() < news
+		p.Lost = p.Lost || p.Reply != nil && p.Request.Watch != nil && (p.To == n.name || p.From == n.name) && s.Elapsed() < news
+	}
+	resume := s.pause(n.process)
+	s.revoke(key)
+	s.Run(aWhile)
+	news = s.Elapsed() + 500*ms
+	resume()
+	if err := s.try(n, func(*object.Service) error {
+		_, err := staged.Commit(record.Meta{})
+		return err
+	}); !errors.Is(err, object.ErrRevoked) {
+		t.Errorf("an upload: %v", err)
+	}
+	if err := s.tryFor(n, caller, func(c *object.Service) error { return c.CreateBucket("other") }); !errors.Is(err, object.ErrRevoked) {
+		t.Errorf("a new bucket: %v", err)
+	}
+}
