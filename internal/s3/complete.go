@@ -205,9 +205,6 @@ func (q *request) completeUpload() error {
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
 		},
 	}
-	if condition != nil {
-		order.Call = q.call(q.header("If-Match"))
-	}
 	if order.Reserved, err = q.reservation(); err != nil {
 		return err
 	}

@@ -171,6 +171,10 @@ func (s *sim) complete(n *node, u *upload) {
 			return
 		}
 		u.completed = true
+		if file.Manifest == nil { // another attempt wrote the file, and it has been replaced
+			s.answer(c, history.Refused, record.Version{})
+			return
+		}
 		if s.putOf(&file) == c {
 			s.noteFormer(c, n.id, process)
 			s.checkSynced(c, bucket, file.Origin, began)

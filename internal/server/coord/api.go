@@ -59,6 +59,9 @@ type Write struct {
 	// Since, when set, was made for a write that is sent only once. It replaces nothing that began since, and never expires.
 	Since *Reservation
 	Call  Call
+	// ID, when set, is the write's, whatever its Call or reservation. Above is a version that a conditional write's must lie above.
+	ID    record.WriteID
+	Above record.Version
 	// Reserved, when set, makes this one of several attempts that take effect once between them. It is a swap exactly if If is set.
 	Reserved *Reservation
 }

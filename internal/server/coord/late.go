@@ -86,7 +86,7 @@ func (w *writer) awaitReplacement() error {
 
 // endLate is the last word on a write that has come to an outcome.
 func (w *writer) endLate(outcome error) error {
-	if !errors.Is(outcome, ErrLate) || w.If != nil || w.exposure == inDoubt || w.before == nil {
+	if !errors.Is(outcome, ErrLate) || w.If != nil || w.Waited == nil || w.exposure == inDoubt || w.before == nil {
 		return outcome
 	}
 	w.withdraw(w.Value.Version)

@@ -81,6 +81,7 @@ func (o *op) put(req Write) (Written, error) {
 	}
 	err := w.adoptReservation()
 	if err == nil {
+		w.id, w.counter, w.opened = cmp.Or(w.ID, w.id), max(w.counter, w.Above.Counter), max(w.opened, w.Above.Window)
 		err = w.endLate(w.run(w.pass))
 	}
 	if errors.Is(err, errBelowMark) && w.exposure == inDoubt {

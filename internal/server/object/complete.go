@@ -8,7 +8,6 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/sys/env"
 )
 
 // Completion is a request to make a file of an upload's parts.
@@ -20,122 +19,158 @@ type Completion struct {
 	// Assemble is given the upload's headers and the latest part of each number. It picks the file's parts, in order
 	// of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
-	// If, Call, Abandoned and Reserved are as in a Write.
-	Call      coord.Call
+	// If, Abandoned and Reserved are as in a Write.
 	If        func(present *record.Record) error
 	Abandoned func() bool
 	Reserved  *coord.Reservation
 }
 
-// errCompleted fails the write of a file that another attempt has written.
-var errCompleted = errors.New("the file has been written")
+var (
+	// errCompleted fails the write of a file that another attempt has written.
+	errCompleted = errors.New("the file has been written")
+	// errPassed fails the write of a file whose key has had a value since the upload was claimed.
+	errPassed = errors.New("another write has passed the claim on the upload")
+)
 
 // Complete claims the upload, writes the file and ends the upload. It moves no bytes, and returns the file's record.
-// It may be repeated, for as long as the upload has not ended or the file has not been replaced.
-func (s *Service) Complete(req Completion) (record.Record, error) {
+// It takes effect once. It may be repeated until a write with no condition has replaced the file. If others have,
+// the record has only its Origin and ETag.
+func (s *Service) Complete(req Completion) (file record.Record, err error) {
+	waited := s.waited()
 	m, _, err := s.findUpload(req.Bucket, req.Upload)
-	var file record.Record
 	if err == nil {
-		file, err = m.complete(&req)
+		err = m.untilSteady(func() (err error) {
+			file, err = m.complete(&req, waited)
+			return err
+		})
 	}
-	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, errCompleted) || errors.Is(err, coord.ErrIndeterminate) {
+	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, errCompleted) && !errors.Is(err, errPassed) || errors.Is(err, coord.ErrIndeterminate) {
 		return file, err
 	}
-	if file, err = m.read(m.File); err != nil {
-		return record.Record{}, err
-	} else if !file.Manifest.Of(m.ID) || file.Meta.ETag != req.ETag {
+	present, readErr := m.read(m.File)
+	switch origin := m.madeAs(&present, req.ETag); {
+	case readErr != nil:
+		return record.Record{}, readErr
+	case origin.IsZero() && errors.Is(err, errPassed):
+		return record.Record{}, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
+	case origin.IsZero():
 		return record.Record{}, ErrNoSuchUpload
+	case origin != present.Origin:
+		return record.Record{Origin: origin, Meta: record.Meta{ETag: req.ETag}}, nil
 	}
-	return file, nil
+	return present, nil
 }
 
-// claim is a Complete's hold on an upload, which no Abort can then win.
-type claim struct {
-	origin record.Version
-	// alone is set if the upload was open. Until the claim is taken over, no other attempt can write the file.
-	alone   bool
-	headers []record.Header
-	file    record.Record
+// untilSteady repeats a step for as long as it fails because the upload's record has changed.
+func (m *multipart) untilSteady(step func() error) error {
+	for giveUp := m.rt.Elapsed() + coord.Patience; m.rt.Elapsed() < giveUp; {
+		if err := step(); !errors.Is(err, errChanged) || errors.Is(err, coord.ErrIndeterminate) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %s", coord.ErrUnavailable, errChanged.Error())
 }
 
-func (m *multipart) complete(req *Completion) (record.Record, error) {
-	held, err := m.claim(req)
+// complete is one try under one claim. errPassed means that the upload has ended, since a rival attempt may have made the file.
+func (m *multipart) complete(req *Completion, waited func() time.Duration) (record.Record, error) {
+	file, held, err := m.prepare(req)
 	if err != nil {
 		return record.Record{}, err
 	}
-	written, err := m.put(m.ref(m.File), m.gated(coord.Write{Value: held.file, Waited: m.waited(), Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, If: func(present *record.Record) error {
-		if present.Manifest.Of(m.ID) {
+	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.first, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved}
+	w.Call.First = true // whether another attempt has made the file is for the condition to say
+	w.If = func(present *record.Record) error {
+		switch {
+		case present.Manifest.Of(m.ID), !m.madeAs(present, req.ETag).IsZero():
 			return errCompleted
-		}
-		if req.If != nil {
+		case req.If != nil:
 			if err := req.If(present); err != nil {
 				return err
 			}
 		}
+		if present.Origin.Above(held.first) {
+			return errPassed
+		}
 		// Tidy must not delete a part that a late Complete then names. This check runs after the round has left its promise.
-		// So whoever ends the upload and then reads the file has either made it fail, or meets the promise and settles the round.
-		_, err := m.state()
-		return err
-	}}))
-	switch {
+		// So whoever ends the claim and then reads the file has either made it fail, or meets the promise and settles the round.
+		return m.stillHolds(held)
+	}
+	written, err := m.put(m.ref(m.File), m.gated(w))
+	if err == nil || errors.Is(err, errCompleted) && !errors.Is(err, coord.ErrIndeterminate) {
+		m.end()
+		return written.Record, err
+	}
+	if errors.Is(err, ErrNoSuchUpload) {
+		return record.Record{}, err
+	}
+	switch ended := m.giveBack(held, errors.Is(err, coord.ErrIndeterminate)); {
 	case errors.Is(err, coord.ErrIndeterminate):
-	case err == nil, errors.Is(err, errCompleted):
-		// The file is stored whether or not this succeeds. An upload that is left claimed expires like any other.
-		_ = m.remove(m.Name())
-		m.tidySoon()
-	case held.alone:
-		// If this fails, the upload stays claimed, and can still be completed or aborted.
-		_, _ = m.swap(held.origin, bodiless(record.Meta{Headers: held.headers}))
+	case ended:
+		err = errPassed
+	case errors.Is(err, errPassed):
+		err = errChanged
 	}
-	return written.Record, err
+	return record.Record{}, err
 }
 
-func (m *multipart) claim(req *Completion) (*claim, error) {
-	for giveUp := m.rt.Elapsed() + coord.Patience; m.rt.Elapsed() < giveUp; {
-		stored, state, err := m.parts(1, math.MaxUint16)
-		if err != nil {
-			return nil, err
-		} else if claimed(&state) && state.Meta.ETag != req.ETag {
-			return nil, ErrNoSuchUpload
-		}
-		held := &claim{alone: !claimed(&state), headers: state.Meta.Headers}
-		held.file = record.Record{Live: true, Manifest: &record.Manifest{Upload: m.ID}}
-		if held.file.Manifest.Parts, held.file.Meta, err = req.Assemble(held.headers, stored); err != nil {
-			return nil, err
-		}
-		for _, p := range held.file.Manifest.Parts {
-			held.file.Size += p.Blob.Size
-		}
-		w := bodiless(record.Meta{ETag: req.ETag, Headers: held.headers})
-		w.Abandoned = req.Abandoned
-		if held.origin, err = m.swap(state.Origin, w); !errors.Is(err, errChanged) {
-			return held, err
-		}
-	}
-	return nil, fmt.Errorf("%w: %s", coord.ErrUnavailable, errChanged.Error())
+// end ends an upload whose file is stored. If that fails, the next call on the upload or Tidy does it.
+func (m *multipart) end() {
+	_ = m.remove(m.Name())
+	m.tidySoon()
 }
 
-const (
-	// claimWait is how long an Abort waits for a Complete that is under way.
-	claimWait = 5 * time.Second
-	claimPoll = 20 * time.Millisecond
-)
+// prepare returns the file to write, and a claim under which to write it. A Complete that must fail claims nothing.
+func (m *multipart) prepare(req *Completion) (file record.Record, held claim, err error) {
+	stored, state, err := m.parts(1, math.MaxUint16)
+	if err != nil {
+		return file, held, err
+	}
+	held = claimOf(&state)
+	if claimed(&state) && (held.etag != req.ETag || held.fenced) {
+		return file, held, m.awaitClaim(&state)
+	}
+	file = record.Record{Live: true, Manifest: &record.Manifest{Upload: m.ID}}
+	if file.Manifest.Parts, file.Meta, err = req.Assemble(held.headers, stored); err != nil {
+		return file, held, err
+	}
+	for _, p := range file.Manifest.Parts {
+		file.Size += p.Blob.Size
+	}
+	present, err := m.read(m.File)
+	switch {
+	case err != nil:
+		return file, held, err
+	case present.Manifest.Of(m.ID), !m.madeAs(&present, req.ETag).IsZero():
+		m.end()
+		return file, held, errCompleted
+	case claimed(&state) && present.Origin.Above(held.first) && m.settles():
+		return file, held, m.settleAndLookAgain(held)
+	case req.If != nil && req.Reserved == nil: // a reserved write must learn whether its refusal holds for every attempt
+		if err := req.If(&present); err != nil {
+			return file, held, err
+		}
+	}
+	held, err = m.takeClaim(held, req, present.Version)
+	return file, held, err
+}
 
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
 func (s *Service) Abort(bucket string, u record.Upload) error {
-	m, state, err := s.findUpload(bucket, u)
-	for began := s.rt.Elapsed(); err == nil; state, err = m.state() {
-		waited := s.rt.Elapsed() - began
-		if waited > coord.Patience {
-			return fmt.Errorf("%w: %s", coord.ErrUnavailable, errChanged.Error())
+	m, _, err := s.findUpload(bucket, u)
+	if err != nil {
+		return err
+	}
+	return m.untilSteady(func() error {
+		state, err := m.state()
+		if err != nil {
+			return err
 		}
-		if claimed(&state) && waited < claimWait {
-			env.Sleep(s.rt, max(claimPoll, waited/4))
-			continue
+		if claimed(&state) {
+			if err := m.awaitClaim(&state); !errors.Is(err, errUnsettled) {
+				return err
+			}
 		}
-		if _, err := m.swap(state.Origin, m.gated(coord.Write{})); errors.Is(err, errChanged) {
-			continue
-		} else if err != nil {
+		if _, err := m.swap(state.Origin, m.gated(coord.Write{})); err != nil {
 			return err
 		}
 		m.tidySoon()
@@ -143,6 +178,5 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 			return fmt.Errorf("%w: the upload has ended, but a stalled Complete may have written its file", coord.ErrIndeterminate)
 		}
 		return nil
-	}
-	return err
+	})
 }

@@ -3,7 +3,9 @@ package object
 import (
 	"errors"
 	"strings"
+	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -108,15 +110,20 @@ type UploadInProgress interface {
 	// Headers returns those that it was created with.
 	Headers() []record.Header
 	// Stage is Service.Stage for a part, and goes by the write's Body, Size, Digest, Abandoned and Reserved.
-	// Attempts that share a reservation each leave a part, and none counts above one that is sent later.
+	// Attempts that share a reservation each leave a part, and none counts above one that had ended before it began.
 	Stage(number uint16, req Write) (Staged, error)
 }
 
-// Resume finds an upload that no Complete has claimed.
+// Resume finds an open upload. It waits for the outcome of a Complete that has claimed it.
 func (s *Service) Resume(bucket string, u record.Upload) (UploadInProgress, error) {
 	m, state, err := s.findUpload(bucket, u)
 	if err == nil && claimed(&state) {
-		err = ErrNoSuchUpload
+		err = m.untilSteady(func() (err error) {
+			if state, err = m.state(); err == nil && claimed(&state) {
+				err = m.awaitClaim(&state)
+			}
+			return err
+		})
 	}
 	return &resumed{m, state}, err
 }
@@ -129,7 +136,15 @@ type resumed struct {
 func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
 
 func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
-	p := &stagedPart{of: u.multipart, stopRenewing: u.keepAlive(u.found)}
+	if r := req.Reserved; r != nil {
+		// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
+		if followed, err := u.hasPart(number, func(origin record.Version) bool { return origin.Above(r.Version) }); err != nil {
+			return nil, err
+		} else if !followed {
+			req.Reserved = nil
+		}
+	}
+	p := &stagedPart{of: u.multipart, number: number, stopRenewing: u.keepAlive(u.found)}
 	key := u.key(u.PartName(record.Part{Number: number, Attempt: u.rt.Uint64()}))
 	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
 	if err := p.store(); err != nil {
@@ -143,15 +158,41 @@ func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 type stagedPart struct {
 	content
 	of           *multipart
+	number       uint16
 	stopRenewing func()
 }
 
 // Commit looks first whether the upload has ended, since the body may have taken hours.
 func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
+	waited := p.waited()
 	if _, err := p.of.state(); err != nil {
 		return record.Version{}, err
 	}
+	if p.req.Reserved == nil {
+		p.lastCheck = func() error { return p.yield(waited) }
+	}
 	return p.content.Commit(meta)
+}
+
+// yield refuses a late part if it has been sent again since it arrived. Each sending has a key of its own, so no query shows that.
+func (p *stagedPart) yield(waited func() time.Duration) error {
+	if !p.Records.Late(waited()) {
+		return nil
+	}
+	followed, err := p.of.hasPart(p.number, func(origin record.Version) bool { return p.Records.Within(waited(), config.Time(origin.Counter)) })
+	if followed {
+		return coord.ErrLate
+	}
+	return err
+}
+
+// hasPart reports whether the origin of some sending of a part matches.
+func (m *multipart) hasPart(number uint16, match func(record.Version) bool) (found bool, err error) {
+	err = m.eachPart(m.NumberPrefix(number), "", func(p Part) bool {
+		found = match(p.Origin)
+		return !found
+	})
+	return found, err
 }
 
 func (p *stagedPart) Close() {

@@ -23,13 +23,18 @@ func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
 	return now.Generation != 0 && id.Abandoned(state, now.Now.Std(), s.Config().Settings.UploadExpiry)
 }
 
-// Tidy ends an upload that has expired. If the upload has ended, it deletes the parts that its file does not name.
+// Tidy ends an upload that has expired, and settles a claim that its Complete has left. If the upload has ended, it deletes the parts that its file does not name.
 // Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
 func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 	m := &multipart{s, bucket, u}
 	state, err := m.read(m.Name())
 	if err != nil {
 		return err
+	}
+	if state.Live && claimed(&state) && m.settles() {
+		if state.Live, err = m.settleIfDue(claimOf(&state)); state.Live {
+			return err
+		}
 	}
 	if state.Live {
 		if !s.Expired(u.ID, &state) {
@@ -69,6 +74,19 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 		return *err
 	}
 	return nil
+}
+
+// settleIfDue settles a claim that is overdue, or that a write has passed. It reports whether the upload may live on.
+func (m *multipart) settleIfDue(c claim) (live bool, _ error) {
+	present, err := m.read(m.File)
+	if err != nil || m.fresh(&c) && !present.Origin.Above(c.first) {
+		return true, err
+	}
+	ended, err := m.settle(c)
+	if errors.Is(err, errChanged) {
+		err = nil // somebody else is at work on it
+	}
+	return !ended, err
 }
 
 // tidySoon frees an upload's parts without holding up the request that made them garbage.

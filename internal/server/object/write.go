@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -38,6 +39,8 @@ type content struct {
 	value  record.Record
 	upload *blob.Upload // nil for a tombstone or an inline body
 	named  bool         // a record that names its blobs has been sent
+	// lastCheck, if set, comes just before the gate.
+	lastCheck func() error
 }
 
 // Close implements Staged.
@@ -86,6 +89,9 @@ func (c *content) Commit(meta record.Meta) (record.Version, error) {
 	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since})
 	if !record.Internal(c.key.Name) { // any other is written once
 		w.Waited = waited
+	}
+	if gate := w.Allowed; c.lastCheck != nil {
+		w.Allowed = func(bucket record.BucketID) error { return cmp.Or(c.lastCheck(), gate(bucket)) }
 	}
 	if c.upload != nil {
 		w.Bytes = c.upload

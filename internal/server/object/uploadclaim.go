@@ -1,0 +1,204 @@
+package object
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/sys/env"
+)
+
+// A Complete claims its upload before it writes the file, so that no Abort can win. The claim's first version lies above the
+// key's value, and the file's lies above the claim. No attempt replaces a value from after the claim. So the file is made
+// once, and the key shows anybody whether it may have been, whoever has died: owners keep its tombstone while there is a claim.
+
+const (
+	// claimWait is how long a claim is left to its Complete.
+	claimWait = 5 * time.Second
+	claimPoll = 20 * time.Millisecond
+
+	// From format 4, a claim that has been written again has its first version in a last header.
+	firstHeader = record.FirstInternal + "claimed"
+	firstLayout = "%x.%x.%x.%x"
+	// fenceMark starts the ETag of a claim that is being settled.
+	fenceMark = record.FirstInternal
+)
+
+// errUnsettled is the answer about a claim before format 4, while some servers' Completes heed no fence.
+var errUnsettled = fmt.Errorf("%w: a Complete has claimed it", ErrNoSuchUpload)
+
+// claim is what an upload's record says. The upload is open if there is no etag.
+type claim struct {
+	origin, first record.Version
+	etag          string
+	headers       []record.Header
+	// fenced means that no attempt may join the claim, or write under it.
+	fenced bool
+	// alone is set for the Complete that found the upload open. Until the record changes, no other can write the file.
+	alone bool
+}
+
+func claimOf(state *record.Record) claim {
+	c := claim{origin: state.Origin, first: state.Origin, headers: state.Meta.Headers}
+	c.etag, c.fenced = strings.CutPrefix(state.Meta.ETag, fenceMark)
+	if last := len(c.headers) - 1; last >= 0 && c.headers[last].Name == firstHeader {
+		v := &c.first
+		_, _ = fmt.Sscanf(c.headers[last].Value, firstLayout, &v.Window, &v.Counter, &v.Write, &v.Attempt) // again wrote it
+		c.headers = c.headers[:last:last]
+	}
+	return c
+}
+
+// again returns a write of the same claim, with a mark before its ETag.
+func (c *claim) again(mark string) coord.Write {
+	v := c.first
+	first := record.Header{Name: firstHeader, Value: fmt.Sprintf(firstLayout, v.Window, v.Counter, v.Write, v.Attempt)}
+	return bodiless(record.Meta{ETag: mark + c.etag, Headers: append(slices.Clip(c.headers), first)})
+}
+
+// open returns a write that gives the claim back.
+func (c *claim) open() coord.Write { return bodiless(record.Meta{Headers: c.headers}) }
+
+func (m *multipart) settles() bool { return m.Config().Format >= 4 }
+
+// writeID is that of every attempt at making one file of the upload.
+func (m *multipart) writeID(etag string) record.WriteID {
+	return record.WriteID(xxhash.Sum64String(string(m.ID[:]) + etag))
+}
+
+// madeAs returns the origin of the upload's file, if that is the key's value or is known to have come before it.
+func (m *multipart) madeAs(present *record.Record, etag string) record.Version {
+	if present.Manifest.Of(m.ID) && present.Meta.ETag == etag {
+		return present.Origin
+	}
+	if i := slices.IndexFunc(present.Lineage, func(v record.Version) bool { return v.Write == m.writeID(etag) }); i >= 0 {
+		return present.Lineage[i]
+	}
+	return record.Version{}
+}
+
+// mayBeMade reports whether the file may have been made under a claim, given the key's value.
+func (m *multipart) mayBeMade(present *record.Record, c *claim) bool {
+	oldest := present.Origin
+	if n := len(present.Lineage); n > 0 {
+		oldest = present.Lineage[n-1]
+	}
+	return present.Manifest.Of(m.ID) || oldest.Above(c.first) || !m.madeAs(present, c.etag).IsZero()
+}
+
+// takeClaim claims an upload that was found open, or joins the claim of another attempt. The key's value has the given version.
+func (m *multipart) takeClaim(found claim, req *Completion, value record.Version) (claim, error) {
+	held, joins := found, found.etag != "" && m.settles()
+	held.etag, held.alone = req.ETag, found.etag == ""
+	w := bodiless(record.Meta{ETag: req.ETag, Headers: held.headers})
+	if joins {
+		w = held.again("")
+	}
+	w.Abandoned, w.Above = req.Abandoned, value
+	var err error
+	if held.origin, err = m.swap(found.origin, m.gated(w)); !joins {
+		held.first = held.origin
+	}
+	return held, lookAgain(err)
+}
+
+// lookAgain turns a doubt about the upload's record into errChanged. The next look at the record settles it.
+func lookAgain(err error) error {
+	if errors.Is(err, coord.ErrIndeterminate) {
+		return errChanged
+	}
+	return err
+}
+
+// stillHolds returns nil if the file may still be written under a claim.
+func (m *multipart) stillHolds(held claim) error {
+	state, err := m.state()
+	if now := claimOf(&state); err == nil && (now.fenced || m.settles() && now.first != held.first) {
+		return errChanged
+	}
+	return err
+}
+
+// giveBack ends the claim of a Complete that has failed, and reports whether the upload has had to end with it.
+// If it fails, the upload stays claimed until the next call on it.
+func (m *multipart) giveBack(held claim, inDoubt bool) (ended bool) {
+	switch {
+	case held.alone && !inDoubt:
+		if _, err := m.swap(held.origin, held.open()); !errors.Is(err, errChanged) {
+			return false
+		}
+	case !m.settles():
+		return false
+	}
+	_ = m.untilSteady(func() error {
+		state, err := m.state()
+		if ended = errors.Is(err, ErrNoSuchUpload); err != nil {
+			return err
+		}
+		if now := claimOf(&state); now.first == held.first && m.settles() {
+			return m.settleAndLookAgain(now)
+		}
+		return nil
+	})
+	return ended
+}
+
+// settle ends a claim, whoever holds it. The upload ends too if its file may have been made. Otherwise it is open again.
+func (m *multipart) settle(c claim) (ended bool, err error) {
+	if !c.fenced {
+		if c.origin, err = m.swap(c.origin, c.again(fenceMark)); err != nil {
+			return false, lookAgain(err)
+		}
+	}
+	present, err := m.read(m.File)
+	if err != nil {
+		return false, err
+	}
+	next := c.open()
+	if m.mayBeMade(&present, &c) {
+		next = coord.Write{}
+	}
+	_, err = m.swap(c.origin, next)
+	return err == nil && !next.Value.Live, lookAgain(err)
+}
+
+// settleAndLookAgain returns errChanged unless it fails.
+func (m *multipart) settleAndLookAgain(c claim) error {
+	ended, err := m.settle(c)
+	if ended {
+		m.tidySoon()
+	}
+	if err != nil {
+		return err
+	}
+	return errChanged
+}
+
+// fresh reports whether a claim is still left to its Complete.
+func (m *multipart) fresh(c *claim) bool {
+	return !c.fenced && m.Records.Within(claimWait, config.Time(c.origin.Counter))
+}
+
+// awaitClaim waits for a Complete that is under way, and settles a claim that is overdue. It returns errChanged unless it fails.
+func (m *multipart) awaitClaim(state *record.Record) error {
+	c := claimOf(state)
+	for began := m.rt.Elapsed(); m.fresh(&c) && m.rt.Elapsed()-began < claimWait; {
+		env.Sleep(m.rt, max(claimPoll, (m.rt.Elapsed()-began)/4))
+		if now, err := m.state(); err != nil {
+			return err
+		} else if now.Origin != c.origin {
+			return errChanged
+		}
+	}
+	if !m.settles() {
+		return errUnsettled
+	}
+	return m.settleAndLookAgain(c)
+}
