@@ -91,7 +91,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
-			one("server/object/complete.go", "case held.alone:", "default:")},
+			one("server/object/uploadclaim.go", "case held.alone && !inDoubt:", "case true:")},
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.* 1048577 bytes in all, <nil>`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
 	})

@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -217,37 +215,6 @@ func TestAnOldValueUnderAHighVersionReleasesNoBlob(t *testing.T) {
 	s.wait(aWhile)
 	lateProposal()
 	s.awaitOK("the put", file)
-}
-
-// A second Complete takes the claim over and fails, while the first is still at work.
-func TestAFailedCompleteLeavesItsRivalsClaim(t *testing.T) {
-	s := newScript(t)
-	var u *upload
-	s.beginUpload(s.key, func(sent *upload) { u = sent })
-	s.until("sending parts", func() bool { return u != nil })
-
-	first, claimed := s.outsider(), false
-	slowFile := s.block(func(p *world.Packet) bool {
-		ofFile := p.From == first.name && p.Request.Query != nil && p.Request.Query.Key == s.storedKey()
-		claimed = claimed || ofFile
-		return ofFile
-	})
-	s.complete(first, u)
-	s.until("the first claim", func() bool { return claimed })
-
-	s.pConditional, s.key.lastSeen = 1, u.content // which the key does not hold
-	s.complete(s.outsider(), u)
-	s.until("the second Complete", func() bool { return u.completes[1].Outcome == history.ConditionFailed })
-
-	slowEnd := s.block(func(p *world.Packet) bool {
-		return p.From == first.name && p.Request.Commit != nil && record.Internal(p.Request.Commit.Key.Name)
-	})
-	slowFile()
-	s.until("writing the file", s.hasFile)
-	s.abort(s.outsider(), u)
-	s.wait(2 * aWhile)
-	slowEnd()
-	s.awaitOK("the first Complete", u.completes[0])
 }
 
 func (s *script) hasFile() bool {

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/s3test"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+func (s *script) sendUpload() (u *upload) {
+	s.t.Helper()
+	s.beginUpload(s.key, func(sent *upload) { u = sent })
+	s.until("sending parts", func() bool { return u != nil })
+	return u
+}
+
+// holdWrite blocks a server's writes of the key, and lets its reads pass. held reports whether it has begun one.
+func (s *script) holdWrite(n *node) (held func() bool, lift func()) {
+	begun := false
+	lift = s.block(func(p *world.Packet) bool {
+		q := p.Request.Query
+		writes := p.From == n.name && q != nil && q.Key == s.storedKey() && q.Intent != wire.Look
+		begun = begun || writes
+		return writes
+	})
+	return func() bool { return begun }, lift
+}
+
+// dieInComplete runs a Complete whose server dies once it has claimed the upload, or once it has written the file too.
+func (s *script) dieInComplete(u *upload, withFile bool) {
+	s.t.Helper()
+	n := s.outsider()
+	held, lift := s.holdWrite(n)
+	s.complete(n, u)
+	s.until("the claim", held)
+	if withFile {
+		s.block(func(p *world.Packet) bool {
+			return p.From == n.name && p.Request.Commit != nil && record.Internal(p.Request.Commit.Key.Name)
+		})
+		lift()
+		s.until("writing the file", s.hasFile)
+		s.wait(100 * ms)
+	}
+	s.kill(n)
+}
+
+func (s *script) repeatComplete(u *upload) *call {
+	s.t.Helper()
+	s.complete(s.outsider(), u)
+	c := u.completes[len(u.completes)-1]
+	s.until("the repeated Complete", func() bool { return c.Outcome != history.Unknown })
+	return c
+}
+
+func (s *script) tryAbort(u *upload) error {
+	return s.try(s.outsider(), func(c *object.Service) error { return c.Abort(filesBucket, u.Upload) })
+}
+
+func sendPartOf(u *upload, text string, r *coord.Reservation) func(*object.Service) error {
+	return func(c *object.Service) error {
+		w := object.Write{Body: blob.From(strings.NewReader(text)), Size: int64(len(text)), Reserved: r}
+		return s3test.WritePart(c, filesBucket, u.Upload, 99, w, record.Meta{ETag: text})
+	}
+}
+
+func TestARepeatedCompleteBringsNoFileBack(t *testing.T) {
+	for _, forgetting := range []bool{false, true} {
+		s := newScript(t)
+		u := s.sendUpload()
+		s.dieInComplete(u, true)
+		// Nobody but the repeat gets to look at the upload.
+		repeater := s.outsider()
+		s.block(func(p *world.Packet) bool {
+			return p.From != repeater.name && p.Request.Query != nil && record.Internal(p.Request.Query.Key.Name)
+		})
+		s.remove()
+		if forgetting {
+			s.plan(api.Move{})
+			s.awaitComplete()
+			s.wait(2 * aWhile)
+		}
+		s.complete(repeater, u)
+		s.until("the repeat", func() bool { return u.completes[1].Outcome != history.Unknown })
+		if got := s.read(); got != history.Absent {
+			t.Errorf("with forgetting %v, a read finds %v", forgetting, got)
+		}
+	}
+}
+
+func TestThePartsOfADeletedFileGoThoughItsCompleteDied(t *testing.T) {
+	s := newScript(t)
+	u := s.sendUpload()
+	s.dieInComplete(u, true)
+	s.remove()
+	a, _, _ := s.owners()
+	s.until("deleting the parts", func() bool {
+		left := false
+		_ = a.store.Entries(record.Key{Bucket: s.bucketID(s.key), Name: record.FirstInternal}, func(e *record.Entry) bool {
+			left = left || e.Record.Live
+			return true
+		})
+		return !left
+	})
+}
+
+func TestAnUploadOutlivesTheDeathOfItsComplete(t *testing.T) {
+	for name, next := range map[string]func(*script, *upload) error{
+		"a repeat": func(s *script, u *upload) error {
+			s.mustRead(s.repeatComplete(u))
+			return nil
+		},
+		"an Abort": (*script).tryAbort,
+		"a part":   func(s *script, u *upload) error { return s.try(s.outsider(), sendPartOf(u, "more", nil)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			u := s.sendUpload()
+			s.dieInComplete(u, false)
+			if err := next(s, u); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAnAbortFindsTheFileOfACompleteThatDied(t *testing.T) {
+	s := newScript(t)
+	u := s.sendUpload()
+	s.dieInComplete(u, true)
+	if err := s.tryAbort(u); !errors.Is(err, object.ErrNoSuchUpload) || errors.Is(err, coord.ErrIndeterminate) {
+		t.Errorf("got %v", err)
+	}
+	s.mustRead(u.completes[0])
+}
+
+func TestRefusedCompletesLeaveTheirUploadOpen(t *testing.T) {
+	for apart := time.Duration(0); apart < 20*ms; apart += ms {
+		s := newScript(t)
+		u := s.sendUpload()
+		s.pConditional, s.key.lastSeen = 1, u.content // which the key does not hold
+		s.complete(s.outsider(), u)
+		s.wait(apart)
+		s.complete(s.outsider(), u)
+		s.until("both refusals", func() bool {
+			return u.completes[0].Outcome == history.ConditionFailed && u.completes[1].Outcome == history.ConditionFailed
+		})
+		s.do(t, s.outsider(), sendPartOf(u, "more", nil))
+	}
+}
+
+func TestARepeatedCompleteKnowsItsFileBehindConditionalWrites(t *testing.T) {
+	s := newScript(t)
+	u := s.sendUpload()
+	first := s.repeatComplete(u)
+	s.mustRead(first)
+	s.key.lastSeen = first.Value
+	s.awaitOK("a conditional put", s.beginPut(s.outsider(), true))
+	s.do(t, s.outsider(), func(c *object.Service) error {
+		_, err := c.Complete(object.Completion{Bucket: filesBucket, Upload: u.Upload, ETag: "assembled"})
+		return err
+	})
+}
+
+// A second Complete joins the claim and fails, after the first has written the file.
+func TestAFailedCompleteLeavesItsRivalsClaim(t *testing.T) {
+	s := newScriptWithGrace(t, time.Hour)
+	u := s.sendUpload()
+	first, second := s.outsider(), s.outsider()
+	claimed, lift := s.holdWrite(first)
+	s.complete(first, u)
+	s.until("the first claim", claimed)
+	joined, _ := s.holdWrite(second)
+	s.complete(second, u)
+	s.until("the second claim", joined)
+
+	s.block(func(p *world.Packet) bool {
+		return p.From == first.name && p.Request.Commit != nil && record.Internal(p.Request.Commit.Key.Name)
+	})
+	lift()
+	s.until("writing the file", s.hasFile)
+	s.wait(100 * ms)
+	s.kill(first)
+	s.until("the second Complete", func() bool { return u.completes[1].Outcome != history.Unknown })
+	if err := s.tryAbort(u); !errors.Is(err, object.ErrNoSuchUpload) {
+		t.Errorf("the upload was both completed and aborted: %v", err)
+	}
+}
+
+func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
+	s := newScript(t)
+	u, n := s.sendUpload(), s.outsider()
+	reserve := func() (r *coord.Reservation) {
+		s.do(t, n, func(c *object.Service) error {
+			reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))
+			r = &reserved
+			return err
+		})
+		return r
+	}
+	counts := func(want string) {
+		t.Helper()
+		s.do(t, n, func(c *object.Service) error {
+			parts, _, err := c.Parts(filesBucket, u.Upload, 99, 1)
+			if err == nil && parts[0].Meta.ETag != want {
+				t.Errorf("%q counts, want %q", parts[0].Meta.ETag, want)
+			}
+			return err
+		})
+	}
+	stray, slow := reserve(), reserve()
+	var staged object.Staged
+	s.do(t, n, func(c *object.Service) error {
+		upload, err := c.Resume(filesBucket, u.Upload)
+		if err == nil {
+			staged, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("slow")), Size: 4, Reserved: slow})
+		}
+		return err
+	})
+	s.do(t, n, sendPartOf(u, "quick", reserve()))
+	s.do(t, n, func(*object.Service) error {
+		defer staged.Close()
+		_, err := staged.Commit(record.Meta{ETag: "slow"})
+		return err
+	})
+	counts("slow")
+	s.do(t, n, sendPartOf(u, "stray", stray))
+	counts("slow")
+}
