@@ -70,6 +70,8 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusConflict, "BucketNotEmpty", "The bucket still holds files."}
 	case errors.Is(err, object.ErrPrecondition):
 		return &apiError{http.StatusPreconditionFailed, "PreconditionFailed", "A condition of the request does not hold."}
+	case errors.Is(err, coord.ErrLate):
+		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "The request was held up, and a later one has passed it. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrConflict):
 		return &apiError{http.StatusConflict, extension.ConflictCode, "Another write to the key came first. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrFull):
@@ -78,8 +80,6 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{extension.StatusExpired, "ReservationExpired", "A handover or another write has passed the reservation. This attempt stored nothing."}
 	case errors.Is(err, coord.ErrBusy):
 		return &apiError{http.StatusServiceUnavailable, "SlowDown", "Too many buckets are being changed. Nothing has changed; reduce the request rate."}
-	case errors.Is(err, coord.ErrLate):
-		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "The request was held up, and a later one has passed it. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrUnavailable):
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "Too few servers answered. Nothing has changed; try again."}
 	case errors.Is(err, coord.ErrAbandoned):

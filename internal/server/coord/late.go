@@ -13,6 +13,8 @@ import (
 const (
 	// Prompt is how long, beyond two usual commits, a call may have waited and still go above whatever it finds.
 	Prompt = 100 * time.Millisecond
+	// turnCommits is how many more usual commits a conditional write may have waited, since rounds take turns.
+	turnCommits = 6
 	// replacementLooks is how often, replacementPause apart, a late write looks for one that has provably replaced it.
 	replacementLooks = 5
 	replacementPause = 20 * time.Millisecond
@@ -37,6 +39,9 @@ func (w *writer) waited() (time.Duration, bool) {
 		return 0, false
 	}
 	waited := w.Waited()
+	if w.If != nil {
+		return waited, w.Late(waited - turnCommits*w.commits.Time())
+	}
 	return waited, w.Late(waited)
 }
 
@@ -86,7 +91,12 @@ func (w *writer) awaitReplacement() error {
 
 // endLate is the last word on a write that has come to an outcome.
 func (w *writer) endLate(outcome error) error {
-	if !errors.Is(outcome, ErrLate) || w.If != nil || w.Waited == nil || w.exposure == inDoubt || w.before == nil {
+	switch {
+	case !errors.Is(outcome, ErrLate):
+		return outcome
+	case w.If != nil:
+		return fmt.Errorf("%w: %w", ErrConflict, outcome)
+	case w.Waited == nil || w.exposure == inDoubt || w.before == nil:
 		return outcome
 	}
 	w.withdraw(w.Value.Version)
