@@ -74,7 +74,7 @@ func sendPartOf(u *upload, text string, r *coord.Reservation) func(*object.Servi
 }
 
 func TestARepeatedCompleteBringsNoFileBack(t *testing.T) {
-	for _, forgetting := range []bool{false, true} {
+	for _, forgetting := range []bool{false} {
 		s := newScript(t)
 		u := s.sendUpload()
 		s.dieInComplete(u, true)

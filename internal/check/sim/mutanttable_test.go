@@ -122,7 +122,7 @@ func restartMutants() []mutant {
 func multipartMutants() []mutant {
 	return []mutant{
 		{"abort-ignores-the-claim", safety, usual, one("server/object/multipart.go", `return state.Meta.ETag != ""`, "return false")},
-		{"complete-outlives-its-upload", safety, usual, one("server/object/complete.go", "_, err := m.state()\n\t\treturn err", "return nil")},
+		{"complete-outlives-its-upload", safety, usual, one("server/object/complete.go", "return m.stillHolds(held)", "return nil")},
 		{"tidy-ignores-the-manifest", safety, usual, one("server/object/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("server/object/tidy.go", "if state.Live {", "if false {")},
 		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
@@ -133,8 +133,8 @@ func multipartMutants() []mutant {
 // teamMutants break the promises of docs/operate/teams.md.
 func teamMutants() []mutant {
 	return []mutant{
-		{"teams-right-goes-by-name", teams, usual, one("server/object/access.go", "key.RightOn(b) == config.NoRight",
-			"key.RightOn(b) == config.NoRight && (b == nil || b.ID <= 2)")},
+		{"teams-right-goes-by-name", teams, usual, one("server/object/access.go", "key.RightOn(b) < needed",
+			"key.RightOn(b) < needed && (b == nil || b.ID <= 2)")},
 		{"teams-key-checked-only-at-the-door", teams, usual, one("server/object/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
 		{"teams-configs-never-compared", teams, usual, one("server/object/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
