@@ -10,8 +10,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // successor starts a new cluster with this one's secret file.
@@ -60,6 +62,8 @@ func TestKeysQuotasAndCORSRulesPassToAnotherCluster(t *testing.T) {
 		{`"bucket":"assets"`, `"bucket":"others"`}:            "a bucket that the export lacks",
 		{"app.test", "app.test/"}:                             "CORS rule 1",
 		{`"format":1`, `"format":2`}:                          "has format 2",
+		{`"format":1`, `"format":1}{"format":1`}:              "goes on after its first JSON value",
+		{"app.test", strings.Repeat("a", 64<<10)}:             "over 64 KiB",
 		{`"max_files"`, `"most_files"`}:                       "not what baton export prints",
 	} {
 		next.expectRefusal(saved(strings.Replace(exported, change[0], change[1], 1)), problem)
@@ -77,4 +81,37 @@ func TestKeysQuotasAndCORSRulesPassToAnotherCluster(t *testing.T) {
 	wantCode(t, "writing what it may read", "AccessDenied", team.put("assets", "file", nil))
 	must(t, next.as(backup).user("s3").expect("designs", "logo", []byte("content")))
 	wantCode(t, "deleting with the backup's key", "AccessDenied", next.as(backup).user("s3").delete("designs", "logo"))
+}
+
+func TestAnImportUndoesNothing(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	root, file := c.user("s1"), filepath.Join(t.TempDir(), "teams.json")
+	must(t, root.createBucket("designs"))
+	former := c.team("former", "--write", "designs")
+	must(t, os.WriteFile(file, ask[json.RawMessage](c, "export"), 0o600))
+	c.revoke(former)
+	must(t, root.deleteBucket("designs"))
+	must(t, root.createBucket("designs"))
+	must(t, root.put("designs", "file", []byte("a new customer's")))
+	ask[api.Quota](c, "quota", "designs", "--files", "5")
+
+	same(t, "what the import left out", len(ask[api.Imported](c, "import", file).Left), 2)
+	wantCode(t, "the revoked key", "InvalidAccessKeyId", former.user("s2").expect("designs", "file", nil))
+	same(t, "the quota", ask[api.Quota](c, "quota", "designs").MaxFiles, 5)
+}
+
+func TestAnExportLeavesOutTheKeysThatEndedWithTheirSecret(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	present, err := secret.Load(c.SecretFile)
+	must(t, err)
+	_, err = c.operator.CreateKey(api.CreateKey{Name: "ended", Admin: true, Secret: secret.Generate().Digest()})
+	must(t, err)
+	c.team("live", "--admin")
+	export, err := admin.Teams{Client: c.operator, Secret: present}.Export()
+	must(t, err)
+	result, err := admin.Teams{Client: c.successor().operator, Secret: present}.Import(export)
+	must(t, err)
+	same(t, "imported keys", result.Keys, 1)
 }

@@ -34,9 +34,7 @@ func newDesk(t *testing.T) *desk {
 }
 
 func (d *desk) remote(name, endpoint string, key keyPair) {
-	for _, setting := range []string{"TYPE=s3", "PROVIDER=Other", "ENDPOINT=" + endpoint, "ACCESS_KEY_ID=" + key.AccessKey, "SECRET_ACCESS_KEY=" + key.SecretKey} {
-		d.env = append(d.env, "RCLONE_CONFIG_"+strings.ToUpper(name)+"_"+setting)
-	}
+	writeStoreFile(d.t, filepath.Join(d.dir, name+".json"), key, endpoint)
 }
 
 func (d *desk) use(c *cluster, key keyPair) {
@@ -69,7 +67,7 @@ func (d *desk) commandsUnder(heading string) []string {
 	must(d.t, err)
 	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	commands := regexp.MustCompile(`(?m)^ {4,}(?:rclone|baton) .*$`).FindAllString(section, -1)
+	commands := regexp.MustCompile(`(?m)^ {4,}baton .*$`).FindAllString(section, -1)
 	if len(commands) == 0 {
 		d.t.Fatalf("there is no command under %q", heading)
 	}
@@ -114,7 +112,6 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	must(t, err)
 	ink := ask[keyPair](c, "key", "create", "ink", "--write", "designs")
 	ask[api.Quota](c, "quota", "designs", "--bytes", "1GiB")
-	must(t, vault.user("s1").createBucket("backup"))
 	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
 	d.use(c, ask[keyPair](c, "key", "create", "backup", "--read-all"))
 	d.follow("Back up")
@@ -126,13 +123,10 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	must(t, root.complete(up))
 	must(t, root.delete("designs", "mistake"))
 	d.follow("Back up")
-	kept, err := vault.user("s1").sdk.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new("backup"), Prefix: new("replaced/")})
-	must(t, err)
-	same(t, "replaced and deleted files in the vault", len(kept.Contents), 2)
+	must(t, vault.user("s1").expect("designs", "mistake", nil))
 
 	next := c.successor()
 	c.Stop()
-	must(t, os.Remove(filepath.Join(d.dir, "teams.json")))
 	d.use(next, keyPair{next.AccessKey, next.SecretKey})
 	d.follow("Restore")
 	team := next.as(ink).user("s2")
@@ -155,7 +149,9 @@ func TestLosingTwoZones(t *testing.T) {
 	d.otherStore("old", source)
 	d.use(c, keyPair{c.AccessKey, c.SecretKey})
 	d.follow("Move in from another S3 store")
-	must(t, vault.user("s1").createBucket("backup"))
+	for _, key := range []string{"saved again", "deleted"} {
+		must(t, c.user("s1").put("designs", key, content(1, 300_000)))
+	}
 	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
 	d.follow("Back up")
 	files["after the backup"] = []byte("a small file is in its record")
@@ -175,9 +171,17 @@ func TestLosingTwoZones(t *testing.T) {
 		_, err := c.AddServer(t.Context())
 		must(t, err)
 	}
-	d.run(steps[1:])
+	d.run(steps[1:3])
+	// Users do not wait for the restore.
+	files["saved again"], files["deleted"] = []byte("newer than the backup"), nil
+	for _, key := range []string{"saved again", "deleted"} {
+		wantCode(t, key, "DataLost", c.user("s1").expect("designs", key, content(1, 300_000)))
+	}
+	must(t, c.user("s1").put("designs", "saved again", files["saved again"]))
+	must(t, c.user("s1").delete("designs", "deleted"))
+	d.run(steps[3:])
 	c.awaitComplete()
-	if restored, err := os.ReadFile(filepath.Join(d.dir, "lost.txt")); !bytes.Contains(restored, []byte("designs/films/final cut.mov\n")) {
+	if restored, err := os.ReadFile(filepath.Join(d.dir, "lost.json")); !bytes.Contains(restored, []byte(`"films/final cut.mov"`)) {
 		t.Errorf("the coded film should have come from the backup, but these did: %q, %v", restored, err)
 	}
 	c.user("s4").expectAll(t, "designs", files)

@@ -67,7 +67,14 @@ func CheckBucket(name string, rules []config.CORSRule) error {
 	if !validBucketName(name) || len(rules) > maxCORSRules {
 		return fmt.Errorf("bucket %.80q: its name is not valid, or it has more than %d CORS rules", name, maxCORSRules)
 	}
+	size := 0
 	for i, r := range rules {
+		for _, value := range slices.Concat([]string{r.ID}, r.Origins, r.Methods, r.Headers, r.ExposedHeaders) {
+			size += len(value) + len("<ID></ID>") // the least that it takes in a document
+		}
+		if size > maxCORSBytes {
+			return fmt.Errorf("bucket %s: its CORS rules take over 64 KiB", name)
+		}
 		if problem := (&corsRule{r.ID, r.Origins, r.Methods, r.Headers, r.ExposedHeaders, r.MaxAge, nil}).normalize(); problem != "" {
 			return fmt.Errorf("bucket %s: CORS rule %d: %s", name, i+1, problem)
 		}

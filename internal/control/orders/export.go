@@ -2,6 +2,8 @@ package orders
 
 import (
 	"errors"
+	"fmt"
+	"reflect"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
@@ -27,29 +29,41 @@ func ListBuckets(c *config.Config, query api.BucketsQuery) (*[]api.Bucket, error
 	return &page, nil
 }
 
-// ImportBucket replaces a bucket's quota and CORS rules.
-func (d *Draft) ImportBucket(order *api.Bucket) (*struct{}, error) {
+// ImportBucket gives a bucket the quota and the CORS rules that it lacks. What it has is newer than any export.
+func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	b, err := core.BucketNamed(d.Config, order.Bucket)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {
-		return nil, err
+	result := &api.Imported{}
+	if b.Quota == (config.Quota{}) {
+		if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {
+			return nil, err
+		}
+	} else if b.Quota != (config.Quota{Bytes: order.MaxBytes, Files: order.MaxFiles}) {
+		result.Left = append(result.Left, "the bucket "+b.Name+" keeps the quota that it has")
 	}
-	if len(b.CORS)+len(order.CORS) > 0 {
+	if len(b.CORS) == 0 && len(order.CORS) > 0 {
 		d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: order.Rules()})
+	} else if len(b.CORS) > 0 && !reflect.DeepEqual(b.CORS, order.Rules()) {
+		result.Left = append(result.Left, "the bucket "+b.Name+" keeps the CORS rules that it has")
 	}
-	return &struct{}{}, nil
+	return result, nil
 }
 
-// ImportKey adds a key under its old id. One that is there already stays as it is.
-func (d *Draft) ImportKey(order *api.ImportKey) (*struct{}, error) {
+// ImportKey adds a key under its old id, unless this cluster has revoked it. One that is there already stays as it is.
+func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 	id, ok := config.ParseKeyID(order.AccessKey)
 	if !ok {
 		return nil, errors.New("the access key is not one of Baton's")
 	}
-	if k := d.keyWithToken(id.Token); k != nil && k.ID == id {
-		return &struct{}{}, nil
+	switch k := d.keyWithToken(id.Token); {
+	case k != nil && k.ID == id:
+		return &api.Imported{}, nil
+	case d.Config.HasRevoked(id):
+		return &api.Imported{Left: []string{fmt.Sprintf("the key %s (%q) stays revoked", id, order.Name)}}, nil
+	case !d.Config.KnowsEveryRevocation():
+		return nil, fmt.Errorf("this cluster does not know all the keys that it has revoked, and %s may be one: import into a new cluster, or create the key anew", id)
 	}
 	k, err := d.draftKey(order.Order())
 	if err != nil {
@@ -59,5 +73,5 @@ func (d *Draft) ImportKey(order *api.ImportKey) (*struct{}, error) {
 	if !order.Created.IsZero() {
 		k.Created = config.TimeOf(order.Created)
 	}
-	return &struct{}{}, d.addKey(k)
+	return &api.Imported{}, d.addKey(k)
 }

@@ -64,7 +64,7 @@ func (t Teams) KeysOfRetiredSecrets() ([]api.Key, error) {
 	return slices.DeleteFunc(keys, func(k api.Key) bool { return !retired[k.Secret] }), err
 }
 
-// Export leaves out the keys whose buckets have all been deleted.
+// Export leaves out the keys whose buckets have all been deleted, and those that have ended with their secret.
 func (t Teams) Export() (*api.Export, error) {
 	keys, err := t.keys()
 	if err != nil {
@@ -87,31 +87,35 @@ func (t Teams) Export() (*api.Export, error) {
 	for i, k := range keys {
 		keys[i].Read, keys[i].Write = slices.DeleteFunc(k.Read, gone), slices.DeleteFunc(k.Write, gone)
 	}
-	export.Keys = slices.DeleteFunc(keys, func(k api.Key) bool { return (*api.ImportKey)(&k).Order().Check() != nil })
+	secrets := t.Secret.ByDigest()
+	export.Keys = slices.DeleteFunc(keys, func(k api.Key) bool {
+		_, works := secrets[k.Secret]
+		return !works || (*api.ImportKey)(&k).Order().Check() != nil
+	})
 	return export, nil
 }
 
-// Import creates the buckets and keys that are missing, and sets the quotas and CORS rules of the buckets that it names.
+// Import creates the buckets, keys, quotas and CORS rules that are missing.
 // It changes nothing unless the whole export is valid. If it is interrupted, running it again finishes it.
-func (t Teams) Import(export *api.Export) error {
+func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 	if err := t.check(export); err != nil {
-		return err
+		return nil, err
 	}
-	if err := inParallel(export.Buckets, t.Client.importBucket); err != nil {
-		return err
+	ofBuckets, err := importAll(export.Buckets, t.Client.importBucket)
+	if err != nil {
+		return nil, err
 	}
-	err := inParallel(export.Keys, func(k api.Key) error {
-		_, err := call[struct{}](t.Client, api.CommandImportKey, k, patience)
-		return err
+	ofKeys, err := importAll(export.Keys, func(k api.Key) (*api.Imported, error) {
+		return call[api.Imported](t.Client, api.CommandImportKey, k, patience)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	status, err := t.Client.Status()
 	if err == nil {
 		_, err = t.Client.awaitEverywhere(status.Version)
 	}
-	return err
+	return &api.Imported{Buckets: len(export.Buckets), Keys: len(export.Keys) - len(ofKeys), Left: append(ofBuckets, ofKeys...)}, err
 }
 
 func (t Teams) check(export *api.Export) error {
@@ -133,7 +137,7 @@ func (t Teams) check(export *api.Export) error {
 		if _, valid := config.ParseKeyID(k.AccessKey); !valid {
 			err = errors.New("its access_key is not one of Baton's")
 		} else if _, known := secrets[k.Secret]; !known || k.Secret == 0 {
-			err = errors.New("it derives from a secret that this cluster lacks: start the cluster with the secret file of the one that was exported")
+			err = errors.New("it derives from a secret that this cluster lacks: start the cluster with the secret file as it was at the export, or take the key out of the export")
 		} else if slices.ContainsFunc(slices.Concat(k.Read, k.Write), func(bucket string) bool { return !named[bucket] }) {
 			err = errors.New("it has a right to a bucket that the export lacks")
 		}
@@ -144,20 +148,25 @@ func (t Teams) check(export *api.Export) error {
 	return nil
 }
 
-func inParallel[T any](items []T, do func(T) error) error {
+// importAll returns what has been left out.
+func importAll[T any](items []T, do func(T) (*api.Imported, error)) (left []string, _ error) {
 	var group errgroup.Group
 	for page := range slices.Chunk(items, importsAtOnce) {
-		for _, item := range page {
-			group.Go(func() error { return do(item) })
+		results := make([]*api.Imported, len(page))
+		for i, item := range page {
+			group.Go(func() (err error) { results[i], err = do(item); return err })
 		}
 		if err := group.Wait(); err != nil {
-			return err
+			return nil, err
+		}
+		for _, r := range results {
+			left = append(left, r.Left...)
 		}
 	}
-	return nil
+	return left, nil
 }
 
-func (c *Client) importBucket(b api.Bucket) error {
+func (c *Client) importBucket(b api.Bucket) (*api.Imported, error) {
 	create := &wire.Request{Bucket: &wire.BucketChange{Action: wire.CreateBucket, Name: b.Bucket}}
 	for began := c.rt.Elapsed(); ; env.Sleep(c.rt, time.Second) {
 		reply, err := c.plane.Call(create, attempt, patience)
@@ -166,9 +175,8 @@ func (c *Client) importBucket(b api.Bucket) error {
 			continue
 		}
 		if err != nil || reply.Status != wire.OK && reply.Status != wire.Exists {
-			return fmt.Errorf("creating the bucket %s: %w", b.Bucket, refusal(reply, err))
+			return nil, fmt.Errorf("creating the bucket %s: %w", b.Bucket, refusal(reply, err))
 		}
-		_, err = call[struct{}](c, api.CommandImportBucket, b, patience)
-		return err
+		return call[api.Imported](c, api.CommandImportBucket, b, patience)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"baton.example/baton/internal/ops/admin"
@@ -35,13 +36,15 @@ type Console struct {
 	refusals rate.Sometimes
 	watcher  watcher
 	log      *slog.Logger
+	// forwarding counts the bytes of the large requests that are in memory.
+	forwarding *semaphore.Weighted
 }
 
 // New returns a console that admits the holders of credentials, and of the secret's password.
 func New(operator *admin.Client, key secret.Secret, log *slog.Logger) *Console {
 	return &Console{
 		operator: operator, secret: key, sessions: newSessions(key.ConsolePassword()), refusals: rate.Sometimes{Interval: time.Second},
-		watcher: watcher{operator: operator}, log: log,
+		watcher: watcher{operator: operator}, log: log, forwarding: semaphore.NewWeighted(maxForwardBytes),
 	}
 }
 
@@ -65,7 +68,7 @@ func (c *Console) Server() *http.Server {
 	sized := http.NewServeMux()
 	sized.Handle("/", http.MaxBytesHandler(mux, maxBodyBytes))
 	sized.Handle("/api/v1/keys", http.MaxBytesHandler(mux, maxKeyOrderBytes))
-	sized.Handle("POST "+forwardPath, http.MaxBytesHandler(c.allow(config.Watch, c.forward), maxForwardBytes))
+	sized.Handle("POST "+forwardPath, c.allow(config.Watch, c.forward))
 	guarded := http.NewCrossOriginProtection().Handler(sized)
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -1,8 +1,10 @@
 package console
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,8 +19,13 @@ import (
 )
 
 const (
-	forwardPath       = "/api/forward"
-	maxForwardBytes   = 16 << 20
+	forwardPath = "/api/forward"
+	// maxForwardBytes is for the role operate, whose requests can list every route. It also bounds all large requests together.
+	maxForwardBytes = 16 << 20
+	// maxWatchBytes is for the other roles, whose requests are small.
+	maxWatchBytes = 256 << 10
+	// roomWait is how long a large request waits for the others.
+	roomWait          = 10 * time.Second
 	maxForwardTimeout = 50 * time.Second // within the server's WriteTimeout
 )
 
@@ -81,6 +88,23 @@ func roleFor(command string, payload []byte) (config.Role, error) {
 
 // forward passes on a request of the command line. The caller names a server by its id, and never gives an address.
 func (c *Console) forward(w http.ResponseWriter, r *http.Request, v visitor) {
+	limit := int64(maxWatchBytes)
+	if v.may(config.Operate) == nil {
+		limit = maxForwardBytes
+	}
+	if r.ContentLength < 0 || r.ContentLength > limit {
+		fail(w, http.StatusRequestEntityTooLarge, fmt.Errorf("the request must state its length, which for this role is at most %d bytes", limit))
+		return
+	}
+	if r.ContentLength > maxBodyBytes {
+		ctx, cancel := context.WithTimeout(r.Context(), roomWait)
+		defer cancel()
+		if c.forwarding.Acquire(ctx, r.ContentLength) != nil {
+			fail(w, http.StatusServiceUnavailable, errors.New("the console is busy with other large requests"))
+			return
+		}
+		defer c.forwarding.Release(r.ContentLength)
+	}
 	sent, err := decode[parcel](r)
 	var whole wire.Request
 	if err == nil {

@@ -2,12 +2,11 @@
 package local
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"baton.example/baton/internal/sys/durable"
+	"baton.example/baton/internal/sys/typed"
 )
 
 // format is the version of the JSON files in a cluster's directory.
@@ -24,6 +23,7 @@ type Cluster struct {
 	Console         string    `json:"console,omitempty"` // the URL at which baton up serves it
 	ConsolePassword string    `json:"console_password"`
 	Token           string    `json:"token,omitempty"`
+	Region          string    `json:"region,omitempty"` // only for another maker's store
 	Servers         []Process `json:"servers,omitempty"`
 	Controls        []Process `json:"controls"`
 }
@@ -59,6 +59,19 @@ func Load(path string) (*Cluster, error) {
 		}
 	}
 	c.SecretFile, c.CAFile = beside(path, c.SecretFile), beside(path, c.CAFile)
+	return &c, nil
+}
+
+// LoadStore reads a file that need only say how to reach an S3 store: the keys, and the endpoints of some servers.
+func LoadStore(path string) (*Cluster, error) {
+	var c Cluster
+	if err := readJSON(path, &c); err != nil {
+		return nil, err
+	}
+	if c.AccessKey == "" || c.SecretKey == "" || len(c.Servers) == 0 {
+		return nil, fmt.Errorf(`%s needs "access_key", "secret_key" and "servers": [{"endpoint": URL}]`, path)
+	}
+	c.CAFile = beside(path, c.CAFile)
 	return &c, nil
 }
 
@@ -102,14 +115,7 @@ func addresses(processes []Process) []string {
 }
 
 func readJSON[T Cluster | layout](path string, into *T) error {
-	b, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(bytes.TrimPrefix(b, []byte("\ufeff")), into); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return typed.ReadJSON(path, into, typed.AnyFields)
 }
 
 func writeJSON[T Cluster | layout](path string, value *T) error {

@@ -21,6 +21,14 @@ type Export struct {
 	Keys    []Key    `json:"keys"`
 }
 
+// Imported is the result of an import, or of a part of one.
+type Imported struct {
+	Buckets int `json:"buckets"`
+	Keys    int `json:"keys"`
+	// Left says what of the export has not been applied, because the cluster has something newer.
+	Left []string `json:"left,omitempty"`
+}
+
 // BucketsQuery asks for a page of the buckets named From or later.
 type BucketsQuery struct {
 	From string `json:"from"`

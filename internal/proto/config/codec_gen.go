@@ -7347,8 +7347,8 @@ func (z Slots) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -7357,6 +7357,14 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Spent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Revoked == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.ForgotRevoked == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7536,6 +7544,19 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0010 := range z.Spent {
 				o = msgp.AppendUint64(o, uint64(z.Spent[za0010]))
 			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Revoked"
+			o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Revoked)))
+			for za0011 := range z.Revoked {
+				o = msgp.AppendUint64(o, z.Revoked[za0011])
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "ForgotRevoked"
+			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.ForgotRevoked)
 		}
 	}
 	return
@@ -7955,6 +7976,35 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Spent[za0010] = Token(zb0015)
 				}
 			}
+		case "Revoked":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoked")
+				return
+			}
+			if zb0016 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Revoked) >= int(zb0016) {
+				z.Revoked = (z.Revoked)[:zb0016]
+			} else {
+				z.Revoked = make([]uint64, zb0016)
+			}
+			for za0011 := range z.Revoked {
+				z.Revoked[za0011], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revoked", za0011)
+					return
+				}
+			}
+		case "ForgotRevoked":
+			z.ForgotRevoked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForgotRevoked")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8027,7 +8077,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size))
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize
 	return
 }
 

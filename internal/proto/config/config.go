@@ -128,6 +128,9 @@ type Config struct {
 	plans   btree.Map[PlanID, *Plan]
 	keys    btree.Map[uint64, *Key]    // by token
 	earlier btree.Map[Version, uint64] // the short hashes of the versions just before this one
+
+	revoked       btree.Set[uint64] // the tokens of the access keys that have been revoked
+	forgotRevoked bool              // some may be missing from revoked
 }
 
 // Server returns nil for an unknown id.

@@ -47,6 +47,9 @@ type Snapshot struct {
 	OpenEra    record.Era
 	Cluster    ClusterID `msg:",omitzero"`
 	Spent      []Token   `msg:",omitempty"`
+
+	Revoked       []uint64 `msg:",omitempty"`
+	ForgotRevoked bool     `msg:",omitempty"`
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -109,7 +112,7 @@ func (c *Config) Encode() []byte {
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
-		c.Cluster, c.spent,
+		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked,
 	})
 }
 
@@ -153,6 +156,10 @@ func Decode(b []byte) (*Config, error) {
 	for _, v := range s.Keys {
 		c.keys.Set(v.ID.Token, v)
 	}
+	for _, token := range s.Revoked {
+		c.revoked.Insert(token)
+	}
+	c.forgotRevoked = s.ForgotRevoked
 	if err := c.check(&s); err != nil {
 		return nil, fmt.Errorf("config snapshot: %w", err)
 	}

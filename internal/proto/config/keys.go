@@ -144,9 +144,12 @@ func (e *editor) createKey(k Key) error {
 }
 
 func (e *editor) revokeKey(id KeyID) error {
-	known := e.Key(id) != nil
+	k := e.Key(id)
+	if k != nil && k.Role == NoRole {
+		e.rememberRevoked(id)
+	}
 	e.keys.Delete(id.Token)
-	return require(known, "no such key")
+	return require(k != nil, "no such key")
 }
 
 func (c *Config) checkKey(k *Key) error {

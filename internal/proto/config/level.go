@@ -22,6 +22,9 @@ func (e *editor) raiseFormat(level format.Level) error {
 			return err
 		}
 	}
+	if e.Format < RevokedFormat && level >= RevokedFormat && e.Version > 1 {
+		e.forgotRevoked = true
+	}
 	e.Format = level
 	return checkKnown(level)
 }

@@ -1,4 +1,4 @@
-// Package typed reads durations and times as people type them.
+// Package typed reads durations, times and files as people type them.
 package typed
 
 import (

@@ -1,0 +1,164 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/internal/proto/api"
+)
+
+// tries bounds the transfers of a file that keeps changing, or whose download breaks.
+const tries = 5
+
+// job mirrors one bucket.
+type job struct {
+	*Mirror
+	place
+	source birth
+	known  *note // of the bucket
+	// emptied is set if the source has deleted the bucket.
+	emptied bool
+}
+
+func (b *job) run(ctx context.Context) error {
+	from := b.From
+	if b.emptied {
+		from = nil
+	}
+	return walk(ctx, from, b.To, b.bucket, func(p pair) {
+		file := api.File{Bucket: b.bucket, Key: p.key}
+		known, err := b.memory.recall(b.place, p.key)
+		switch {
+		case err != nil:
+			b.count(ctx, file, gone, err)
+		case !p.from.exists() && b.Delete:
+			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p.key, known) })
+		case !p.from.exists():
+		case known != nil && (b.Restore && known.Restored || known.Source == b.source && known.From == p.from && known.To == p.to):
+			b.count(ctx, file, unchanged, nil)
+		case b.Restore:
+			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p) })
+		default:
+			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
+		}
+	})
+}
+
+// update makes the destination's file equal to the source's.
+func (b *job) update(ctx context.Context, p pair) (outcome, error) {
+	source, err := b.ripe(ctx, p.key)
+	if err != nil || !source.exists() {
+		return gone, err
+	}
+	if source.hasBytesOf(p.to) {
+		present, err := b.To.head(ctx, b.bucket, p.key)
+		if err != nil {
+			return gone, fmt.Errorf("reading the destination: %w", err)
+		}
+		if source.equals(present) {
+			return unchanged, b.noteEqual(p.key, source, present)
+		}
+	}
+	source, written, err := b.copy(ctx, transfer{bucket: b.bucket, key: p.key}, source.ETag)
+	if err != nil || !source.exists() {
+		return gone, err
+	}
+	return copied, b.noteEqual(p.key, source, written)
+}
+
+// ripe returns the source's file, after waiting once until a change would show in its look.
+func (b *job) ripe(ctx context.Context, key string) (version, error) {
+	v, err := b.From.head(ctx, b.bucket, key)
+	if err == nil && v.ripensIn > 0 {
+		select {
+		case <-time.After(v.ripensIn):
+		case <-ctx.Done():
+		}
+		v, err = b.From.head(ctx, b.bucket, key)
+	}
+	if err != nil {
+		return v, fmt.Errorf("reading: %w", err)
+	}
+	return v, nil
+}
+
+func (b *job) noteEqual(key string, source, written version) error {
+	if source.ripensIn > 0 {
+		source.look = look{}
+	}
+	return b.memory.remember(b.place, key, note{Source: b.source, From: source.look, To: written.look})
+}
+
+// copy transfers the source's file, which was last seen with this ETag, and reads back what the destination has kept.
+// source is zero if the file has been deleted, and written is zero if somebody has already replaced the copy.
+func (m *Mirror) copy(ctx context.Context, template transfer, etag string) (source, written version, err error) {
+	for try := 1; ; try++ {
+		t := template
+		t.Mirror = m
+		stored, err := t.run(ctx, etag)
+		if err == nil {
+			written, err = m.readBack(ctx, &t, stored)
+			return t.source, written, err
+		}
+		if !errors.Is(err, errAgain) || try == tries {
+			return source, written, err
+		}
+		present, err := m.From.head(ctx, t.bucket, t.key)
+		if err != nil || !present.exists() {
+			return source, written, err
+		}
+		etag = present.ETag
+	}
+}
+
+func (m *Mirror) readBack(ctx context.Context, t *transfer, etag string) (version, error) {
+	written, err := m.To.head(ctx, t.bucket, t.key)
+	switch {
+	case err != nil:
+		return version{}, fmt.Errorf("reading the copy back: %w", err)
+	case written.ETag != etag && m.Restore:
+		return version{}, nil
+	case written.ETag != etag || written.Size != t.source.Size:
+		return version{}, errors.New("the destination does not show the copy under this key")
+	case t.source.differsFrom(written) != "":
+		return version{}, fmt.Errorf("the destination has not kept the header %s", t.source.differsFrom(written))
+	}
+	return written, nil
+}
+
+// restore writes a file that the destination lacks. Whatever is there is newer than any backup.
+func (b *job) restore(ctx context.Context, p pair) (outcome, error) {
+	result := unchanged
+	if !p.to.exists() {
+		source, _, err := b.copy(ctx, transfer{bucket: b.bucket, key: p.key, ifNoneMatch: aws.String("*")}, p.from.ETag)
+		switch {
+		case statusOf(err) == http.StatusPreconditionFailed:
+		case err != nil || !source.exists():
+			return gone, err
+		default:
+			result = copied
+		}
+	}
+	return result, b.memory.remember(b.place, p.key, note{Source: b.source, Restored: true})
+}
+
+// remove deletes a file that the source has deleted. It keeps one that only an earlier bucket of the name has had,
+// because a store that is being restored lacks files too.
+func (b *job) remove(ctx context.Context, key string, known *note) (outcome, error) {
+	if known != nil && known.Source != b.source {
+		return gone, errors.New("kept: the source's bucket has been made anew and has never had this file; restore it, or delete it from the destination")
+	}
+	if present, err := b.From.head(ctx, b.bucket, key); err != nil || present.exists() {
+		return gone, err
+	}
+	if _, err := b.To.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.bucket, Key: &key}); err != nil {
+		return gone, fmt.Errorf("deleting: %w", err)
+	}
+	return deleted, b.memory.forget(b.place, key)
+}

@@ -1,0 +1,139 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/proto/api"
+)
+
+// plan creates the buckets that the destination lacks, and returns a job for each bucket that can be mirrored.
+func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
+	sources, err := m.From.buckets(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("listing the source's buckets: %w", err)
+	}
+	before, err := m.To.buckets(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
+	}
+	names := slices.Sorted(maps.Keys(sources))
+	if m.Bucket != "" {
+		if !slices.Contains(names, m.Bucket) {
+			return nil, fmt.Errorf("the source has no bucket %q that its key may see", m.Bucket)
+		}
+		names = []string{m.Bucket}
+	}
+	names = m.create(ctx, names, before)
+	after, err := m.To.buckets(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
+	}
+	for _, name := range names {
+		born, exists := after[name]
+		b := &job{Mirror: m, place: place{name, born}, source: sources[name]}
+		if b.known, err = m.memory.recall(b.place, ""); err != nil || !exists {
+			m.count(ctx, api.File{Bucket: name}, gone, cmp.Or(err, errors.New("the destination does not list this bucket")))
+			continue
+		}
+		jobs = append(jobs, b)
+	}
+	lineage := lineageOf(jobs)
+	var begun []*job
+	for _, b := range jobs {
+		if err := b.begin(lineage); err != nil {
+			m.count(ctx, api.File{Bucket: b.bucket}, gone, err)
+			continue
+		}
+		begun = append(begun, b)
+	}
+	if m.Delete && m.Bucket == "" {
+		maps.DeleteFunc(after, func(name string, _ birth) bool { _, kept := sources[name]; return kept })
+		begun = append(begun, m.deletedBuckets(ctx, after, lineage)...)
+	}
+	return begun, nil
+}
+
+// lineageOf returns a new lineage unless the source has kept a bucket since an earlier run, which proves that it is the same store.
+func lineageOf(jobs []*job) (lineage birth) {
+	for _, b := range jobs {
+		if b.known != nil && b.known.Source == b.source {
+			return b.known.Lineage
+		}
+		lineage = b.source
+	}
+	return lineage
+}
+
+// unborn is where a restore notes that it is about to create a bucket, whose birth it cannot know yet.
+func unborn(bucket string) place { return place{bucket, -1} }
+
+// create returns the names of the buckets that exist then.
+func (m *Mirror) create(ctx context.Context, names []string, existing map[string]birth) []string {
+	var creating errgroup.Group
+	creating.SetLimit(transfers)
+	for i, name := range names {
+		if _, exists := existing[name]; exists {
+			continue
+		}
+		creating.Go(func() error {
+			err := m.memory.remember(unborn(name), "", note{Restored: m.Restore})
+			if err == nil {
+				err = m.To.createBucket(ctx, name)
+			}
+			if err != nil {
+				names[i] = ""
+				m.count(ctx, api.File{Bucket: name}, gone, fmt.Errorf("creating the bucket: %w", err))
+			}
+			return nil
+		})
+	}
+	_ = creating.Wait() // each has its own outcome
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+// begin notes the bucket. A restore refuses one that others may have used, since it cannot tell a deleted file from one that is yet to come.
+func (b *job) begin(lineage birth) error {
+	known := b.known
+	created, err := b.memory.recall(unborn(b.bucket), "")
+	if err != nil {
+		return err
+	}
+	ours := known != nil && known.Restored || created != nil && created.Restored
+	if b.Restore && !ours && !b.AcceptRevival {
+		return errors.New("this restore has not created the bucket, so it could bring back files that were deleted from it: " +
+			"restore before baton import, or add --accept-revival")
+	}
+	if want := (note{Source: b.source, Lineage: lineage, Restored: ours}); known == nil || *known != want {
+		if err := b.memory.remember(b.place, "", want); err != nil {
+			return err
+		}
+	}
+	return b.memory.forget(unborn(b.bucket), "")
+}
+
+// deletedBuckets returns jobs that empty those of the destination's buckets which were mirrored, and which the source says are gone.
+// A store that has taken the source's place may be in the middle of a restore, so its word does not count.
+func (m *Mirror) deletedBuckets(ctx context.Context, unlisted map[string]birth, lineage birth) (jobs []*job) {
+	for name, born := range unlisted {
+		known, err := m.memory.recall(place{name, born}, "")
+		if err != nil || known == nil || known.Lineage != lineage {
+			m.count(ctx, api.File{Bucket: name}, gone, err)
+			continue
+		}
+		if _, err := m.From.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &name}); statusOf(err) == http.StatusNotFound {
+			jobs = append(jobs, &job{Mirror: m, place: place{name, born}, source: known.Source, emptied: true})
+		} else if err != nil {
+			m.count(ctx, api.File{Bucket: name}, gone, fmt.Errorf("the source no longer lists this bucket: %w", err))
+		}
+	}
+	return jobs
+}

@@ -1,0 +1,157 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	smithyendpoints "github.com/aws/smithy-go/endpoints"
+	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/certs"
+)
+
+const (
+	defaultRegion = "us-east-1"
+	// silence is how long a connection may move no byte in either direction.
+	silence = time.Minute
+	// attempts of one call, which together outlast the restart of a server.
+	attempts = 8
+)
+
+// Store is an S3 store, and the key with which it is used.
+type Store struct {
+	*s3.Client
+	region string
+}
+
+// NewStore returns a client that takes the endpoints in turn, for retries too.
+func NewStore(c *local.Cluster) (*Store, error) {
+	trust, err := certs.Trust(c.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	endpoints := &inTurn{resolver: s3.NewDefaultEndpointResolverV2()}
+	for _, text := range c.Endpoints() {
+		u, err := url.Parse(strings.TrimSpace(text))
+		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+			return nil, fmt.Errorf("the endpoint %q is not like https://s3.example.com", text)
+		}
+		endpoints.urls = append(endpoints.urls, u.String())
+	}
+	region := cmp.Or(c.Region, defaultRegion)
+	return &Store{region: region, Client: s3.New(s3.Options{
+		Region: region, UsePathStyle: true, EndpointResolverV2: endpoints, Logger: logging.Nop{},
+		Credentials: credentials.NewStaticCredentialsProvider(strings.TrimSpace(c.AccessKey), strings.TrimSpace(c.SecretKey), ""),
+		HTTPClient: &http.Client{
+			Transport:     &http.Transport{TLSClientConfig: trust, DialContext: dial, MaxIdleConnsPerHost: 2 * transfers, DisableCompression: true},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
+			o.MaxAttempts, o.MaxBackoff, o.RateLimiter = attempts, 5*time.Second, ratelimit.None
+			o.Retryables = append([]retry.IsErrorRetryable{retry.IsErrorRetryableFunc(lostForGood)}, o.Retryables...)
+		}),
+		// A copy has the checksum of its source, and no other.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+	})}, nil
+}
+
+func lostForGood(err error) aws.Ternary {
+	if isLost(err) {
+		return aws.FalseTernary
+	}
+	return aws.UnknownTernary
+}
+
+// isLost reports whether Baton has said that the file's bytes are on no disk.
+func isLost(err error) bool {
+	refusal, ok := errors.AsType[smithy.APIError](err)
+	return ok && refusal.ErrorCode() == "DataLost"
+}
+
+// statusOf returns zero unless a store has answered.
+func statusOf(err error) int {
+	if answer, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		return answer.HTTPStatusCode()
+	}
+	return 0
+}
+
+type inTurn struct {
+	resolver s3.EndpointResolverV2
+	urls     []string
+	next     atomic.Uint64
+}
+
+func (t *inTurn) ResolveEndpoint(ctx context.Context, p s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
+	p.Endpoint = &t.urls[t.next.Add(1)%uint64(len(t.urls))]
+	return t.resolver.ResolveEndpoint(ctx, p)
+}
+
+// watched is a connection that fails once it is silent. The SDK's own timeout watches one direction, and would cut a long upload.
+type watched struct{ net.Conn }
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return watched{conn}, nil
+}
+
+func (c watched) Read(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(silence)) // if this fails, so does the read
+	return c.Conn.Read(p)
+}
+
+func (c watched) Write(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(silence))
+	return c.Conn.Write(p)
+}
+
+// birth tells a bucket from an earlier one of its name, in this cluster or in one that it has replaced.
+type birth int64
+
+// buckets returns those that the key may see.
+func (s *Store) buckets(ctx context.Context) (map[string]birth, error) {
+	births := map[string]birth{}
+	for pages := s3.NewListBucketsPaginator(s, &s3.ListBucketsInput{MaxBuckets: aws.Int32(10_000)}); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range page.Buckets {
+			births[aws.ToString(b.Name)] = birth(aws.ToTime(b.CreationDate).UnixMilli())
+		}
+	}
+	return births, nil
+}
+
+func (s *Store) createBucket(ctx context.Context, name string) error {
+	in := &s3.CreateBucketInput{Bucket: &name}
+	if s.region != defaultRegion {
+		in.CreateBucketConfiguration = &types.CreateBucketConfiguration{LocationConstraint: types.BucketLocationConstraint(s.region)}
+	}
+	_, err := s.CreateBucket(ctx, in)
+	if _, retried := errors.AsType[*types.BucketAlreadyOwnedByYou](err); retried {
+		return nil
+	}
+	return err
+}

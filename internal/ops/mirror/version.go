@@ -1,0 +1,92 @@
+package mirror
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// ripeAge is the age from which no later write can get a file's date. Dates are whole seconds, and a store's clocks may be 2 s apart.
+const ripeAge = 4 * time.Second
+
+// version is a file as a GET or HEAD has shown it. The zero version is that of an absent one.
+type version struct {
+	look
+	headers http.Header // those that are stored with it, as they came
+	// ripensIn is how long a write that changes only the headers could still leave the look as it is.
+	ripensIn time.Duration
+	// encrypted is set if the store may have made its ETag from other bytes than the file's.
+	encrypted bool
+}
+
+func rawHeaders(answer middleware.Metadata) http.Header {
+	return awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response).Header
+}
+
+// versionOf reads the headers themselves, because the SDK's fields would respell some.
+func versionOf(all http.Header) version {
+	// A store that leaves out its dates has files that never ripen, and so are compared in every run.
+	now, _ := http.ParseTime(all.Get("Date"))
+	modified, _ := http.ParseTime(all.Get("Last-Modified"))
+	size := all.Get("Content-Length")
+	if _, total, partial := strings.Cut(all.Get("Content-Range"), "/"); partial {
+		size = total
+	}
+	v := version{headers: http.Header{}, encrypted: all.Get("X-Amz-Server-Side-Encryption") != ""}
+	v.ETag, v.Modified = strings.Trim(all.Get("Etag"), `"`), modified.Unix()
+	v.Size, _ = strconv.ParseInt(size, 10, 64) // the copy is checked against it
+	v.ripensIn = ripeAge - min(max(now.Sub(modified), 0), ripeAge)
+	content := []string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires"}
+	for name, values := range all {
+		if strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(content, name) {
+			v.headers[name] = values
+		}
+	}
+	return v
+}
+
+// differsFrom names a header that other lacks or has another value for, if there is one.
+func (v version) differsFrom(other version) (name string) {
+	for name, values := range v.headers {
+		if !slices.Equal(values, other.headers[name]) {
+			return name
+		}
+	}
+	return ""
+}
+
+// equals allows for the Content-Type that a store gives to a file which came with none.
+func (v version) equals(copied version) bool {
+	extra := copied.differsFrom(v)
+	return v.hasBytesOf(copied.look) && v.differsFrom(copied) == "" && (extra == "" || extra == "Content-Type" && len(copied.headers) == len(v.headers)+1)
+}
+
+func (s *Store) head(ctx context.Context, bucket, key string) (version, error) {
+	answer, err := s.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
+	if statusOf(err) == http.StatusNotFound {
+		return version{}, nil
+	} else if err != nil {
+		return version{}, err
+	}
+	return versionOf(rawHeaders(answer.ResultMetadata)), nil
+}
+
+// sending has a call send these headers as they are.
+func sending(headers http.Header) func(*s3.Options) {
+	set := middleware.BuildMiddlewareFunc("StoredHeaders",
+		func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+			for name, values := range headers {
+				in.Request.(*smithyhttp.Request).Header[name] = values
+			}
+			return next.HandleBuild(ctx, in)
+		})
+	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(set, middleware.After) })
+}

@@ -1,0 +1,27 @@
+package config
+
+import "baton.example/baton/internal/proto/format"
+
+const (
+	// RevokedFormat is the format from which the config remembers the access keys that it has revoked.
+	RevokedFormat format.Level = 4
+	// maxRevoked bounds how many it remembers.
+	maxRevoked = 2 * MaxKeys
+)
+
+// HasRevoked reports whether this cluster remembers revoking a key. An import must not bring that one back.
+func (c *Config) HasRevoked(id KeyID) bool { return c.revoked.Contains(id.Token) }
+
+// KnowsEveryRevocation reports whether a key that HasRevoked does not know is sure never to have been revoked here.
+func (c *Config) KnowsEveryRevocation() bool { return c.Format >= RevokedFormat && !c.forgotRevoked }
+
+// rememberRevoked must be called for each access key that is removed.
+func (e *editor) rememberRevoked(id KeyID) {
+	switch {
+	case e.Format < RevokedFormat: // an older process would drop it from its snapshots
+	case e.revoked.Len() < maxRevoked:
+		e.revoked.Insert(id.Token)
+	default:
+		e.forgotRevoked = true
+	}
+}

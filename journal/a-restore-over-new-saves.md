@@ -1,0 +1,11 @@
+# A restore overwrote new saves (K94)
+
+**Found by** a tester (a model). Both of the manual's restores put the backup's bytes over files that users had saved since, and brought back files that they had deleted.
+
+**Cause.** The copy was unconditional, and `baton import` let the teams in before it began.
+
+**Fix.** `mirror --restore` writes with `If-None-Match: *`, and each file once. It cannot tell a deleted name from one that is yet to come, so it fills only buckets that it has created, to which no team has a key until the import. `mirror --lost` writes a file only while a read says that it is lost, with `If-Match` on its ETag, and only if the backup has that very version.
+
+**Cost.** Teams wait for a whole restore, unless the operator gives `--accept-revival`. One gap is left: the holder of root or admin credentials who deletes a name before it is restored sees it come back.
+
+**Test.** `TestARestoreAndTheDailyBackupUndoNothing`, `TestLosingTwoZones`.

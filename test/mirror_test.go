@@ -1,0 +1,178 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/mirror"
+)
+
+func writeStoreFile(t *testing.T, path string, key keyPair, endpoint string) string {
+	text, err := json.Marshal(map[string]any{"access_key": key.AccessKey, "secret_key": key.SecretKey, "servers": []any{map[string]string{"endpoint": endpoint}}})
+	must(t, err)
+	must(t, os.WriteFile(path, text, 0o600))
+	return path
+}
+
+// behind returns the file of a store that is the cluster behind a proxy. If meddle reports true, it has answered the request itself.
+func (c *cluster) behind(meddle func(http.ResponseWriter, *http.Request) bool) string {
+	target, err := url.Parse(c.Endpoints()[0])
+	must(c.t, err)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !meddle(w, r) {
+			forward.ServeHTTP(w, r)
+		}
+	}))
+	c.t.Cleanup(proxy.Close)
+	return writeStoreFile(c.t, filepath.Join(c.t.TempDir(), "store.json"), keyPair{c.AccessKey, c.SecretKey}, proxy.URL)
+}
+
+// mirrored runs baton mirror, and checks its counts, the keys that it names as failed, and its exit status.
+func mirrored(t *testing.T, from, to, state, want string, flags ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), binary, append([]string{"mirror", "--json", "--from", from, "--to", to, "--state", state}, flags...)...)
+	var problem bytes.Buffer
+	cmd.Stderr = &problem
+	out, err := cmd.Output()
+	var r mirror.Result
+	if json.Unmarshal(out, &r) != nil || (err != nil) != (len(r.Failed) > 0) {
+		t.Fatalf("the mirror ended with %v, and printed %s%s", err, out, &problem)
+	}
+	got := fmt.Sprintf("%d copied, %d unchanged, %d deleted", r.Copied, r.Unchanged, r.Deleted)
+	for _, f := range r.Failed {
+		got += fmt.Sprintf(", not %s/%s", f.Bucket, f.Key)
+	}
+	if got != want {
+		t.Fatalf("got %s, want %s\n%s", got, want, out)
+	}
+}
+
+func TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s2")
+	must(t, u.createBucket("designs"))
+	put := func(key, kind string, body []byte) {
+		_, err := u.sdk.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: new("designs"), Key: &key, Body: bytes.NewReader(body), ContentType: &kind, ContentEncoding: new("gzip"), Metadata: map[string]string{"mtime": "1"},
+		})
+		must(t, err)
+	}
+	keys := []string{"a//b", "/lead", "./here", "x/../y", "folder/", "..", "caf\u00e9", "cafe\u0301", "a+b c%2F", "line\r\n\x01", " "}
+	for i, key := range keys {
+		put(key, "image/png", content(i, i*i*50_000))
+	}
+	parts, err := u.sendParts("designs", "film", content(1, minPart+1), content(2, minPart), content(3, 10))
+	must(t, err)
+	must(t, u.complete(parts))
+	keys = append(keys, "film")
+	expectEqual := func() {
+		t.Helper()
+		for _, key := range keys {
+			source, copied := u.describe(t, "designs", key, nil), v.describe(t, "designs", key, nil)
+			source.Headers.Del("Last-Modified")
+			copied.Headers.Del("Last-Modified")
+			same(t, "the copy", copied, source)
+		}
+	}
+	var callsOnFiles atomic.Int64
+	counting := func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/designs"), "/") != "" {
+			callsOnFiles.Add(1)
+		}
+		return false
+	}
+	from, to := c.behind(counting), vault.behind(counting)
+
+	mirrored(t, from, to, state, "12 copied, 0 unchanged, 0 deleted")
+	expectEqual()
+	callsOnFiles.Store(0)
+	mirrored(t, from, to, state, "0 copied, 12 unchanged, 0 deleted")
+	same(t, "calls other than listings when nothing has changed", callsOnFiles.Load(), 0)
+	mirrored(t, from, to, t.TempDir(), "0 copied, 12 unchanged, 0 deleted")
+
+	put(keys[1], "image/png", content(99, 50_000))  // the same size
+	put(keys[2], "text/plain", content(2, 200_000)) // the same bytes
+	must(t, v.put("designs", keys[3], []byte("damaged in the vault")))
+	must(t, u.delete("designs", keys[0]))
+	keys = keys[1:]
+	mirrored(t, from, to, state, "3 copied, 8 unchanged, 0 deleted")
+	expectEqual()
+	mirrored(t, from, to, state, "0 copied, 11 unchanged, 1 deleted", "--delete")
+	must(t, v.expect("designs", "a//b", nil))
+
+	must(t, u.put("designs", "good", []byte("good")))
+	must(t, u.put("designs", "garbled", []byte("good")))
+	garbling := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodGet || r.URL.Path != "/designs/garbled" {
+			return false
+		}
+		w.Header().Set("ETag", u.describe(t, "designs", "garbled", nil).Headers.Get("ETag"))
+		_, _ = w.Write([]byte("gold"))
+		return true
+	})
+	mirrored(t, garbling, to, state, "1 copied, 11 unchanged, 0 deleted, not designs/garbled")
+	must(t, v.expect("designs", "garbled", nil))
+}
+
+func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
+	share(t)
+	c, vault, backup, restore := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir(), t.TempDir()
+	old := []byte("old")
+	for _, bucket := range []string{"designs", "later", "closed"} {
+		must(t, c.user("s1").createBucket(bucket))
+		must(t, c.user("s1").put(bucket, "file", old))
+	}
+	for _, key := range []string{"raced", "refused", "saved"} {
+		must(t, c.user("s1").put("designs", key, old))
+	}
+	mirrored(t, c.File, vault.File, backup, "6 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, c.user("s1").delete("closed", "file"))
+	must(t, c.user("s1").deleteBucket("closed"))
+	mirrored(t, c.File, vault.File, backup, "0 copied, 5 unchanged, 1 deleted", "--delete")
+
+	next := c.successor()
+	c.Stop()
+	u := next.user("s1")
+	troubled := next.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		switch key := strings.TrimPrefix(r.URL.Path, "/designs/"); {
+		case r.Method != http.MethodPut:
+		case key == "raced":
+			if err := u.put("designs", key, []byte("new")); err != nil {
+				t.Error(err)
+			}
+		case key == "refused" || key == "saved":
+			w.WriteHeader(http.StatusForbidden)
+			return true
+		}
+		return false
+	})
+	mirrored(t, vault.File, troubled, restore, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved", "--restore", "--bucket", "designs")
+	mirrored(t, next.File, vault.File, backup, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved", "--delete")
+	mirrored(t, next.File, vault.File, backup, "0 copied, 2 unchanged, 0 deleted, not designs/refused, not designs/saved", "--delete")
+
+	must(t, u.put("designs", "saved", []byte("new")))
+	must(t, u.delete("designs", "file"))
+	must(t, u.createBucket("later"))
+	mirrored(t, vault.File, next.File, restore, "1 copied, 3 unchanged, 0 deleted, not later/", "--restore")
+	mirrored(t, vault.File, next.File, restore, "1 copied, 4 unchanged, 0 deleted", "--restore", "--accept-revival")
+	for key, want := range map[string][]byte{"file": nil, "raced": []byte("new"), "saved": []byte("new"), "refused": old} {
+		must(t, u.expect("designs", key, want))
+	}
+	must(t, u.expect("later", "file", old))
+}
