@@ -118,6 +118,9 @@ func (h *Handover) rest(p *page, worked time.Duration) (rest time.Duration) {
 		if v.Status != wire.OK || !v.Cursor.Partial && !route.Cursor.Partial && (route.Cursor != wire.Cursor{}) {
 			continue
 		}
+		if v.Cursor.Partial && v.Cursor.Rest != "" && v.Cursor.Rest == route.Cursor.Rest {
+			return 0 // it is behind in the log, which may be trimmed
+		}
 		rest = h.Peers.Pacer.Rest(worked)
 		r := p.config.Route(route.Under.Route)
 		if ahead := windowsFrom(r, h.openWindow(r)); len(ahead) > 1 && ahead[1].Start < h.Peers.Now()+config.Time(nearBoundary) {

@@ -38,6 +38,8 @@ type source struct {
 	wake   env.Signal
 	links  btree.Map[config.RouteID, *link]
 	pinger pinger
+	// resume is the route at which the next page begins, so that every link has its turn when more are due than a page holds.
+	resume config.RouteID
 	phase  time.Duration // random, and below precopyGap
 	// pullWaits is set when a pull has begun since the page in hand was put together.
 	pullWaits atomic.Bool
@@ -114,6 +116,20 @@ func (h *Handover) doWithout(p *page) {
 	}
 }
 
+// eachInTurn visits every link, from resume on and round again. The caller holds the lock.
+func (s *source) eachInTurn(visit func(*link)) {
+	s.links.Ascend(s.resume, func(_ config.RouteID, l *link) bool {
+		visit(l)
+		return true
+	})
+	s.links.Scan(func(id config.RouteID, l *link) bool {
+		if id < s.resume {
+			visit(l)
+		}
+		return id < s.resume
+	})
+}
+
 // nextPage gathers the links that are due, of the most urgent kind. If none is, it says when one will be.
 func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle bool) {
 	const (
@@ -127,7 +143,7 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 	s.pullWaits.Store(false)
 	var due []*link
 	nextDue = env.Forever
-	s.links.Scan(func(_ config.RouteID, l *link) bool {
+	s.eachInTurn(func(l *link) {
 		kind := other
 		switch {
 		case l.assignment.state == pulling && l.lookedBack:
@@ -143,8 +159,10 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 		case kind == best && (kind == newPull || len(due) < scanRoutes):
 			due = append(due, l)
 		}
-		return true
 	})
+	if best != newPull && len(due) == scanRoutes {
+		s.resume = due[len(due)-1].assignment.under.Route + 1
+	}
 	if best == newPull && len(due) > pullRoutes {
 		slices.SortStableFunc(due, func(a, b *link) int { return cmp.Compare(a.assignment.turn, b.assignment.turn) })
 		due = due[:max(pullRoutes, len(due)/16)]

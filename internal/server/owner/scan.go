@@ -79,11 +79,15 @@ func (o *Owner) Scan(req *wire.Scan) *wire.Reply {
 	// The fences are synced, so every commit admitted under an earlier window lies at or before head.
 	head := o.Store.Head()
 	s.placeCursors(req, head)
-	if err := s.readByName(); err != nil {
-		return Failure(err)
-	}
 	if err := s.readLog(head); err != nil {
 		return Failure(err)
+	}
+	if err := s.readByName(head); err != nil {
+		return Failure(err)
+	}
+	for i := range s.reply.Routes {
+		v := &s.reply.Routes[i]
+		v.Done = v.Status == wire.OK && !v.Cursor.Partial && v.Cursor.Log.Seq == head.Seq
 	}
 	return s.end()
 }
@@ -98,7 +102,8 @@ func (s *scan) placeCursors(req *wire.Scan, head record.Position) {
 	}
 	for i, r := range req.Routes {
 		c := r.Cursor
-		if st.Continues(c.Log) && c.Log.Seq >= trimmed {
+		// A whole read that has yet to begin has no use for the log so far.
+		if st.Continues(c.Log) && c.Log.Seq >= trimmed && (!c.Partial || c.Rest != "") {
 			c.Log = record.Position{Run: head.Run, Seq: min(c.Log.Seq, lookBack)}
 		} else {
 			c = wire.Cursor{Log: head, Partial: true}
@@ -116,13 +121,14 @@ func (s *scan) add(d record.Digest) {
 	s.reply.Digests = append(s.reply.Digests, d)
 }
 
-// readByName carries on the routes that are being read whole.
-func (s *scan) readByName() error {
-	examined := 0
-	full := func() bool { return len(s.reply.Digests) >= s.owner.Page || examined >= s.owner.Page*examinedPerKey }
+// readByName carries on the routes that are being read whole. One that is behind in the log catches up there first,
+// since it must begin again if the log is trimmed past its cursor.
+func (s *scan) readByName(head record.Position) error {
+	examined, limit := 0, len(s.reply.Digests)+s.owner.Page
+	full := func() bool { return len(s.reply.Digests) >= limit || examined >= s.owner.Page*examinedPerKey }
 	for i, span := range s.spans {
 		v := &s.reply.Routes[i]
-		if v.Status != wire.OK || !v.Cursor.Partial || full() {
+		if v.Status != wire.OK || !v.Cursor.Partial || v.Cursor.Log.Seq < head.Seq || full() {
 			continue
 		}
 		rest := wire.Cursor{Log: v.Cursor.Log}
@@ -145,27 +151,28 @@ func (s *scan) readByName() error {
 	return nil
 }
 
-// readLog reads the change log once for all the routes that are not being read whole.
+// readLog reads the change log once for all the routes. One that is being read whole needs it for the names that it has passed.
 func (s *scan) readLog(head record.Position) error {
 	byBucket := map[record.BucketID][]int{}
 	var reading []int
 	from := head.Seq
 	for i, v := range s.reply.Routes {
-		if v.Status == wire.OK && !v.Cursor.Partial {
+		if v.Status == wire.OK {
 			reading = append(reading, i)
 			byBucket[s.spans[i].Bucket] = append(byBucket[s.spans[i].Bucket], i)
 			from = min(from, v.Cursor.Log.Seq)
 		}
 	}
-	reached, examined, limit := head.Seq, 0, len(s.reply.Digests)+s.owner.Page
+	reached, examined := head.Seq, 0
 	err := s.owner.Store.Changes(from, head.Seq, func(seq record.Seq, d record.Digest) bool {
 		if slices.ContainsFunc(byBucket[d.Key.Bucket], func(i int) bool {
-			return seq > s.reply.Routes[i].Cursor.Log.Seq && s.spans[i].Has(d.Key)
+			c := &s.reply.Routes[i].Cursor
+			return seq > c.Log.Seq && s.spans[i].Has(d.Key) && (!c.Partial || d.Key.Name < c.Rest)
 		}) {
 			s.add(d)
 		}
 		examined++
-		if len(s.reply.Digests) < limit && examined < s.owner.Page*examinedPerKey {
+		if len(s.reply.Digests) < s.owner.Page && examined < s.owner.Page*examinedPerKey {
 			return true
 		}
 		reached = seq
@@ -174,7 +181,6 @@ func (s *scan) readLog(head record.Position) error {
 	for _, i := range reading {
 		v := &s.reply.Routes[i]
 		v.Cursor.Log.Seq = max(v.Cursor.Log.Seq, reached)
-		v.Done = v.Cursor.Log.Seq == head.Seq
 	}
 	return err
 }

@@ -88,6 +88,8 @@ type Index interface {
 	// Purge flushes, and removes from the index's files every key and value that had been deleted or replaced before the call.
 	// Between its steps it calls goOn, and fails with ErrInterrupted if that returns false.
 	Purge(goOn func() bool) error
+	// CheckFiles fails with fs.ErrNotExist or ErrCutShort if a file that a restart would need has been removed or cut short.
+	CheckFiles() error
 	// Size returns the bytes that the index takes on disk.
 	Size() int64
 	Close() error

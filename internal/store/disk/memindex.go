@@ -72,6 +72,9 @@ func (x memIndex) Range(from, to []byte) Range {
 	return rows.Range(from, to)
 }
 
+// CheckFiles has none to check.
+func (memIndex) CheckFiles() error { return nil }
+
 func (x memIndex) Begin() (t Txn, err error) {
 	err = x.mount.do(func(m *Mem) error {
 		t = memTxn{memRows{m.index.current.tree.Copy(), m.index.current.version + 1}, x.mount}

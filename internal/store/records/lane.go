@@ -221,13 +221,20 @@ func (l *lane) append(group []*write) error {
 	if err := l.s.failed(); err != nil || len(frames) == 0 {
 		return err
 	}
+	// Reserve would hide a cut, by extending the file again.
+	if err := l.log.CheckFile(); err != nil {
+		return err
+	}
 	if err := l.log.Reserve(size, l.segmentLimit()); err != nil {
 		return err
 	}
 	if l.s.space.wrote(size) {
 		l.s.wakePack.Notify()
 	}
-	return l.log.Append(frames)
+	if err := l.log.Append(frames); err != nil {
+		return err
+	}
+	return l.log.CheckFile()
 }
 
 // segmentLimit grows with the store, so that a small one gives space back soon and a large one has few files.

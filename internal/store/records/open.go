@@ -61,7 +61,7 @@ func Open(o Options) (*Store, error) {
 	if err := s.journal(&write{batch: &journalOp{Run: record.Run(s.rt.Uint64() | 1)}}).Wait(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	for _, task := range []func(){s.runCheckpoints, s.runRangeDeletes, s.runEraser, s.runCompactor, s.runScrubber, s.forgetMissingChunks} {
+	for _, task := range []func(){s.runCheckpoints, s.runRangeDeletes, s.runEraser, s.runCompactor, s.runScrubber, s.runProbe, s.forgetMissingChunks} {
 		s.background.Go(task)
 	}
 	return s, nil
