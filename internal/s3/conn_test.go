@@ -110,20 +110,26 @@ func TestAFailedDownloadBreaksTheConnection(t *testing.T) {
 }
 
 func TestAStalledDownloadIsDropped(t *testing.T) {
-	ended := make(chan struct{})
-	f := start(t, func(f *fixture) { f.limits.idle = 100 * time.Millisecond }, serving(func(w io.Writer) (int64, error) {
-		defer close(ended)
-		for chunk := make([]byte, 1<<20); ; {
-			if _, err := w.Write(chunk); err != nil {
-				return 0, err
+	for name, disk := range map[string]func(*fixture){"spool": func(*fixture) {}, "no spool": noSpool} {
+		ended := make(chan struct{})
+		f := start(t, disk, func(f *fixture) { f.limits.idle = 100 * time.Millisecond }, serving(func(w io.Writer) (int64, error) {
+			defer close(ended)
+			// A download catches up between its blobs. One that did not would fill the disk with its spool.
+			for chunk := make([]byte, 1<<20); ; {
+				if _, err := w.Write(chunk); err != nil {
+					return 0, err
+				}
+				if err := w.(blob.Sink).CatchUp(); err != nil {
+					return 0, err
+				}
 			}
+		}))
+		f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
+		select {
+		case <-ended:
+		case <-time.After(30 * time.Second):
+			t.Errorf("%s: the server still waits for the client to read", name)
 		}
-	}))
-	f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
-	select {
-	case <-ended:
-	case <-time.After(30 * time.Second):
-		t.Error("the server still waits for the client to read")
 	}
 }
 

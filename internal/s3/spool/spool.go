@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +22,6 @@ const (
 	slotBytes = 1 << 20
 	// fileCount is how many writes can run at once: the kernel takes those to one file in turn.
 	fileCount = 8
-	// stalledAfter is far longer than a write to the page cache takes.
-	stalledAfter = 100 * time.Millisecond
 )
 
 var (
@@ -46,28 +43,11 @@ type Spool struct {
 
 type file struct {
 	*os.File
-	// mu also covers writes, each of which would otherwise take up a thread while it waited in the kernel.
-	mu   sync.Mutex
+	// turn is a lock. It also covers writes, each of which would otherwise take up a thread while it waited in the kernel.
+	turn chan struct{}
 	lent []bool // for each slot of the file; the last is true
-	// lockedAt is nil while mu is free.
+	// lockedAt is nil while the lock is free.
 	lockedAt atomic.Pointer[time.Time]
-}
-
-func (f *file) lock() (unlock func()) {
-	f.mu.Lock()
-	f.lockedAt.Store(new(time.Now()))
-	return func() {
-		f.lockedAt.Store(nil)
-		f.mu.Unlock()
-	}
-}
-
-// stalled reports whether a call has been waiting for the disk too long. Those who come later then keep their bytes in memory.
-func (s *Spool) stalled() bool {
-	return slices.ContainsFunc(s.files, func(f *file) bool {
-		since := f.lockedAt.Load()
-		return since != nil && time.Since(*since) > stalledAfter
-	})
 }
 
 // Open creates a spool in dir.
@@ -76,7 +56,7 @@ func Open(dir string) (*Spool, error) {
 	for range fileCount {
 		f, err := os.CreateTemp(dir, "spool")
 		if err == nil {
-			s.files = append(s.files, &file{File: f})
+			s.files = append(s.files, &file{File: f, turn: make(chan struct{}, 1)})
 			err = os.Remove(f.Name())
 		}
 		if err != nil {
@@ -94,21 +74,19 @@ func (s *Spool) Close() (err error) {
 	return err
 }
 
-func (f *file) write(p []byte, offset int64) error {
-	defer f.lock()()
-	_, err := f.WriteAt(p, offset)
-	return err
-}
-
 // borrow returns the lowest free slot, which keeps the file short.
 func (f *file) borrow(unwritten int64) (int, error) {
-	defer f.lock()()
+	unlock, err := f.tryLock()
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	slot := slices.Index(f.lent, false)
 	if slot >= 0 {
 		f.lent[slot] = true
 		return slot, nil
 	}
-	if err := f.checkRoom(unwritten); err != nil {
+	if err := leaveAfter(writePatience, func() error { return f.checkRoom(unwritten) }); err != nil {
 		return 0, err
 	}
 	f.lent = append(f.lent, true)
@@ -242,7 +220,9 @@ func (q *Queue) Read(p []byte) (int, error) {
 // readBlocks returns checked bytes from the start of a block, up to the end of p, of the slot or of the queue.
 func (q *Queue) readBlocks(place int64, p []byte) ([]byte, error) {
 	offset, blocks := q.locate(place, p[:min(int64(len(p)), q.tail-place)])
-	if _, err := q.file.ReadAt(blocks, offset); err != nil {
+	if err := q.file.read(blocks, offset); errors.Is(err, ErrStalled) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrDamaged, err.Error()) // not wrapped, since an io.EOF must not pass for the queue's end
 	}
 	if !q.sums.match(place, blocks) {
@@ -253,13 +233,17 @@ func (q *Queue) readBlocks(place int64, p []byte) ([]byte, error) {
 
 // Reset empties the queue. Every queue that may hold anything must be reset in the end.
 func (q *Queue) Reset() {
-	if len(q.slots) > 0 {
+	if f, slots := q.file, q.slots; len(slots) > 0 {
 		q.spool.filling.Add(-1)
-	}
-	if len(q.slots) > 0 && q.spool.stalled() {
-		go q.file.giveBack(q.slots) // no queue gets a slot meanwhile, so these are few
-	} else if len(q.slots) > 0 {
-		q.file.giveBack(q.slots)
+		patience := writePatience
+		if q.spool.stalled() {
+			patience = 0
+		}
+		// No queue gets a slot while the disk hangs, so few of these are left waiting.
+		_ = leaveAfter(patience, func() error {
+			f.giveBack(slots)
+			return nil
+		})
 	}
 	*q = Queue{spool: q.spool}
 }
