@@ -49,6 +49,8 @@ type Sender struct {
 	Config   config.Version
 	Log      record.Position
 	Throttle pace.Throttle
+	// Unheard says that the controller did not answer its last report.
+	Unheard bool
 }
 
 // Request has exactly one of its pointers set.
@@ -92,6 +94,7 @@ type Request struct {
 	Show       *Show       `msg:",omitempty"`
 	PutShard   *PutShard   `msg:",omitempty"`
 	Coded      *Coded      `msg:",omitempty"`
+	ShardRoom  *ShardRoom  `msg:",omitempty"`
 
 	// To a server that holds bytes in format 1.
 	FetchOld *FetchOld `msg:",omitempty"`

@@ -54,7 +54,7 @@ func errandOf(req *wire.Request) Errand {
 		return WritingBytes
 	case req.Drop != nil, req.Inspect != nil:
 		return Reclaiming
-	case req.PutShard != nil, req.Show != nil, req.FetchPiece != nil:
+	case req.PutShard != nil, req.ShardRoom != nil, req.Show != nil, req.FetchPiece != nil:
 		return Coding
 	}
 	return anything
@@ -114,6 +114,7 @@ func (p *Peers) asked(id config.ServerID, e Errand) (began time.Duration, waitin
 	k := p.peer(id)
 	if id != p.Self {
 		p.silence.asked(k, now, len(p.known))
+		k.unansweredSince = cmp.Or(k.unansweredSince, now)
 	}
 	if e != anything {
 		k.calls[e].begin(now)
@@ -141,6 +142,8 @@ func (p *Peers) answered(id config.ServerID, e Errand, began time.Duration, repl
 	}
 	if reply != nil && id != p.Self {
 		p.silence.end()
+		p.hearsay.note(reply.From)
+		k.unansweredSince = 0
 		if e == ReadingRecords {
 			p.queries.observe(now - began)
 		}

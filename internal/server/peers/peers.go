@@ -47,17 +47,23 @@ type Peers struct {
 
 	queries, fetches hedge
 	opened           atomic.Int64 // a config.Time
+	fleet            atomic.Pointer[wire.Fleet]
+	unheardUntil     atomic.Int64 // a time.Duration
 
 	mu      sync.Mutex
 	known   map[config.ServerID]*peer
 	named   []config.ServerID // by the controller, as unfit
 	silence silence
+	strand  strand
+	hearsay hearsay
 }
 
 type peer struct {
 	furthest wire.Sender
 	askedIn  uint64 // the last silence in which it was asked, plus one
 	calls    [errands]calls
+	// unansweredSince is when the first call since its last answer was sent, or zero.
+	unansweredSince time.Duration
 	// room and full are what it last said to a copy.
 	room int64
 	full bool
@@ -81,7 +87,9 @@ func (p *Peers) peer(id config.ServerID) *peer {
 
 // Sender returns this server's stamp for a message.
 func (p *Peers) Sender() wire.Sender {
-	return wire.Sender{Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Throttle: p.Pacer.Throttle()}
+	return wire.Sender{
+		Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Throttle: p.Pacer.Throttle(), Unheard: p.isUnheard(),
+	}
 }
 
 // Observe notes the stamp of a message that has arrived.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -39,14 +38,14 @@ func (s *silence) asked(k *peer, now time.Duration, known int) {
 
 func (s *silence) end() { *s = silence{number: s.number + 1} }
 
-// CutOff reports whether this server has asked the others and heard from none, so that clients are better off elsewhere.
+// CutOff reports whether this server has asked the others and heard from none or too few, so that clients are better off elsewhere.
 // A quiet server asks mostly those that are down, so it first asks some more.
 func (p *Peers) CutOff() bool {
 	silent, unasked := p.silent()
 	for _, id := range unasked {
-		p.Send(id, wire.Request{Ping: &wire.Ping{}}, cutOffAfter, func(*wire.Reply, error) {})
+		p.ping(id, cutOffAfter)
 	}
-	return silent && len(unasked) == 0
+	return p.stranded() || silent && len(unasked) == 0
 }
 
 func (p *Peers) silent() (silent bool, unasked []config.ServerID) {
