@@ -22,7 +22,9 @@ func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.
 	}
 	folders := []identity.Folder{peekFolder(filepath.Join(f.dirs[0], records.Folder))}
 	for _, dir := range f.dirs {
-		folders = append(folders, peekFolder(pieces.FolderIn(dir)))
+		folder := peekFolder(pieces.FolderIn(dir))
+		folder.Unused = pieces.IsUnused(folder.Path)
+		folders = append(folders, folder)
 	}
 	if err := self.Check(folders); err != nil {
 		return nil, err

@@ -293,6 +293,25 @@ func TestTwoDeadHoldersOfCopiesAreNotGivenUpUnasked(t *testing.T) {
 	})
 }
 
+func TestTheLastSpareShardIsNotGivenUpUnasked(t *testing.T) {
+	withCodedGroups(t, 24, config.AutoCode, func(c *cluster) {
+		g := c.config().Group(1)
+		dead := g.Holders[g.Code.K:]
+		c.kill(dead...)
+		c.watch(3*time.Minute, nil)
+		equal(c, "it waits for them", c.config().Group(1).HasMember(dead[0]), true)
+		equal(c, "they still have slots", slices.ContainsFunc(dead, c.config().Group(1).HasHolder), false)
+		c.waitIsHeldUp("groups with two faults")
+		order := api.Salvage{Confirm: true}
+		for _, id := range dead {
+			order.Servers = append(order.Servers, name(id))
+		}
+		must(c.admin.Salvage(order))(c)
+		time.Sleep(time.Minute)
+		equal(c, "it waits for them after a salvage", c.config().Group(1).HasMember(dead[0]), false)
+	})
+}
+
 func TestAWideGroupNeverCompletesOnMoreLostShardsThanItCanSpare(t *testing.T) {
 	for lost, incomplete := range map[int]int{4: 0, 5: 1} {
 		withCodedGroups(t, 12, config.AutoCode, func(c *cluster) {

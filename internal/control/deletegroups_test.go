@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -84,5 +85,41 @@ func TestAReportFromBeforeTheSealDeletesNoGroup(t *testing.T) {
 			}
 		}
 		equal(c, "groups kept for a late blob", c.memberships(1), 1)
+	})
+}
+
+// strand has s2 report a live piece that a group cannot take.
+func (c *cluster) strand(id record.GroupID, code config.Code) {
+	for range 2 * core.MaintainEvery / reportEvery {
+		report := &wire.Report{Clock: config.TimeOf(time.Now()), Files: wire.FileReport{Stranded: []wire.GroupCode{{Group: id, Code: code}}}}
+		c.call(&wire.Request{From: wire.Sender{Server: 2, Boot: c.config().Server(2).Boot}, Report: report})
+		time.Sleep(reportEvery)
+	}
+	quiesce()
+}
+
+func TestADeletedGroupIsRevivedForALivePiece(t *testing.T) {
+	withClosedGroups(t, func(c *cluster, drain *api.Moved) {
+		held, code := c.groups(func(g *config.Group) bool { return g.HasHolder(1) }), config.NewCode(3, 3)
+		time.Sleep(2 * groupGrace)
+		c.cancel(drain)
+		quiesce()
+		copies, shards := held[0].ID, held[1].ID
+		equal(c, "both are deleted", c.config().GroupDeleted(copies) && c.config().GroupDeleted(shards), true)
+		c.strand(copies, config.Code{})
+		c.strand(shards, code)
+		time.Sleep(3 * groupGrace)
+		equal(c, "either is deleted", c.config().GroupDeleted(copies) || c.config().GroupDeleted(shards), false)
+		equal(c, "the code of the group with a shard", c.config().Group(shards).Code, code)
+		c.strand(copies, code)
+		equal(c, "the code of the other, once a shard has turned up", c.config().Group(copies).Code, code)
+	})
+}
+
+func TestASealedGroupIsUnsealedForALivePiece(t *testing.T) {
+	withClosedGroups(t, func(c *cluster, _ *api.Moved) {
+		id := c.sealWithALateBlob().ID
+		c.strand(id, config.Code{})
+		equal(c, "it is sealed", c.config().Group(id).Sealed, false)
 	})
 }

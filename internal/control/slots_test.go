@@ -33,7 +33,13 @@ func (c *cluster) watch(span time.Duration, also func()) {
 			}
 		}
 		for _, g := range c.groups((*config.Group).IsWide) {
-			if len(g.GivenUp) > 1 && !g.Survives(g.GivenUp) {
+			copies, shards := 0, 0
+			for slot, holder := range g.Holders {
+				gone := slices.Contains(g.GivenUp, holder) ||
+					slices.ContainsFunc(g.Past, func(p config.SlotHolder) bool { return p.Slot == slot && slices.Contains(g.GivenUp, p.Server) })
+				copies, shards = copies+core.OneIf(gone && slot < config.Copies), shards+core.OneIf(gone)
+			}
+			if len(g.GivenUp) > 1 && (copies > 1 || shards >= g.Code.M) {
 				c.Fatalf("too many members are given up: %+v", g)
 			}
 		}

@@ -66,7 +66,7 @@ func (s *Server) readFolders() ([]folder, error) {
 		if content, err = pieces.UseFolder(s.Pieces, i, identity.Read); err != nil {
 			return nil, err
 		}
-		folders = append(folders, folder{identity.Folder{Path: pieces.FolderIn(d.Name), Content: content}, func(l identity.Label) error {
+		folders = append(folders, folder{identity.Folder{Path: pieces.FolderIn(d.Name), Content: content, Unused: d.Used == 0}, func(l identity.Label) error {
 			_, err := pieces.UseFolder(s.Pieces, i, func(dir disk.FS) (struct{}, error) { return struct{}{}, identity.Write(dir, l) })
 			return err
 		}})

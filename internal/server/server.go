@@ -157,6 +157,7 @@ func (s *Server) Boot() error {
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,
 		Progressed: reporter.Notify, Diskless: s.Diskless, Memory: s.RepairBytes, Page: s.ScanPage,
 		Inventory: storedInventory{s.Store},
+		Judge:     func(held []pieces.Info) (live, dead []record.BlobID) { return r.reclaim.Judge(held) },
 	})
 	if err != nil {
 		return err
@@ -172,7 +173,7 @@ func (s *Server) Boot() error {
 		Confirmed: r.coord.Confirmed, Log: s.Log,
 		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
 	})
-	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects})
+	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects, Stranded: r.holder.Stranded})
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)
 	s.configChanged(nil)

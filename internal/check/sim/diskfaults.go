@@ -27,6 +27,8 @@ const (
 	twoFaults      Mark = "group with two faults"
 	memberHealed   Mark = "lost disk stopped counting"
 	memberRecalled Mark = "given-up member compared with again"
+
+	unseenSecondFault Mark = "member done without beside an unseen fault"
 )
 
 // pieceLoss is the last loss of pieces from a server that has kept its records.
@@ -130,6 +132,9 @@ func (s *sim) replaceBay(n *node, b *bay, how Mark) {
 func (s *sim) followFaults(before *config.Config, d *config.Delta) {
 	for _, m := range d.GiveUpMembers {
 		s.reach(memberGivenUp)
+		if g := s.config.Group(m.Group); !slices.Contains(d.SalvageGroups, m.Group) && len(d.GiveUp) == 0 && len(d.Boots) == 0 {
+			s.checkGivingUp(g)
+		}
 		s.didWithout(before, m.Group, m.Server)
 	}
 	for _, m := range d.HealMembers {
@@ -146,8 +151,8 @@ func (s *sim) followFaults(before *config.Config, d *config.Delta) {
 	s.reachIf(twoFaults, slices.ContainsFunc(d.LostDisks, func(m config.GroupMember) bool { return len(s.config.Group(m.Group).Faults()) > 1 }))
 }
 
-// didWithout ends the run if a group has gone on without what one member had, while another has a loss that nobody can know of.
-// Those are two faults.
+// didWithout notes that a group has gone on without what one member had, while another has a loss that nobody can know of.
+// Those are two faults, so that member may have the last piece of a blob, and must hand it back. No further disk is lost.
 func (s *sim) didWithout(before *config.Config, id record.GroupID, member config.ServerID) {
 	g := before.Group(id)
 	for _, n := range s.nodes {
@@ -155,8 +160,32 @@ func (s *sim) didWithout(before *config.Config, id record.GroupID, member config
 		unknown := n.rotten || n.unregistered != nil && n.unregistered.left != nil || config.Epoch(n.hiddenAt) > g.Complete ||
 			n.pieceLoss.hidden && s.lostPiecesOf(n, g)
 		if unknown && g.HasMember(n.id) && n.id != member {
-			s.reach(KnownLimit)
-			s.Fail(errKnownLimit)
+			s.reach(unseenSecondFault)
+			s.overdrawn, s.salvaging = append(s.overdrawn, id), true
 		}
+	}
+}
+
+// checkGivingUp is rule B7, by the slots that the configs have given to each server since the group was last complete.
+func (s *sim) checkGivingUp(g *config.Group) {
+	faulty := slices.Concat(g.GivenUp, g.Wiped)
+	slices.Sort(faulty)
+	var slots config.Slots
+	for v := config.Version(g.Complete); v <= s.config.Version; v++ {
+		then := s.config
+		if v < s.config.Version {
+			then = s.configs[v]
+		}
+		if then == nil {
+			continue
+		}
+		for slot, id := range then.Group(g.ID).Holders {
+			if slices.Contains(faulty, id) {
+				slots |= 1 << slot
+			}
+		}
+	}
+	if len(slices.Compact(faulty)) > 1 && (len(g.Holders) == config.Copies || (slots&0b111).Count() > 1 || slots.Count() >= g.Code.M) {
+		s.failf(Bytes, "the controller has given up on too many, unasked: %+v", *g)
 	}
 }

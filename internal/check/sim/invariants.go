@@ -44,7 +44,7 @@ func (s *sim) checkKey(name *key) {
 	held := s.holdings(k, r)
 	s.checkQuorums(k, r, held, nil)
 	s.checkFloor(k, r, held)
-	if s.degraded() == nil && !s.salvaged {
+	if s.degraded() == nil && !s.salvaged && s.overdrawn == nil {
 		for _, n := range s.nodes {
 			s.checkQuorums(k, r, held, n)
 		}
@@ -186,7 +186,7 @@ func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destro
 			fail(Value, fmt.Sprintf("a read could bring back %v from %s", versionText(h.Version), h.name))
 		case !h.copies.survive(destroyed):
 			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", versionText(h.Version), h.name))
-		case destroyed == nil && s.degraded() == nil && !s.salvaged:
+		case destroyed == nil && s.degraded() == nil && !s.salvaged && s.overdrawn == nil:
 			if problem := s.weakStripe(h.copies); problem != "" {
 				fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and %s", versionText(h.Version), h.name, problem))
 			}

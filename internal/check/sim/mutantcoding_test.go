@@ -13,7 +13,7 @@ func codingSeedMutants() []mutant {
 		{"coding-finish-before-rebuilding", safety, 1000, one(holder+"follow.go", "return h.rebuildShown(c, others)",
 			"h.Runtime.Go(func() { _ = h.rebuildShown(c, others) })\nreturn nil")},
 		{"coding-no-surplus", liveness, 1000, one(holder+"code.go", "h.Pieces.Drop(q.Blobs...).Wait()", "nil")},
-		{"coding-sweep-passes-shards", liveness, 1000, one("server/reclaim/sweep.go", "r.id.Blob()", "r.id")},
+		{"coding-sweep-passes-shards", liveness, 1000, one("server/reclaim/judge.go", "p.ID.Blob()", "p.ID")},
 	}
 }
 
@@ -56,10 +56,10 @@ func codingMutants() []scriptedMutant {
 			in("code.go", "return replyTo(h.Pieces.Drop(q.Blobs...).Wait())",
 				"h.locked(func() { for _, id := range q.Blobs { h.dropped.add(id) } })\nreturn replyTo(h.Pieces.Drop(q.Blobs...).Wait())")},
 		{"release-leaves-shards", dir, "TestAReleaseLeavesNothingEvenIfItOvertakesTheCoder", tidy, in("drop.go", "h.kindsHere(blob.Group())", "record.Copy.Set()")},
-		{"no-drain-of-a-slot", dir, swap, tidy, in("surplus.go", " || c.IsWide() && c.HasMember(h.Peers.Self)", "")},
+		{"no-drain-of-a-slot", dir, swap, tidy, in("surplus.go", "if c := cfg.Group(id); c != nil {", "if c := cfg.Group(id); c != nil && !c.HasMember(h.Peers.Self) {")},
 		{"drain-a-slot-early", dir, "TestAHolderKeepsTheShardOfAFormerSlotUntilTheEpochIsComplete", whole, in("surplus.go", "c.SlotsHeld(", "c.SlotsOf(")},
 		{"drain-a-slot-late", dir, "TestNoShardIsDroppedOnceItsSlotHasComeBack", whole, in("surplus.go", "now == nil || now.Epoch != c.Epoch", "now == nil")},
 		{"cursors-of-another-slot", dir, swap, whole, in("cursors.go", "record.PieceKinds(all[needsEntry].Seq) != g.needs", "g == nil")},
-		{"cursors-outlive-their-shards", dir, "TestASlotThatComesBackIsFilledAgain", whole, in("surplus.go", "h.Pieces.QueueValue(c.ID, nil)", "h.Pieces.Drop()")},
+		{"cursors-outlive-their-shards", dir, "TestASlotThatComesBackIsFilledAgain", whole, in("surplus.go", "s.Pieces.QueueValue(c.ID, nil)", "s.Pieces.Drop()")},
 	}
 }

@@ -120,7 +120,7 @@ func (s *sim) stockOf(id record.BlobID) stock {
 			b.whole = append(b.whole, n)
 		}
 		for number := range b.shards {
-			if (b.group.Salvaged || b.group.SlotsHeld(n.id).Has(number)) && s.hasPiece(n, id.Shard(number)) {
+			if (s.countsAnywhere(b.group.ID) || b.group.SlotsHeld(n.id).Has(number)) && s.hasPiece(n, id.Shard(number)) {
 				b.shards[number] = append(b.shards[number], n)
 			}
 		}
@@ -136,10 +136,16 @@ func (s *sim) membersOf(id record.BlobID) []config.ServerID {
 	return nil
 }
 
-// mustKeep reports whether a server's piece of a blob counts. In a salvaged group anybody's does, since it is offered to the holders.
+// mustKeep reports whether a server's piece of a blob counts.
 func (s *sim) mustKeep(n *node, id record.BlobID) bool {
 	g := s.config.Group(id.Group())
-	return g != nil && (g.Salvaged || g.HasMember(n.id))
+	return g != nil && g.HasMember(n.id) || s.countsAnywhere(id.Group())
+}
+
+// countsAnywhere reports whether a group has had more faults than it survives. Anybody's piece then counts, since it is handed back.
+func (s *sim) countsAnywhere(id record.GroupID) bool {
+	g := s.config.Group(id)
+	return g != nil && g.Salvaged || slices.Contains(s.overdrawn, id)
 }
 
 // copiesOf counts a part's record like a blob, since nothing else names the part's bytes.

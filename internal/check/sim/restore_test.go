@@ -196,3 +196,42 @@ func TestRecordsAreNotLeftAsideOnceOthersHaveShownUp(t *testing.T) {
 	}
 	s.expect("kept", true)
 }
+
+// The file was replaced after the backups, and its group has been deleted since.
+func TestRestoredServersReviveADeletedGroup(t *testing.T) {
+	s := newRestorable(t, 6)
+	s.backUp(s.nodes...)
+	owners := s.config.Route(1).Last().Owners
+	group := s.recordOf(s.node(owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID.Group()
+	s.do(t, s.nodes[0], putOf("b", "kept", 1))
+	s.do(t, s.nodes[0], putOf("b", "deleted", -1))
+	s.order(func(c *admin.Client) error {
+		_, err := c.Drain(api.Drain{Server: s.node(s.config.Group(group).Holders[0]).name, Order: api.Order{In: time.Hour}})
+		return err
+	})
+	s.await("deleting the group", time.Minute, func() bool { return s.config.GroupDeleted(group) })
+	s.restore(s.nodes...)
+	s.Run(time.Minute)
+	s.salvage()
+	if s.config.GroupDeleted(group) {
+		t.Fatal("bytes: the group is still deleted")
+	}
+	s.expect("kept", true)
+}
+
+func TestTheAuditAfterASalvageCallsNoFileLostThatARestoredServerHas(t *testing.T) {
+	s := movedSinceBackups(t)
+	s.restore(s.nodes...)
+	until := s.Elapsed() + 10*time.Second
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reset || p.Request.PutCopy != nil && s.Elapsed() < until }
+	var found *api.Audited
+	s.order(func(c *admin.Client) (err error) {
+		if _, err = c.Salvage(api.Salvage{Confirm: true}); err == nil {
+			found, err = c.AuditAll(nil)
+		}
+		return err
+	})
+	if found.Checked != 2 || found.Err() != nil {
+		t.Errorf("verdict: the audit says %+v", *found)
+	}
+}

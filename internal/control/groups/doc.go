@@ -40,4 +40,7 @@ package groups
 // # Deleting a group
 //
 // Sealing (rule D5) begins an epoch, and each holder must say under that epoch that it has no piece. So a blob from a
-// writer with an old config is either refused or seen. The id is never used again. A salvaged group is never deleted.
+// writer with an old config is either refused or seen. No other group gets its id. A salvaged group is never deleted.
+//
+// A server that was given up, or is restored from a backup, may still have a piece that a record names. It reports that, and
+// the group is revived, closed and with the code of the piece, on the servers of an open group.

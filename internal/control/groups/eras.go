@@ -12,6 +12,9 @@ const (
 	EraMargin = 3 * time.Second
 	// longestUpload is how long an upload can keep its era open, and so hold up the sweep.
 	longestUpload = 24 * time.Hour
+	// A server that is down keeps its eras open for longestPause, since its uploads may yet go on, or for one part in pauseShare of erase-within.
+	longestPause = 10 * time.Minute
+	pauseShare   = 4
 	// eraSamples is about how many samples an eraDelay keeps.
 	eraSamples = 8
 )
@@ -46,10 +49,14 @@ func (d *Draft) CloseEras() {
 	if len(d.Delta.Fix) == 0 {
 		return
 	}
-	open := t.recentEra.old
+	open, patience := t.recentEra.old, min(longestPause, d.Config.Settings.EraseDeadline()/pauseShare)
 	for s := range d.Config.Servers() {
 		b, reported := d.Term.Heartbeats.Last(s)
-		if !reported || d.Health[s.ID] != place.Up {
+		if d.Health[s.ID] == place.Down && (s.Leaves != 0 || d.Elapsed-d.Term.Servers[s.ID].DownSince >= patience) {
+			continue
+		}
+		if !reported {
+			open = 0 // it may be uploading in any era
 			continue
 		}
 		// A server whose config lags makes its next blob in an old era.

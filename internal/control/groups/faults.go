@@ -70,10 +70,25 @@ func (g Group) survives(faulty func(config.ServerID) bool) bool {
 	return g.Survives(slices.DeleteFunc(g.Members(), func(id config.ServerID) bool { return !faulty(id) }))
 }
 
+// sparesUnasked is survives, for members of which some would have to be given up. Several never take the last spare shard:
+// any that is left may turn out to be rotten, and they may well come back.
+func (g Group) sparesUnasked(faulty func(config.ServerID) bool) bool {
+	var slots config.Slots
+	for _, id := range g.Members() {
+		if faulty(id) {
+			slots |= g.SlotsHeld(id)
+		}
+	}
+	return g.survives(faulty) && (core.CountFunc(g.Members(), faulty) <= 1 || slots.Count() < g.Code.M)
+}
+
 // hasTooManyFaults reports whether a group cannot complete until a server or a disk is back, or it is salvaged.
 // A member that is down counts, since the controller may not give up on it beside too many other faults (rule B7).
 func (g Group) hasTooManyFaults(alive func(config.ServerID) bool) bool {
 	awaited := func(id config.ServerID) bool { return !alive(id) && !slices.Contains(g.GivenUp, id) }
 	faulty := func(id config.ServerID) bool { return !alive(id) || g.isWiped(id) }
-	return !g.survives(faulty) && (!g.Waived || slices.ContainsFunc(g.Members(), awaited))
+	if slices.ContainsFunc(g.Members(), awaited) {
+		return !g.sparesUnasked(faulty)
+	}
+	return !g.survives(faulty) && !g.Waived
 }

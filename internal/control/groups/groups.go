@@ -18,6 +18,7 @@ import (
 type Tracker struct {
 	term        *core.Term
 	holdings    *holdings
+	stranded    stranded
 	noSuccessor atomic.Int64 // how many groups have a slot that no server can take
 	unsettled   atomic.Bool  // the last decisions spread or widened groups, so more may follow once those are complete
 	chosen      atomic.Pointer[chosenCode]
@@ -42,6 +43,7 @@ func NewTracker(t *core.Term, c *config.Config) *Tracker {
 // Hear records a server's report. c is no older than the reporter's config.
 func (t *Tracker) Hear(c *config.Config, from wire.Sender, report *wire.Report) {
 	t.holdings.add(c, from, report.Groups, t.term.Rt.Elapsed())
+	t.stranded.add(report.Files.Stranded)
 }
 
 // Draft adds decisions on groups to a draft.
@@ -111,6 +113,7 @@ func (d *Draft) Maintain() {
 	slots := groups.newSlotMover()
 	t.repair.note(slots.bytesToRepair(), d.Elapsed)
 	slots.moveSlots()
+	slots.reviveGroups()
 	if d.Elapsed-d.Term.ServersChanged >= JoinsSettleAfter {
 		if len(d.claimedGroups) == 0 {
 			groups.openGroups()

@@ -23,7 +23,7 @@ func (m *slotMover) toSalvage(named []config.ServerID) (salvaged []salvagedGroup
 		faulty := func(id config.ServerID) bool {
 			return slices.Contains(lost, id) || slices.Contains(g.GivenUp, id) || g.isWiped(id)
 		}
-		if g.survives(faulty) || len(lost) == 0 && (!m.isBlocked(g) || m.Config.Format < faultsFormat) {
+		if g.sparesUnasked(faulty) || len(lost) == 0 && (!m.isBlocked(g) || m.Config.Format < faultsFormat) {
 			continue
 		}
 		stripe := g.stripe(nil)

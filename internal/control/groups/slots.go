@@ -142,7 +142,7 @@ func (m *slotMover) toGiveUp(g Group) []config.ServerID {
 	faulty := func(id config.ServerID) bool {
 		return slices.Contains(unheard, id) || slices.Contains(g.GivenUp, id) || g.isWiped(id)
 	}
-	if core.CountFunc(unheard, m.isGone) < len(unheard) || !g.survives(faulty) {
+	if core.CountFunc(unheard, m.isGone) < len(unheard) || !g.sparesUnasked(faulty) {
 		return nil
 	}
 	return unheard

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -134,13 +135,23 @@ func (r *auditRun) checkShare(server string, share auditShare) error {
 }
 
 // decidedPage checks a page again after repair has come further, if some of its files could be neither found nor proved lost.
+// While their pieces are being handed back, it goes on for as long as that gains files.
 func (r *auditRun) decidedPage(server string, q wire.Audit) (*wire.AuditPage, error) {
 	page, err := r.page(server, q)
-	for try := 1; err == nil && len(page.Unreachable) > 0 && try < pageTries && r.awaitRepair(); try++ {
+	fewest := math.MaxInt
+	for try, gained := 1, r.rt.Elapsed(); err == nil && len(page.Unreachable) > 0; {
+		if page.Returning && r.rt.Elapsed()-gained < repairStall {
+			env.Sleep(r.rt, time.Second)
+		} else if try++; try > pageTries || !r.awaitRepair() {
+			break
+		}
 		earlier := page
 		if page, err = r.page(server, q); err == nil {
 			repaired := slices.DeleteFunc(earlier.Short, func(name string) bool { return !page.Last && name >= page.Next })
 			page.Short = slices.Compact(slices.Sorted(slices.Values(append(page.Short, repaired...))))
+			if len(page.Unreachable) < fewest {
+				fewest, gained = len(page.Unreachable), r.rt.Elapsed()
+			}
 		}
 	}
 	return page, err

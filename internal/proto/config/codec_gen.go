@@ -1409,34 +1409,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups)))
 			for za0006 := range z.CreateGroups {
-				// check for omitted fields
-				zb0003Len := uint32(2)
-				var zb0003Mask uint8 /* 2 bits */
-				_ = zb0003Mask
-				if z.CreateGroups[za0006].Code.IsZero() {
-					zb0003Len--
-					zb0003Mask |= 0x2
-				}
-				// variable map header, size zb0003Len
-				o = append(o, 0x80|uint8(zb0003Len))
-
-				// skip if no fields are to be emitted
-				if zb0003Len != 0 {
-					// string "Holders"
-					o = append(o, 0xa7, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72, 0x73)
-					o = msgp.AppendArrayHeader(o, uint32(len(z.CreateGroups[za0006].Holders)))
-					for za0007 := range z.CreateGroups[za0006].Holders {
-						o = msgp.AppendUint32(o, uint32(z.CreateGroups[za0006].Holders[za0007]))
-					}
-					if (zb0003Mask & 0x2) == 0 { // if not omitted
-						// string "Code"
-						o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
-						o, err = z.CreateGroups[za0006].Code.MarshalMsg(o)
-						if err != nil {
-							err = msgp.WrapError(err, "CreateGroups", za0006, "Code")
-							return
-						}
-					}
+				o, err = z.CreateGroups[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateGroups", za0006)
+					return
 				}
 			}
 		}
@@ -1444,10 +1420,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "WidenGroups"
 			o = append(o, 0xab, 0x57, 0x69, 0x64, 0x65, 0x6e, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.WidenGroups)))
-			for za0008 := range z.WidenGroups {
-				o, err = z.WidenGroups[za0008].MarshalMsg(o)
+			for za0007 := range z.WidenGroups {
+				o, err = z.WidenGroups[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "WidenGroups", za0008)
+					err = msgp.WrapError(err, "WidenGroups", za0007)
 					return
 				}
 			}
@@ -1456,10 +1432,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "MoveSlots"
 			o = append(o, 0xa9, 0x4d, 0x6f, 0x76, 0x65, 0x53, 0x6c, 0x6f, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MoveSlots)))
-			for za0009 := range z.MoveSlots {
-				o, err = z.MoveSlots[za0009].MarshalMsg(o)
+			for za0008 := range z.MoveSlots {
+				o, err = z.MoveSlots[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MoveSlots", za0009)
+					err = msgp.WrapError(err, "MoveSlots", za0008)
 					return
 				}
 			}
@@ -1468,82 +1444,82 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "GiveUpMembers"
 			o = append(o, 0xad, 0x47, 0x69, 0x76, 0x65, 0x55, 0x70, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.GiveUpMembers)))
-			for za0010 := range z.GiveUpMembers {
+			for za0009 := range z.GiveUpMembers {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.GiveUpMembers[za0010].Group.MarshalMsg(o)
+				o, err = z.GiveUpMembers[za0009].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "GiveUpMembers", za0010, "Group")
+					err = msgp.WrapError(err, "GiveUpMembers", za0009, "Group")
 					return
 				}
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.GiveUpMembers[za0010].Server))
+				o = msgp.AppendUint32(o, uint32(z.GiveUpMembers[za0009].Server))
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "LostDisks"
 			o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LostDisks)))
-			for za0011 := range z.LostDisks {
+			for za0010 := range z.LostDisks {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.LostDisks[za0011].Group.MarshalMsg(o)
+				o, err = z.LostDisks[za0010].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "LostDisks", za0011, "Group")
+					err = msgp.WrapError(err, "LostDisks", za0010, "Group")
 					return
 				}
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.LostDisks[za0011].Server))
+				o = msgp.AppendUint32(o, uint32(z.LostDisks[za0010].Server))
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "HealMembers"
 			o = append(o, 0xab, 0x48, 0x65, 0x61, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.HealMembers)))
-			for za0012 := range z.HealMembers {
+			for za0011 := range z.HealMembers {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.HealMembers[za0012].Group.MarshalMsg(o)
+				o, err = z.HealMembers[za0011].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "HealMembers", za0012, "Group")
+					err = msgp.WrapError(err, "HealMembers", za0011, "Group")
 					return
 				}
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.HealMembers[za0012].Server))
+				o = msgp.AppendUint32(o, uint32(z.HealMembers[za0011].Server))
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RecallMembers"
 			o = append(o, 0xad, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecallMembers)))
-			for za0013 := range z.RecallMembers {
+			for za0012 := range z.RecallMembers {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.RecallMembers[za0013].Group.MarshalMsg(o)
+				o, err = z.RecallMembers[za0012].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RecallMembers", za0013, "Group")
+					err = msgp.WrapError(err, "RecallMembers", za0012, "Group")
 					return
 				}
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o = msgp.AppendUint32(o, uint32(z.RecallMembers[za0013].Server))
+				o = msgp.AppendUint32(o, uint32(z.RecallMembers[za0012].Server))
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "SalvageGroups"
 			o = append(o, 0xad, 0x53, 0x61, 0x6c, 0x76, 0x61, 0x67, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SalvageGroups)))
-			for za0014 := range z.SalvageGroups {
-				o, err = z.SalvageGroups[za0014].MarshalMsg(o)
+			for za0013 := range z.SalvageGroups {
+				o, err = z.SalvageGroups[za0013].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SalvageGroups", za0014)
+					err = msgp.WrapError(err, "SalvageGroups", za0013)
 					return
 				}
 			}
@@ -1552,18 +1528,18 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "CloseGroups"
 			o = append(o, 0xab, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CloseGroups)))
-			for za0015 := range z.CloseGroups {
+			for za0014 := range z.CloseGroups {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.CloseGroups[za0015].Group.MarshalMsg(o)
+				o, err = z.CloseGroups[za0014].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0015, "Group")
+					err = msgp.WrapError(err, "CloseGroups", za0014, "Group")
 					return
 				}
 				// string "Closed"
 				o = append(o, 0xa6, 0x43, 0x6c, 0x6f, 0x73, 0x65, 0x64)
-				o = msgp.AppendBool(o, z.CloseGroups[za0015].Closed)
+				o = msgp.AppendBool(o, z.CloseGroups[za0014].Closed)
 			}
 		}
 		// string "OpenEra"
@@ -1577,16 +1553,16 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "WriteOff"
 			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x65, 0x4f, 0x66, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteOff)))
-			for za0016 := range z.WriteOff {
+			for za0015 := range z.WriteOff {
 				// map header, size 2
 				// string "Route"
 				o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0016].Route))
+				o = msgp.AppendUint64(o, uint64(z.WriteOff[za0015].Route))
 				// string "Window"
 				o = append(o, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
-				o, err = z.WriteOff[za0016].Window.MarshalMsg(o)
+				o, err = z.WriteOff[za0015].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0016, "Window")
+					err = msgp.WrapError(err, "WriteOff", za0015, "Window")
 					return
 				}
 			}
@@ -1595,18 +1571,18 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Split"
 			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Split)))
-			for za0017 := range z.Split {
-				o = msgp.AppendUint64(o, uint64(z.Split[za0017]))
+			for za0016 := range z.Split {
+				o = msgp.AppendUint64(o, uint64(z.Split[za0016]))
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "CreateBuckets"
 			o = append(o, 0xad, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateBuckets)))
-			for za0018 := range z.CreateBuckets {
-				o, err = z.CreateBuckets[za0018].MarshalMsg(o)
+			for za0017 := range z.CreateBuckets {
+				o, err = z.CreateBuckets[za0017].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0018)
+					err = msgp.WrapError(err, "CreateBuckets", za0017)
 					return
 				}
 			}
@@ -1615,10 +1591,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "CreateKeys"
 			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CreateKeys)))
-			for za0019 := range z.CreateKeys {
-				o, err = z.CreateKeys[za0019].MarshalMsg(o)
+			for za0018 := range z.CreateKeys {
+				o, err = z.CreateKeys[za0018].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0019)
+					err = msgp.WrapError(err, "CreateKeys", za0018)
 					return
 				}
 			}
@@ -1627,21 +1603,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "RevokeKeys"
 			o = append(o, 0xaa, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeKeys)))
-			for za0020 := range z.RevokeKeys {
+			for za0019 := range z.RevokeKeys {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0020].Born))
-				o = msgp.AppendUint64(o, z.RevokeKeys[za0020].Token)
+				o = msgp.AppendUint64(o, uint64(z.RevokeKeys[za0019].Born))
+				o = msgp.AppendUint64(o, z.RevokeKeys[za0019].Token)
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Quotas"
 			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0021 := range z.Quotas {
-				o, err = z.Quotas[za0021].MarshalMsg(o)
+			for za0020 := range z.Quotas {
+				o, err = z.Quotas[za0020].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0021)
+					err = msgp.WrapError(err, "Quotas", za0020)
 					return
 				}
 			}
@@ -1650,19 +1626,19 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0022 := range z.CORS {
+			for za0021 := range z.CORS {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.CORS[za0022].Bucket.MarshalMsg(o)
+				o, err = z.CORS[za0021].Bucket.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0022, "Bucket")
+					err = msgp.WrapError(err, "CORS", za0021, "Bucket")
 					return
 				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0022].Rules)))
-				for za0023 := range z.CORS[za0022].Rules {
-					o, err = z.CORS[za0022].Rules[za0023].MarshalMsg(o)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0021].Rules)))
+				for za0022 := range z.CORS[za0021].Rules {
+					o, err = z.CORS[za0021].Rules[za0022].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0022, "Rules", za0023)
+						err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
 						return
 					}
 				}
@@ -1672,21 +1648,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Spend"
 			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spend)))
-			for za0024 := range z.Spend {
-				o = msgp.AppendUint64(o, uint64(z.Spend[za0024]))
+			for za0023 := range z.Spend {
+				o = msgp.AppendUint64(o, uint64(z.Spend[za0023]))
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Settle"
 			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0025 := range z.Settle {
+			for za0024 := range z.Settle {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0025].Route))
-				o, err = z.Settle[za0025].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0024].Route))
+				o, err = z.Settle[za0024].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0025, "Window")
+					err = msgp.WrapError(err, "Settle", za0024, "Window")
 					return
 				}
 			}
@@ -1695,13 +1671,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "AllPulled"
 			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0026 := range z.AllPulled {
+			for za0025 := range z.AllPulled {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0026].Route))
-				o, err = z.AllPulled[za0026].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0025].Route))
+				o, err = z.AllPulled[za0025].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0026, "Window")
+					err = msgp.WrapError(err, "AllPulled", za0025, "Window")
 					return
 				}
 			}
@@ -1710,13 +1686,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0027 := range z.Complete {
+			for za0026 := range z.Complete {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0027].Route))
-				o, err = z.Complete[za0027].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0026].Route))
+				o, err = z.Complete[za0026].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0027, "Window")
+					err = msgp.WrapError(err, "Complete", za0026, "Window")
 					return
 				}
 			}
@@ -1725,18 +1701,18 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ForgetPlans"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0028 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0028]))
+			for za0027 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0027]))
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "PutPlans"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0029 := range z.PutPlans {
-				o, err = z.PutPlans[za0029].MarshalMsg(o)
+			for za0028 := range z.PutPlans {
+				o, err = z.PutPlans[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0029)
+					err = msgp.WrapError(err, "PutPlans", za0028)
 					return
 				}
 			}
@@ -1745,10 +1721,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SealGroups"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
-			for za0030 := range z.SealGroups {
-				o, err = z.SealGroups[za0030].MarshalMsg(o)
+			for za0029 := range z.SealGroups {
+				o, err = z.SealGroups[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0030)
+					err = msgp.WrapError(err, "SealGroups", za0029)
 					return
 				}
 			}
@@ -1757,10 +1733,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DeleteGroups"
 			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
-			for za0031 := range z.DeleteGroups {
-				o, err = z.DeleteGroups[za0031].MarshalMsg(o)
+			for za0030 := range z.DeleteGroups {
+				o, err = z.DeleteGroups[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0031)
+					err = msgp.WrapError(err, "DeleteGroups", za0030)
 					return
 				}
 			}
@@ -1769,10 +1745,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Unplan"
 			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0032 := range z.Unplan {
-				o, err = z.Unplan[za0032].MarshalMsg(o)
+			for za0031 := range z.Unplan {
+				o, err = z.Unplan[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0032)
+					err = msgp.WrapError(err, "Unplan", za0031)
 					return
 				}
 			}
@@ -1781,13 +1757,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Plan"
 			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0033 := range z.Plan {
+			for za0032 := range z.Plan {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0033].Route))
-				o, err = z.Plan[za0033].Planned.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0032].Route))
+				o, err = z.Plan[za0032].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0033, "Planned")
+					err = msgp.WrapError(err, "Plan", za0032, "Planned")
 					return
 				}
 			}
@@ -1796,10 +1772,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Fix"
 			o = append(o, 0xa3, 0x46, 0x69, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0034 := range z.Fix {
-				o, err = z.Fix[za0034].MarshalMsg(o)
+			for za0033 := range z.Fix {
+				o, err = z.Fix[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0034)
+					err = msgp.WrapError(err, "Fix", za0033)
 					return
 				}
 			}
@@ -1808,13 +1784,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Open"
 			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0035 := range z.Open {
+			for za0034 := range z.Open {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0035].Route))
-				o, err = z.Open[za0035].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0034].Route))
+				o, err = z.Open[za0034].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0035, "Window")
+					err = msgp.WrapError(err, "Open", za0034, "Window")
 					return
 				}
 			}
@@ -1823,10 +1799,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Vouch"
 			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0036 := range z.Vouch {
-				o, err = z.Vouch[za0036].MarshalMsg(o)
+			for za0035 := range z.Vouch {
+				o, err = z.Vouch[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0036)
+					err = msgp.WrapError(err, "Vouch", za0035)
 					return
 				}
 			}
@@ -1835,10 +1811,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DeleteBuckets"
 			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0037 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0037].MarshalMsg(o)
+			for za0036 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0036].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0037)
+					err = msgp.WrapError(err, "DeleteBuckets", za0036)
 					return
 				}
 			}
@@ -1860,10 +1836,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-			for za0038 := range z.Changes {
-				o, err = z.Changes[za0038].MarshalMsg(o)
+			for za0037 := range z.Changes {
+				o, err = z.Changes[za0037].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0038)
+					err = msgp.WrapError(err, "Changes", za0037)
 					return
 				}
 			}
@@ -1872,13 +1848,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Reached"
 			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reached)))
-			for za0039 := range z.Reached {
+			for za0038 := range z.Reached {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, uint32(z.Reached[za0039].Server))
-				o, err = z.Reached[za0039].Log.MarshalMsg(o)
+				o = msgp.AppendUint32(o, uint32(z.Reached[za0038].Server))
+				o, err = z.Reached[za0038].Log.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Reached", za0039, "Log")
+					err = msgp.WrapError(err, "Reached", za0038, "Log")
 					return
 				}
 			}
@@ -2141,133 +2117,139 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.CreateGroups = make([]NewGroup, zb0012)
 			}
 			for za0006 := range z.CreateGroups {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.CreateGroups[za0006].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CreateGroups", za0006)
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0013 > 0 {
-					zb0013--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CreateGroups", za0006)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Holders":
-						var zb0014 uint32
-						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CreateGroups", za0006, "Holders")
-							return
-						}
-						if zb0014 > zf88ce922limitArrays {
-							err = msgp.ErrLimitExceeded
-							return
-						}
-						if cap(z.CreateGroups[za0006].Holders) >= int(zb0014) {
-							z.CreateGroups[za0006].Holders = (z.CreateGroups[za0006].Holders)[:zb0014]
-						} else {
-							z.CreateGroups[za0006].Holders = make([]ServerID, zb0014)
-						}
-						for za0007 := range z.CreateGroups[za0006].Holders {
-							{
-								var zb0015 uint32
-								zb0015, bts, err = msgp.ReadUint32Bytes(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "CreateGroups", za0006, "Holders", za0007)
-									return
-								}
-								z.CreateGroups[za0006].Holders[za0007] = ServerID(zb0015)
-							}
-						}
-					case "Code":
-						bts, err = z.CreateGroups[za0006].Code.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CreateGroups", za0006, "Code")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CreateGroups", za0006)
-							return
-						}
-					}
-				}
 			}
 		case "WidenGroups":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WidenGroups")
 				return
 			}
-			if zb0016 > zf88ce922limitArrays {
+			if zb0013 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WidenGroups) >= int(zb0016) {
-				z.WidenGroups = (z.WidenGroups)[:zb0016]
+			if cap(z.WidenGroups) >= int(zb0013) {
+				z.WidenGroups = (z.WidenGroups)[:zb0013]
 			} else {
-				z.WidenGroups = make([]Widening, zb0016)
+				z.WidenGroups = make([]Widening, zb0013)
 			}
-			for za0008 := range z.WidenGroups {
-				bts, err = z.WidenGroups[za0008].UnmarshalMsg(bts)
+			for za0007 := range z.WidenGroups {
+				bts, err = z.WidenGroups[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WidenGroups", za0008)
+					err = msgp.WrapError(err, "WidenGroups", za0007)
 					return
 				}
 			}
 		case "MoveSlots":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MoveSlots")
 				return
 			}
-			if zb0017 > zf88ce922limitArrays {
+			if zb0014 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.MoveSlots) >= int(zb0017) {
-				z.MoveSlots = (z.MoveSlots)[:zb0017]
+			if cap(z.MoveSlots) >= int(zb0014) {
+				z.MoveSlots = (z.MoveSlots)[:zb0014]
 			} else {
-				z.MoveSlots = make([]SlotMove, zb0017)
+				z.MoveSlots = make([]SlotMove, zb0014)
 			}
-			for za0009 := range z.MoveSlots {
-				bts, err = z.MoveSlots[za0009].UnmarshalMsg(bts)
+			for za0008 := range z.MoveSlots {
+				bts, err = z.MoveSlots[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MoveSlots", za0009)
+					err = msgp.WrapError(err, "MoveSlots", za0008)
 					return
 				}
 			}
 		case "GiveUpMembers":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GiveUpMembers")
+				return
+			}
+			if zb0015 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.GiveUpMembers) >= int(zb0015) {
+				z.GiveUpMembers = (z.GiveUpMembers)[:zb0015]
+			} else {
+				z.GiveUpMembers = make([]GroupMember, zb0015)
+			}
+			for za0009 := range z.GiveUpMembers {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GiveUpMembers", za0009)
+					return
+				}
+				if zb0016 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0016 > 0 {
+					zb0016--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "GiveUpMembers", za0009)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.GiveUpMembers[za0009].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "GiveUpMembers", za0009, "Group")
+							return
+						}
+					case "Server":
+						{
+							var zb0017 uint32
+							zb0017, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "GiveUpMembers", za0009, "Server")
+								return
+							}
+							z.GiveUpMembers[za0009].Server = ServerID(zb0017)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "GiveUpMembers", za0009)
+							return
+						}
+					}
+				}
+			}
+		case "LostDisks":
 			var zb0018 uint32
 			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "GiveUpMembers")
+				err = msgp.WrapError(err, "LostDisks")
 				return
 			}
 			if zb0018 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.GiveUpMembers) >= int(zb0018) {
-				z.GiveUpMembers = (z.GiveUpMembers)[:zb0018]
+			if cap(z.LostDisks) >= int(zb0018) {
+				z.LostDisks = (z.LostDisks)[:zb0018]
 			} else {
-				z.GiveUpMembers = make([]GroupMember, zb0018)
+				z.LostDisks = make([]GroupMember, zb0018)
 			}
-			for za0010 := range z.GiveUpMembers {
+			for za0010 := range z.LostDisks {
 				var zb0019 uint32
 				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "GiveUpMembers", za0010)
+					err = msgp.WrapError(err, "LostDisks", za0010)
 					return
 				}
 				if zb0019 > zf88ce922limitMaps {
@@ -2278,14 +2260,14 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "GiveUpMembers", za0010)
+						err = msgp.WrapError(err, "LostDisks", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.GiveUpMembers[za0010].Group.UnmarshalMsg(bts)
+						bts, err = z.LostDisks[za0010].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "GiveUpMembers", za0010, "Group")
+							err = msgp.WrapError(err, "LostDisks", za0010, "Group")
 							return
 						}
 					case "Server":
@@ -2293,41 +2275,41 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0020 uint32
 							zb0020, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "GiveUpMembers", za0010, "Server")
+								err = msgp.WrapError(err, "LostDisks", za0010, "Server")
 								return
 							}
-							z.GiveUpMembers[za0010].Server = ServerID(zb0020)
+							z.LostDisks[za0010].Server = ServerID(zb0020)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "GiveUpMembers", za0010)
+							err = msgp.WrapError(err, "LostDisks", za0010)
 							return
 						}
 					}
 				}
 			}
-		case "LostDisks":
+		case "HealMembers":
 			var zb0021 uint32
 			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LostDisks")
+				err = msgp.WrapError(err, "HealMembers")
 				return
 			}
 			if zb0021 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LostDisks) >= int(zb0021) {
-				z.LostDisks = (z.LostDisks)[:zb0021]
+			if cap(z.HealMembers) >= int(zb0021) {
+				z.HealMembers = (z.HealMembers)[:zb0021]
 			} else {
-				z.LostDisks = make([]GroupMember, zb0021)
+				z.HealMembers = make([]GroupMember, zb0021)
 			}
-			for za0011 := range z.LostDisks {
+			for za0011 := range z.HealMembers {
 				var zb0022 uint32
 				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LostDisks", za0011)
+					err = msgp.WrapError(err, "HealMembers", za0011)
 					return
 				}
 				if zb0022 > zf88ce922limitMaps {
@@ -2338,14 +2320,14 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "LostDisks", za0011)
+						err = msgp.WrapError(err, "HealMembers", za0011)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.LostDisks[za0011].Group.UnmarshalMsg(bts)
+						bts, err = z.HealMembers[za0011].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "LostDisks", za0011, "Group")
+							err = msgp.WrapError(err, "HealMembers", za0011, "Group")
 							return
 						}
 					case "Server":
@@ -2353,41 +2335,41 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0023 uint32
 							zb0023, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "LostDisks", za0011, "Server")
+								err = msgp.WrapError(err, "HealMembers", za0011, "Server")
 								return
 							}
-							z.LostDisks[za0011].Server = ServerID(zb0023)
+							z.HealMembers[za0011].Server = ServerID(zb0023)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "LostDisks", za0011)
+							err = msgp.WrapError(err, "HealMembers", za0011)
 							return
 						}
 					}
 				}
 			}
-		case "HealMembers":
+		case "RecallMembers":
 			var zb0024 uint32
 			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "HealMembers")
+				err = msgp.WrapError(err, "RecallMembers")
 				return
 			}
 			if zb0024 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.HealMembers) >= int(zb0024) {
-				z.HealMembers = (z.HealMembers)[:zb0024]
+			if cap(z.RecallMembers) >= int(zb0024) {
+				z.RecallMembers = (z.RecallMembers)[:zb0024]
 			} else {
-				z.HealMembers = make([]GroupMember, zb0024)
+				z.RecallMembers = make([]GroupMember, zb0024)
 			}
-			for za0012 := range z.HealMembers {
+			for za0012 := range z.RecallMembers {
 				var zb0025 uint32
 				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HealMembers", za0012)
+					err = msgp.WrapError(err, "RecallMembers", za0012)
 					return
 				}
 				if zb0025 > zf88ce922limitMaps {
@@ -2398,14 +2380,14 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "HealMembers", za0012)
+						err = msgp.WrapError(err, "RecallMembers", za0012)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.HealMembers[za0012].Group.UnmarshalMsg(bts)
+						bts, err = z.RecallMembers[za0012].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "HealMembers", za0012, "Group")
+							err = msgp.WrapError(err, "RecallMembers", za0012, "Group")
 							return
 						}
 					case "Server":
@@ -2413,154 +2395,94 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							var zb0026 uint32
 							zb0026, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HealMembers", za0012, "Server")
+								err = msgp.WrapError(err, "RecallMembers", za0012, "Server")
 								return
 							}
-							z.HealMembers[za0012].Server = ServerID(zb0026)
+							z.RecallMembers[za0012].Server = ServerID(zb0026)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "HealMembers", za0012)
-							return
-						}
-					}
-				}
-			}
-		case "RecallMembers":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RecallMembers")
-				return
-			}
-			if zb0027 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RecallMembers) >= int(zb0027) {
-				z.RecallMembers = (z.RecallMembers)[:zb0027]
-			} else {
-				z.RecallMembers = make([]GroupMember, zb0027)
-			}
-			for za0013 := range z.RecallMembers {
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RecallMembers", za0013)
-					return
-				}
-				if zb0028 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0028 > 0 {
-					zb0028--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "RecallMembers", za0013)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Group":
-						bts, err = z.RecallMembers[za0013].Group.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "RecallMembers", za0013, "Group")
-							return
-						}
-					case "Server":
-						{
-							var zb0029 uint32
-							zb0029, bts, err = msgp.ReadUint32Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "RecallMembers", za0013, "Server")
-								return
-							}
-							z.RecallMembers[za0013].Server = ServerID(zb0029)
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "RecallMembers", za0013)
+							err = msgp.WrapError(err, "RecallMembers", za0012)
 							return
 						}
 					}
 				}
 			}
 		case "SalvageGroups":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SalvageGroups")
 				return
 			}
-			if zb0030 > zf88ce922limitArrays {
+			if zb0027 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SalvageGroups) >= int(zb0030) {
-				z.SalvageGroups = (z.SalvageGroups)[:zb0030]
+			if cap(z.SalvageGroups) >= int(zb0027) {
+				z.SalvageGroups = (z.SalvageGroups)[:zb0027]
 			} else {
-				z.SalvageGroups = make([]record.GroupID, zb0030)
+				z.SalvageGroups = make([]record.GroupID, zb0027)
 			}
-			for za0014 := range z.SalvageGroups {
-				bts, err = z.SalvageGroups[za0014].UnmarshalMsg(bts)
+			for za0013 := range z.SalvageGroups {
+				bts, err = z.SalvageGroups[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SalvageGroups", za0014)
+					err = msgp.WrapError(err, "SalvageGroups", za0013)
 					return
 				}
 			}
 		case "CloseGroups":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CloseGroups")
 				return
 			}
-			if zb0031 > zf88ce922limitArrays {
+			if zb0028 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CloseGroups) >= int(zb0031) {
-				z.CloseGroups = (z.CloseGroups)[:zb0031]
+			if cap(z.CloseGroups) >= int(zb0028) {
+				z.CloseGroups = (z.CloseGroups)[:zb0028]
 			} else {
-				z.CloseGroups = make([]GroupClosing, zb0031)
+				z.CloseGroups = make([]GroupClosing, zb0028)
 			}
-			for za0015 := range z.CloseGroups {
-				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0014 := range z.CloseGroups {
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CloseGroups", za0015)
+					err = msgp.WrapError(err, "CloseGroups", za0014)
 					return
 				}
-				if zb0032 > zf88ce922limitMaps {
+				if zb0029 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0032 > 0 {
-					zb0032--
+				for zb0029 > 0 {
+					zb0029--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CloseGroups", za0015)
+						err = msgp.WrapError(err, "CloseGroups", za0014)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.CloseGroups[za0015].Group.UnmarshalMsg(bts)
+						bts, err = z.CloseGroups[za0014].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0015, "Group")
+							err = msgp.WrapError(err, "CloseGroups", za0014, "Group")
 							return
 						}
 					case "Closed":
-						z.CloseGroups[za0015].Closed, bts, err = msgp.ReadBoolBytes(bts)
+						z.CloseGroups[za0014].Closed, bts, err = msgp.ReadBoolBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0015, "Closed")
+							err = msgp.WrapError(err, "CloseGroups", za0014, "Closed")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CloseGroups", za0015)
+							err = msgp.WrapError(err, "CloseGroups", za0014)
 							return
 						}
 					}
@@ -2573,183 +2495,183 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WriteOff":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WriteOff")
 				return
 			}
-			if zb0033 > zf88ce922limitArrays {
+			if zb0030 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteOff) >= int(zb0033) {
-				z.WriteOff = (z.WriteOff)[:zb0033]
+			if cap(z.WriteOff) >= int(zb0030) {
+				z.WriteOff = (z.WriteOff)[:zb0030]
 			} else {
-				z.WriteOff = make([]WriteOff, zb0033)
+				z.WriteOff = make([]WriteOff, zb0030)
 			}
-			for za0016 := range z.WriteOff {
-				var zb0034 uint32
-				zb0034, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0015 := range z.WriteOff {
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteOff", za0016)
+					err = msgp.WrapError(err, "WriteOff", za0015)
 					return
 				}
-				if zb0034 > zf88ce922limitMaps {
+				if zb0031 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0034 > 0 {
-					zb0034--
+				for zb0031 > 0 {
+					zb0031--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "WriteOff", za0016)
+						err = msgp.WrapError(err, "WriteOff", za0015)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Route":
 						{
-							var zb0035 uint64
-							zb0035, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0032 uint64
+							zb0032, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "WriteOff", za0016, "Route")
+								err = msgp.WrapError(err, "WriteOff", za0015, "Route")
 								return
 							}
-							z.WriteOff[za0016].Route = RouteID(zb0035)
+							z.WriteOff[za0015].Route = RouteID(zb0032)
 						}
 					case "Window":
-						bts, err = z.WriteOff[za0016].Window.UnmarshalMsg(bts)
+						bts, err = z.WriteOff[za0015].Window.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0016, "Window")
+							err = msgp.WrapError(err, "WriteOff", za0015, "Window")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "WriteOff", za0016)
+							err = msgp.WrapError(err, "WriteOff", za0015)
 							return
 						}
 					}
 				}
 			}
 		case "Split":
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Split")
+				return
+			}
+			if zb0033 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Split) >= int(zb0033) {
+				z.Split = (z.Split)[:zb0033]
+			} else {
+				z.Split = make([]RouteID, zb0033)
+			}
+			for za0016 := range z.Split {
+				{
+					var zb0034 uint64
+					zb0034, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Split", za0016)
+						return
+					}
+					z.Split[za0016] = RouteID(zb0034)
+				}
+			}
+		case "CreateBuckets":
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreateBuckets")
+				return
+			}
+			if zb0035 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CreateBuckets) >= int(zb0035) {
+				z.CreateBuckets = (z.CreateBuckets)[:zb0035]
+			} else {
+				z.CreateBuckets = make([]NewBucket, zb0035)
+			}
+			for za0017 := range z.CreateBuckets {
+				bts, err = z.CreateBuckets[za0017].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CreateBuckets", za0017)
+					return
+				}
+			}
+		case "CreateKeys":
 			var zb0036 uint32
 			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Split")
+				err = msgp.WrapError(err, "CreateKeys")
 				return
 			}
 			if zb0036 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Split) >= int(zb0036) {
-				z.Split = (z.Split)[:zb0036]
+			if cap(z.CreateKeys) >= int(zb0036) {
+				z.CreateKeys = (z.CreateKeys)[:zb0036]
 			} else {
-				z.Split = make([]RouteID, zb0036)
+				z.CreateKeys = make([]Key, zb0036)
 			}
-			for za0017 := range z.Split {
-				{
-					var zb0037 uint64
-					zb0037, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Split", za0017)
-						return
-					}
-					z.Split[za0017] = RouteID(zb0037)
-				}
-			}
-		case "CreateBuckets":
-			var zb0038 uint32
-			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateBuckets")
-				return
-			}
-			if zb0038 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateBuckets) >= int(zb0038) {
-				z.CreateBuckets = (z.CreateBuckets)[:zb0038]
-			} else {
-				z.CreateBuckets = make([]NewBucket, zb0038)
-			}
-			for za0018 := range z.CreateBuckets {
-				bts, err = z.CreateBuckets[za0018].UnmarshalMsg(bts)
+			for za0018 := range z.CreateKeys {
+				bts, err = z.CreateKeys[za0018].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CreateBuckets", za0018)
-					return
-				}
-			}
-		case "CreateKeys":
-			var zb0039 uint32
-			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CreateKeys")
-				return
-			}
-			if zb0039 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CreateKeys) >= int(zb0039) {
-				z.CreateKeys = (z.CreateKeys)[:zb0039]
-			} else {
-				z.CreateKeys = make([]Key, zb0039)
-			}
-			for za0019 := range z.CreateKeys {
-				bts, err = z.CreateKeys[za0019].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CreateKeys", za0019)
+					err = msgp.WrapError(err, "CreateKeys", za0018)
 					return
 				}
 			}
 		case "RevokeKeys":
-			var zb0040 uint32
-			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokeKeys")
 				return
 			}
-			if zb0040 > zf88ce922limitArrays {
+			if zb0037 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeKeys) >= int(zb0040) {
-				z.RevokeKeys = (z.RevokeKeys)[:zb0040]
+			if cap(z.RevokeKeys) >= int(zb0037) {
+				z.RevokeKeys = (z.RevokeKeys)[:zb0037]
 			} else {
-				z.RevokeKeys = make([]KeyID, zb0040)
+				z.RevokeKeys = make([]KeyID, zb0037)
 			}
-			for za0020 := range z.RevokeKeys {
-				var zb0041 uint32
-				zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0019 := range z.RevokeKeys {
+				var zb0038 uint32
+				zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokeKeys", za0020)
+					err = msgp.WrapError(err, "RevokeKeys", za0019)
 					return
 				}
-				for zb0041 > 0 {
+				for zb0038 > 0 {
 					{
-						var zb0042 uint64
-						zb0042, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0039 uint64
+						zb0039, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RevokeKeys", za0020, "Born")
+							err = msgp.WrapError(err, "RevokeKeys", za0019, "Born")
 							return
 						}
-						z.RevokeKeys[za0020].Born = Version(zb0042)
+						z.RevokeKeys[za0019].Born = Version(zb0039)
 					}
-					if zb0041--; zb0041 == 0 {
+					if zb0038--; zb0038 == 0 {
 						break
 					}
-					z.RevokeKeys[za0020].Token, bts, err = msgp.ReadUint64Bytes(bts)
+					z.RevokeKeys[za0019].Token, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RevokeKeys", za0020, "Token")
+						err = msgp.WrapError(err, "RevokeKeys", za0019, "Token")
 						return
 					}
-					if zb0041--; zb0041 == 0 {
+					if zb0038--; zb0038 == 0 {
 						break
 					}
-					for ; zb0041 > 0; zb0041-- {
+					for ; zb0038 > 0; zb0038-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2759,86 +2681,86 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0043 uint32
-			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0043 > zf88ce922limitArrays {
+			if zb0040 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0043) {
-				z.Quotas = (z.Quotas)[:zb0043]
+			if cap(z.Quotas) >= int(zb0040) {
+				z.Quotas = (z.Quotas)[:zb0040]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0043)
+				z.Quotas = make([]QuotaChange, zb0040)
 			}
-			for za0021 := range z.Quotas {
-				bts, err = z.Quotas[za0021].UnmarshalMsg(bts)
+			for za0020 := range z.Quotas {
+				bts, err = z.Quotas[za0020].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0021)
+					err = msgp.WrapError(err, "Quotas", za0020)
 					return
 				}
 			}
 		case "CORS":
-			var zb0044 uint32
-			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0041 uint32
+			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0044 > zf88ce922limitArrays {
+			if zb0041 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0044) {
-				z.CORS = (z.CORS)[:zb0044]
+			if cap(z.CORS) >= int(zb0041) {
+				z.CORS = (z.CORS)[:zb0041]
 			} else {
-				z.CORS = make([]CORSChange, zb0044)
+				z.CORS = make([]CORSChange, zb0041)
 			}
-			for za0022 := range z.CORS {
-				var zb0045 uint32
-				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0021 := range z.CORS {
+				var zb0042 uint32
+				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0022)
+					err = msgp.WrapError(err, "CORS", za0021)
 					return
 				}
-				for zb0045 > 0 {
-					bts, err = z.CORS[za0022].Bucket.UnmarshalMsg(bts)
+				for zb0042 > 0 {
+					bts, err = z.CORS[za0021].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0022, "Bucket")
+						err = msgp.WrapError(err, "CORS", za0021, "Bucket")
 						return
 					}
-					if zb0045--; zb0045 == 0 {
+					if zb0042--; zb0042 == 0 {
 						break
 					}
-					var zb0046 uint32
-					zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0043 uint32
+					zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0022, "Rules")
+						err = msgp.WrapError(err, "CORS", za0021, "Rules")
 						return
 					}
-					if zb0046 > zf88ce922limitArrays {
+					if zb0043 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0022].Rules) >= int(zb0046) {
-						z.CORS[za0022].Rules = (z.CORS[za0022].Rules)[:zb0046]
+					if cap(z.CORS[za0021].Rules) >= int(zb0043) {
+						z.CORS[za0021].Rules = (z.CORS[za0021].Rules)[:zb0043]
 					} else {
-						z.CORS[za0022].Rules = make([]CORSRule, zb0046)
+						z.CORS[za0021].Rules = make([]CORSRule, zb0043)
 					}
-					for za0023 := range z.CORS[za0022].Rules {
-						bts, err = z.CORS[za0022].Rules[za0023].UnmarshalMsg(bts)
+					for za0022 := range z.CORS[za0021].Rules {
+						bts, err = z.CORS[za0021].Rules[za0022].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0022, "Rules", za0023)
+							err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
 							return
 						}
 					}
-					if zb0045--; zb0045 == 0 {
+					if zb0042--; zb0042 == 0 {
 						break
 					}
-					for ; zb0045 > 0; zb0045-- {
+					for ; zb0042 > 0; zb0042-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2848,53 +2770,106 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Spend":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spend")
 				return
 			}
-			if zb0047 > zf88ce922limitArrays {
+			if zb0044 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Spend) >= int(zb0047) {
-				z.Spend = (z.Spend)[:zb0047]
+			if cap(z.Spend) >= int(zb0044) {
+				z.Spend = (z.Spend)[:zb0044]
 			} else {
-				z.Spend = make([]Token, zb0047)
+				z.Spend = make([]Token, zb0044)
 			}
-			for za0024 := range z.Spend {
+			for za0023 := range z.Spend {
 				{
-					var zb0048 uint64
-					zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0045 uint64
+					zb0045, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spend", za0024)
+						err = msgp.WrapError(err, "Spend", za0023)
 						return
 					}
-					z.Spend[za0024] = Token(zb0048)
+					z.Spend[za0023] = Token(zb0045)
 				}
 			}
 		case "Settle":
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settle")
+				return
+			}
+			if zb0046 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settle) >= int(zb0046) {
+				z.Settle = (z.Settle)[:zb0046]
+			} else {
+				z.Settle = make([]Progress, zb0046)
+			}
+			for za0024 := range z.Settle {
+				var zb0047 uint32
+				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settle", za0024)
+					return
+				}
+				for zb0047 > 0 {
+					{
+						var zb0048 uint64
+						zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settle", za0024, "Route")
+							return
+						}
+						z.Settle[za0024].Route = RouteID(zb0048)
+					}
+					if zb0047--; zb0047 == 0 {
+						break
+					}
+					bts, err = z.Settle[za0024].Window.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settle", za0024, "Window")
+						return
+					}
+					if zb0047--; zb0047 == 0 {
+						break
+					}
+					for ; zb0047 > 0; zb0047-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "AllPulled":
 			var zb0049 uint32
 			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settle")
+				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
 			if zb0049 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0049) {
-				z.Settle = (z.Settle)[:zb0049]
+			if cap(z.AllPulled) >= int(zb0049) {
+				z.AllPulled = (z.AllPulled)[:zb0049]
 			} else {
-				z.Settle = make([]Progress, zb0049)
+				z.AllPulled = make([]Progress, zb0049)
 			}
-			for za0025 := range z.Settle {
+			for za0025 := range z.AllPulled {
 				var zb0050 uint32
 				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0025)
+					err = msgp.WrapError(err, "AllPulled", za0025)
 					return
 				}
 				for zb0050 > 0 {
@@ -2902,17 +2877,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0051 uint64
 						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0025, "Route")
+							err = msgp.WrapError(err, "AllPulled", za0025, "Route")
 							return
 						}
-						z.Settle[za0025].Route = RouteID(zb0051)
+						z.AllPulled[za0025].Route = RouteID(zb0051)
 					}
 					if zb0050--; zb0050 == 0 {
 						break
 					}
-					bts, err = z.Settle[za0025].Window.UnmarshalMsg(bts)
+					bts, err = z.AllPulled[za0025].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0025, "Window")
+						err = msgp.WrapError(err, "AllPulled", za0025, "Window")
 						return
 					}
 					if zb0050--; zb0050 == 0 {
@@ -2927,27 +2902,27 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "AllPulled":
+		case "Complete":
 			var zb0052 uint32
 			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AllPulled")
+				err = msgp.WrapError(err, "Complete")
 				return
 			}
 			if zb0052 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0052) {
-				z.AllPulled = (z.AllPulled)[:zb0052]
+			if cap(z.Complete) >= int(zb0052) {
+				z.Complete = (z.Complete)[:zb0052]
 			} else {
-				z.AllPulled = make([]Progress, zb0052)
+				z.Complete = make([]Progress, zb0052)
 			}
-			for za0026 := range z.AllPulled {
+			for za0026 := range z.Complete {
 				var zb0053 uint32
 				zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0026)
+					err = msgp.WrapError(err, "Complete", za0026)
 					return
 				}
 				for zb0053 > 0 {
@@ -2955,17 +2930,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0054 uint64
 						zb0054, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0026, "Route")
+							err = msgp.WrapError(err, "Complete", za0026, "Route")
 							return
 						}
-						z.AllPulled[za0026].Route = RouteID(zb0054)
+						z.Complete[za0026].Route = RouteID(zb0054)
 					}
 					if zb0053--; zb0053 == 0 {
 						break
 					}
-					bts, err = z.AllPulled[za0026].Window.UnmarshalMsg(bts)
+					bts, err = z.Complete[za0026].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0026, "Window")
+						err = msgp.WrapError(err, "Complete", za0026, "Window")
 						return
 					}
 					if zb0053--; zb0053 == 0 {
@@ -2980,223 +2955,170 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Complete":
+		case "ForgetPlans":
 			var zb0055 uint32
 			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Complete")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0055 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0055) {
-				z.Complete = (z.Complete)[:zb0055]
+			if cap(z.ForgetPlans) >= int(zb0055) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0055]
 			} else {
-				z.Complete = make([]Progress, zb0055)
+				z.ForgetPlans = make([]PlanID, zb0055)
 			}
-			for za0027 := range z.Complete {
-				var zb0056 uint32
-				zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0027)
-					return
-				}
-				for zb0056 > 0 {
-					{
-						var zb0057 uint64
-						zb0057, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0027, "Route")
-							return
-						}
-						z.Complete[za0027].Route = RouteID(zb0057)
-					}
-					if zb0056--; zb0056 == 0 {
-						break
-					}
-					bts, err = z.Complete[za0027].Window.UnmarshalMsg(bts)
+			for za0027 := range z.ForgetPlans {
+				{
+					var zb0056 uint64
+					zb0056, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0027, "Window")
+						err = msgp.WrapError(err, "ForgetPlans", za0027)
 						return
 					}
-					if zb0056--; zb0056 == 0 {
-						break
-					}
-					for ; zb0056 > 0; zb0056-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
+					z.ForgetPlans[za0027] = PlanID(zb0056)
 				}
 			}
-		case "ForgetPlans":
+		case "PutPlans":
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0057 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0057) {
+				z.PutPlans = (z.PutPlans)[:zb0057]
+			} else {
+				z.PutPlans = make([]Plan, zb0057)
+			}
+			for za0028 := range z.PutPlans {
+				bts, err = z.PutPlans[za0028].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutPlans", za0028)
+					return
+				}
+			}
+		case "SealGroups":
 			var zb0058 uint32
 			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
+				err = msgp.WrapError(err, "SealGroups")
 				return
 			}
 			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0058) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0058]
+			if cap(z.SealGroups) >= int(zb0058) {
+				z.SealGroups = (z.SealGroups)[:zb0058]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0058)
+				z.SealGroups = make([]record.GroupID, zb0058)
 			}
-			for za0028 := range z.ForgetPlans {
-				{
-					var zb0059 uint64
-					zb0059, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0028)
-						return
-					}
-					z.ForgetPlans[za0028] = PlanID(zb0059)
+			for za0029 := range z.SealGroups {
+				bts, err = z.SealGroups[za0029].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SealGroups", za0029)
+					return
 				}
 			}
-		case "PutPlans":
+		case "DeleteGroups":
+			var zb0059 uint32
+			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteGroups")
+				return
+			}
+			if zb0059 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DeleteGroups) >= int(zb0059) {
+				z.DeleteGroups = (z.DeleteGroups)[:zb0059]
+			} else {
+				z.DeleteGroups = make([]record.GroupID, zb0059)
+			}
+			for za0030 := range z.DeleteGroups {
+				bts, err = z.DeleteGroups[za0030].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteGroups", za0030)
+					return
+				}
+			}
+		case "Unplan":
 			var zb0060 uint32
 			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "Unplan")
 				return
 			}
 			if zb0060 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0060) {
-				z.PutPlans = (z.PutPlans)[:zb0060]
+			if cap(z.Unplan) >= int(zb0060) {
+				z.Unplan = (z.Unplan)[:zb0060]
 			} else {
-				z.PutPlans = make([]Plan, zb0060)
+				z.Unplan = make([]Unplanning, zb0060)
 			}
-			for za0029 := range z.PutPlans {
-				bts, err = z.PutPlans[za0029].UnmarshalMsg(bts)
+			for za0031 := range z.Unplan {
+				bts, err = z.Unplan[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0029)
+					err = msgp.WrapError(err, "Unplan", za0031)
 					return
 				}
 			}
-		case "SealGroups":
+		case "Plan":
 			var zb0061 uint32
 			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "SealGroups")
+				err = msgp.WrapError(err, "Plan")
 				return
 			}
 			if zb0061 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealGroups) >= int(zb0061) {
-				z.SealGroups = (z.SealGroups)[:zb0061]
+			if cap(z.Plan) >= int(zb0061) {
+				z.Plan = (z.Plan)[:zb0061]
 			} else {
-				z.SealGroups = make([]record.GroupID, zb0061)
+				z.Plan = make([]Planning, zb0061)
 			}
-			for za0030 := range z.SealGroups {
-				bts, err = z.SealGroups[za0030].UnmarshalMsg(bts)
+			for za0032 := range z.Plan {
+				var zb0062 uint32
+				zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0030)
+					err = msgp.WrapError(err, "Plan", za0032)
 					return
 				}
-			}
-		case "DeleteGroups":
-			var zb0062 uint32
-			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DeleteGroups")
-				return
-			}
-			if zb0062 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.DeleteGroups) >= int(zb0062) {
-				z.DeleteGroups = (z.DeleteGroups)[:zb0062]
-			} else {
-				z.DeleteGroups = make([]record.GroupID, zb0062)
-			}
-			for za0031 := range z.DeleteGroups {
-				bts, err = z.DeleteGroups[za0031].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0031)
-					return
-				}
-			}
-		case "Unplan":
-			var zb0063 uint32
-			zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
-				return
-			}
-			if zb0063 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Unplan) >= int(zb0063) {
-				z.Unplan = (z.Unplan)[:zb0063]
-			} else {
-				z.Unplan = make([]Unplanning, zb0063)
-			}
-			for za0032 := range z.Unplan {
-				bts, err = z.Unplan[za0032].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0032)
-					return
-				}
-			}
-		case "Plan":
-			var zb0064 uint32
-			zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Plan")
-				return
-			}
-			if zb0064 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Plan) >= int(zb0064) {
-				z.Plan = (z.Plan)[:zb0064]
-			} else {
-				z.Plan = make([]Planning, zb0064)
-			}
-			for za0033 := range z.Plan {
-				var zb0065 uint32
-				zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0033)
-					return
-				}
-				for zb0065 > 0 {
+				for zb0062 > 0 {
 					{
-						var zb0066 uint64
-						zb0066, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0063 uint64
+						zb0063, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0033, "Route")
+							err = msgp.WrapError(err, "Plan", za0032, "Route")
 							return
 						}
-						z.Plan[za0033].Route = RouteID(zb0066)
+						z.Plan[za0032].Route = RouteID(zb0063)
 					}
-					if zb0065--; zb0065 == 0 {
+					if zb0062--; zb0062 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0033].Planned.UnmarshalMsg(bts)
+					bts, err = z.Plan[za0032].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0033, "Planned")
+						err = msgp.WrapError(err, "Plan", za0032, "Planned")
 						return
 					}
-					if zb0065--; zb0065 == 0 {
+					if zb0062--; zb0062 == 0 {
 						break
 					}
-					for ; zb0065 > 0; zb0065-- {
+					for ; zb0062 > 0; zb0062-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3206,73 +3128,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0067 uint32
-			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0064 uint32
+			zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0067 > zf88ce922limitArrays {
+			if zb0064 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0067) {
-				z.Fix = (z.Fix)[:zb0067]
+			if cap(z.Fix) >= int(zb0064) {
+				z.Fix = (z.Fix)[:zb0064]
 			} else {
-				z.Fix = make([]Fix, zb0067)
+				z.Fix = make([]Fix, zb0064)
 			}
-			for za0034 := range z.Fix {
-				bts, err = z.Fix[za0034].UnmarshalMsg(bts)
+			for za0033 := range z.Fix {
+				bts, err = z.Fix[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0034)
+					err = msgp.WrapError(err, "Fix", za0033)
 					return
 				}
 			}
 		case "Open":
-			var zb0068 uint32
-			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0065 uint32
+			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0068 > zf88ce922limitArrays {
+			if zb0065 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0068) {
-				z.Open = (z.Open)[:zb0068]
+			if cap(z.Open) >= int(zb0065) {
+				z.Open = (z.Open)[:zb0065]
 			} else {
-				z.Open = make([]Progress, zb0068)
+				z.Open = make([]Progress, zb0065)
 			}
-			for za0035 := range z.Open {
-				var zb0069 uint32
-				zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0034 := range z.Open {
+				var zb0066 uint32
+				zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0035)
+					err = msgp.WrapError(err, "Open", za0034)
 					return
 				}
-				for zb0069 > 0 {
+				for zb0066 > 0 {
 					{
-						var zb0070 uint64
-						zb0070, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0067 uint64
+						zb0067, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0035, "Route")
+							err = msgp.WrapError(err, "Open", za0034, "Route")
 							return
 						}
-						z.Open[za0035].Route = RouteID(zb0070)
+						z.Open[za0034].Route = RouteID(zb0067)
 					}
-					if zb0069--; zb0069 == 0 {
+					if zb0066--; zb0066 == 0 {
 						break
 					}
-					bts, err = z.Open[za0035].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0034].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0035, "Window")
+						err = msgp.WrapError(err, "Open", za0034, "Window")
 						return
 					}
-					if zb0069--; zb0069 == 0 {
+					if zb0066--; zb0066 == 0 {
 						break
 					}
-					for ; zb0069 > 0; zb0069-- {
+					for ; zb0066 > 0; zb0066-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3282,48 +3204,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0071 uint32
-			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0068 uint32
+			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0071 > zf88ce922limitArrays {
+			if zb0068 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0071) {
-				z.Vouch = (z.Vouch)[:zb0071]
+			if cap(z.Vouch) >= int(zb0068) {
+				z.Vouch = (z.Vouch)[:zb0068]
 			} else {
-				z.Vouch = make([]Vouching, zb0071)
+				z.Vouch = make([]Vouching, zb0068)
 			}
-			for za0036 := range z.Vouch {
-				bts, err = z.Vouch[za0036].UnmarshalMsg(bts)
+			for za0035 := range z.Vouch {
+				bts, err = z.Vouch[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0036)
+					err = msgp.WrapError(err, "Vouch", za0035)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0072 uint32
-			zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0069 uint32
+			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0072 > zf88ce922limitArrays {
+			if zb0069 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0072) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0072]
+			if cap(z.DeleteBuckets) >= int(zb0069) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0069]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0072)
+				z.DeleteBuckets = make([]record.BucketID, zb0069)
 			}
-			for za0037 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0037].UnmarshalMsg(bts)
+			for za0036 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0037)
+					err = msgp.WrapError(err, "DeleteBuckets", za0036)
 					return
 				}
 			}
@@ -3345,73 +3267,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0073 uint32
-			zb0073, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0070 uint32
+			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0073 > zf88ce922limitArrays {
+			if zb0070 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0073) {
-				z.Changes = (z.Changes)[:zb0073]
+			if cap(z.Changes) >= int(zb0070) {
+				z.Changes = (z.Changes)[:zb0070]
 			} else {
-				z.Changes = make([]Change, zb0073)
+				z.Changes = make([]Change, zb0070)
 			}
-			for za0038 := range z.Changes {
-				bts, err = z.Changes[za0038].UnmarshalMsg(bts)
+			for za0037 := range z.Changes {
+				bts, err = z.Changes[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0038)
+					err = msgp.WrapError(err, "Changes", za0037)
 					return
 				}
 			}
 		case "Reached":
-			var zb0074 uint32
-			zb0074, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0071 uint32
+			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reached")
 				return
 			}
-			if zb0074 > zf88ce922limitArrays {
+			if zb0071 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Reached) >= int(zb0074) {
-				z.Reached = (z.Reached)[:zb0074]
+			if cap(z.Reached) >= int(zb0071) {
+				z.Reached = (z.Reached)[:zb0071]
 			} else {
-				z.Reached = make([]Reach, zb0074)
+				z.Reached = make([]Reach, zb0071)
 			}
-			for za0039 := range z.Reached {
-				var zb0075 uint32
-				zb0075, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0038 := range z.Reached {
+				var zb0072 uint32
+				zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reached", za0039)
+					err = msgp.WrapError(err, "Reached", za0038)
 					return
 				}
-				for zb0075 > 0 {
+				for zb0072 > 0 {
 					{
-						var zb0076 uint32
-						zb0076, bts, err = msgp.ReadUint32Bytes(bts)
+						var zb0073 uint32
+						zb0073, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Reached", za0039, "Server")
+							err = msgp.WrapError(err, "Reached", za0038, "Server")
 							return
 						}
-						z.Reached[za0039].Server = ServerID(zb0076)
+						z.Reached[za0038].Server = ServerID(zb0073)
 					}
-					if zb0075--; zb0075 == 0 {
+					if zb0072--; zb0072 == 0 {
 						break
 					}
-					bts, err = z.Reached[za0039].Log.UnmarshalMsg(bts)
+					bts, err = z.Reached[za0038].Log.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Reached", za0039, "Log")
+						err = msgp.WrapError(err, "Reached", za0038, "Log")
 						return
 					}
-					if zb0075--; zb0075 == 0 {
+					if zb0072--; zb0072 == 0 {
 						break
 					}
-					for ; zb0075 > 0; zb0075-- {
+					for ; zb0072 > 0; zb0072-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3454,110 +3376,110 @@ func (z *Delta) Msgsize() (s int) {
 	}
 	s += 13 + msgp.ArrayHeaderSize
 	for za0006 := range z.CreateGroups {
-		s += 1 + 8 + msgp.ArrayHeaderSize + (len(z.CreateGroups[za0006].Holders) * (msgp.Uint32Size)) + 5 + z.CreateGroups[za0006].Code.Msgsize()
+		s += z.CreateGroups[za0006].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0008 := range z.WidenGroups {
-		s += z.WidenGroups[za0008].Msgsize()
+	for za0007 := range z.WidenGroups {
+		s += z.WidenGroups[za0007].Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0009 := range z.MoveSlots {
-		s += z.MoveSlots[za0009].Msgsize()
+	for za0008 := range z.MoveSlots {
+		s += z.MoveSlots[za0008].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0010 := range z.GiveUpMembers {
-		s += 1 + 6 + z.GiveUpMembers[za0010].Group.Msgsize() + 7 + msgp.Uint32Size
+	for za0009 := range z.GiveUpMembers {
+		s += 1 + 6 + z.GiveUpMembers[za0009].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0011 := range z.LostDisks {
-		s += 1 + 6 + z.LostDisks[za0011].Group.Msgsize() + 7 + msgp.Uint32Size
+	for za0010 := range z.LostDisks {
+		s += 1 + 6 + z.LostDisks[za0010].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0012 := range z.HealMembers {
-		s += 1 + 6 + z.HealMembers[za0012].Group.Msgsize() + 7 + msgp.Uint32Size
+	for za0011 := range z.HealMembers {
+		s += 1 + 6 + z.HealMembers[za0011].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0013 := range z.RecallMembers {
-		s += 1 + 6 + z.RecallMembers[za0013].Group.Msgsize() + 7 + msgp.Uint32Size
+	for za0012 := range z.RecallMembers {
+		s += 1 + 6 + z.RecallMembers[za0012].Group.Msgsize() + 7 + msgp.Uint32Size
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0014 := range z.SalvageGroups {
-		s += z.SalvageGroups[za0014].Msgsize()
+	for za0013 := range z.SalvageGroups {
+		s += z.SalvageGroups[za0013].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0015 := range z.CloseGroups {
-		s += 1 + 6 + z.CloseGroups[za0015].Group.Msgsize() + 7 + msgp.BoolSize
+	for za0014 := range z.CloseGroups {
+		s += 1 + 6 + z.CloseGroups[za0014].Group.Msgsize() + 7 + msgp.BoolSize
 	}
 	s += 8 + z.OpenEra.Msgsize() + 9 + msgp.ArrayHeaderSize
-	for za0016 := range z.WriteOff {
-		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0016].Window.Msgsize()
+	for za0015 := range z.WriteOff {
+		s += 1 + 6 + msgp.Uint64Size + 7 + z.WriteOff[za0015].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Split) * (msgp.Uint64Size)) + 14 + msgp.ArrayHeaderSize
-	for za0018 := range z.CreateBuckets {
-		s += z.CreateBuckets[za0018].Msgsize()
+	for za0017 := range z.CreateBuckets {
+		s += z.CreateBuckets[za0017].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0019 := range z.CreateKeys {
-		s += z.CreateKeys[za0019].Msgsize()
+	for za0018 := range z.CreateKeys {
+		s += z.CreateKeys[za0018].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0021 := range z.Quotas {
-		s += z.Quotas[za0021].Msgsize()
+	for za0020 := range z.Quotas {
+		s += z.Quotas[za0020].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0022 := range z.CORS {
-		s += 1 + z.CORS[za0022].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0023 := range z.CORS[za0022].Rules {
-			s += z.CORS[za0022].Rules[za0023].Msgsize()
+	for za0021 := range z.CORS {
+		s += 1 + z.CORS[za0021].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0022 := range z.CORS[za0021].Rules {
+			s += z.CORS[za0021].Rules[za0022].Msgsize()
 		}
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Spend) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0025 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0025].Window.Msgsize()
+	for za0024 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0024].Window.Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0026 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0026].Window.Msgsize()
+	for za0025 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0025].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0027 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0027].Window.Msgsize()
+	for za0026 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0026].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0029 := range z.PutPlans {
-		s += z.PutPlans[za0029].Msgsize()
+	for za0028 := range z.PutPlans {
+		s += z.PutPlans[za0028].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0030 := range z.SealGroups {
-		s += z.SealGroups[za0030].Msgsize()
+	for za0029 := range z.SealGroups {
+		s += z.SealGroups[za0029].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0031 := range z.DeleteGroups {
-		s += z.DeleteGroups[za0031].Msgsize()
+	for za0030 := range z.DeleteGroups {
+		s += z.DeleteGroups[za0030].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0032 := range z.Unplan {
-		s += z.Unplan[za0032].Msgsize()
+	for za0031 := range z.Unplan {
+		s += z.Unplan[za0031].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0033 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0033].Planned.Msgsize()
+	for za0032 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0032].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0034 := range z.Fix {
-		s += z.Fix[za0034].Msgsize()
+	for za0033 := range z.Fix {
+		s += z.Fix[za0033].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0035 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0035].Window.Msgsize()
+	for za0034 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0034].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0036 := range z.Vouch {
-		s += z.Vouch[za0036].Msgsize()
+	for za0035 := range z.Vouch {
+		s += z.Vouch[za0035].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0037 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0037].Msgsize()
+	for za0036 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0036].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -3566,12 +3488,12 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0038 := range z.Changes {
-		s += z.Changes[za0038].Msgsize()
+	for za0037 := range z.Changes {
+		s += z.Changes[za0037].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0039 := range z.Reached {
-		s += 1 + msgp.Uint32Size + z.Reached[za0039].Log.Msgsize()
+	for za0038 := range z.Reached {
+		s += 1 + msgp.Uint32Size + z.Reached[za0038].Log.Msgsize()
 	}
 	return
 }
@@ -3807,8 +3729,8 @@ func (z *Grant) Msgsize() (s int) {
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Former == nil {
 		zb0001Len--
@@ -3845,6 +3767,10 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Past == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Unheard == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3935,6 +3861,14 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Server"
 				o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 				o = msgp.AppendUint32(o, uint32(z.Past[za0005].Server))
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Unheard"
+			o = append(o, 0xa7, 0x55, 0x6e, 0x68, 0x65, 0x61, 0x72, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unheard)))
+			for za0006 := range z.Unheard {
+				o = msgp.AppendUint32(o, uint32(z.Unheard[za0006]))
 			}
 		}
 	}
@@ -4187,6 +4121,33 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Unheard":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unheard")
+				return
+			}
+			if zb0015 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unheard) >= int(zb0015) {
+				z.Unheard = (z.Unheard)[:zb0015]
+			} else {
+				z.Unheard = make([]ServerID, zb0015)
+			}
+			for za0006 := range z.Unheard {
+				{
+					var zb0016 uint32
+					zb0016, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unheard", za0006)
+						return
+					}
+					z.Unheard[za0006] = ServerID(zb0016)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4201,7 +4162,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + z.Code.Msgsize() + 5 + msgp.ArrayHeaderSize + (len(z.Past) * (13 + msgp.IntSize + msgp.Uint32Size))
+	s = 1 + 3 + z.ID.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 9 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Former) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.GivenUp) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Wiped) * (msgp.Uint32Size)) + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + z.Code.Msgsize() + 5 + msgp.ArrayHeaderSize + (len(z.Past) * (13 + msgp.IntSize + msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Unheard) * (msgp.Uint32Size))
 	return
 }
 
@@ -5191,8 +5152,8 @@ func (z *NewBucket) Msgsize() (s int) {
 func (z *NewGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.Code.IsZero() {
 		zb0001Len--
@@ -5217,6 +5178,13 @@ func (z *NewGroup) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Code")
 				return
 			}
+		}
+		// string "Revives"
+		o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x69, 0x76, 0x65, 0x73)
+		o, err = z.Revives.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revives")
+			return
 		}
 	}
 	return
@@ -5277,6 +5245,12 @@ func (z *NewGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Code")
 				return
 			}
+		case "Revives":
+			bts, err = z.Revives.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revives")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5291,7 +5265,7 @@ func (z *NewGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewGroup) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 5 + z.Code.Msgsize()
+	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + 5 + z.Code.Msgsize() + 8 + z.Revives.Msgsize()
 	return
 }
 

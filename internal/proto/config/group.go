@@ -35,7 +35,7 @@ type Group struct {
 	Wiped []ServerID `msg:",omitempty"`
 	// Waived says that an operator lets the group complete on the faults that it has. Any further fault clears it.
 	Waived bool `msg:",omitempty"`
-	// Salvaged is set for good with Waived. A disk that comes back may then have the only piece of a blob (rule D4).
+	// Salvaged is set for good with Waived, and when the group is revived. A disk that comes back may then have the only piece of a blob (rule D4).
 	Salvaged bool `msg:",omitempty"`
 	// Closed says that writers should choose another group. No holder checks it.
 	Closed bool `msg:",omitempty"`
@@ -45,6 +45,8 @@ type Group struct {
 	Code Code `msg:",omitzero"`
 	// Past has the slots of a wide group that members have held since the start of the Complete epoch, and hold no more.
 	Past []SlotHolder `msg:",omitempty"`
+	// Unheard are the last members that were given up unasked in epochs that completed, from RevivalFormat on.
+	Unheard []ServerID `msg:",omitempty"`
 }
 
 // Members returns the holders, and then the former holders, each of them once.
@@ -76,6 +78,13 @@ func (c *Config) Groups() iter.Seq[*Group] {
 	}
 }
 
+// Awaits reports whether a server may have the last piece of a group's blob, though it is no member: the group did without it,
+// and no operator has drained or salvaged it since. No blob of the group is called lost until it has answered (rule D6).
+func (c *Config) Awaits(group record.GroupID, id ServerID) bool {
+	g := c.Group(group)
+	return g != nil && slices.Contains(g.Unheard, id) && c.Server(id).Leaves == 0
+}
+
 // IsMember reports whether any group needs the server. It looks at them all.
 func (c *Config) IsMember(id ServerID) bool {
 	for g := range c.Groups() {
@@ -93,6 +102,8 @@ func (c *Config) Era() record.Era { return record.Era(c.Version) }
 type NewGroup struct {
 	Holders []ServerID
 	Code    Code `msg:",omitzero"`
+	// Revives, from RevivalFormat on, is the id of a deleted group of which some server has a live piece. The group takes it again.
+	Revives record.GroupID `msg:",omitempty"`
 }
 
 // SlotMove gives a slot to another server, which begins an epoch.
@@ -121,8 +132,16 @@ type GroupClosing struct {
 }
 
 func (e *editor) createGroup(n NewGroup) error {
-	e.LastGroup++
-	g := &Group{ID: e.LastGroup, Epoch: Epoch(e.Version), Complete: Epoch(e.Version), Holders: n.Holders, Code: n.Code}
+	g := &Group{Epoch: Epoch(e.Version), Complete: Epoch(e.Version), Holders: n.Holders, Code: n.Code}
+	switch {
+	case n.Revives == 0:
+		e.LastGroup++
+		g.ID = e.LastGroup
+	case e.Format >= RevivalFormat && e.GroupDeleted(n.Revives):
+		g.ID, g.Closed, g.Salvaged = n.Revives, true, true
+	default:
+		return errors.New("only a deleted group can be revived, and not in an older format")
+	}
 	e.groups.Set(g.ID, g)
 	return e.checkGroup(g)
 }
@@ -232,6 +251,10 @@ func (e *editor) renewGroupsOf(server ServerID, intact bool) error {
 
 func (e *editor) completeGroup(c GroupEpoch) error {
 	return e.editGroup(c.Group, func(g *Group) error {
+		if e.Format >= RevivalFormat {
+			g.Unheard = slices.DeleteFunc(slices.Concat(g.Unheard, g.GivenUp), func(id ServerID) bool { return g.HasHolder(id) || e.Server(id).Leaves != 0 })
+			g.Unheard = g.Unheard[max(len(g.Unheard)-MaxSlots, 0):]
+		}
 		g.Complete, g.Former, g.GivenUp, g.Wiped, g.Waived = c.Epoch, nil, nil, nil, false
 		g.Past = nil
 		return require(c.Epoch == g.Epoch, "only the latest epoch can complete")

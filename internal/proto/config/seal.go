@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -13,7 +14,10 @@ import (
 // begins an epoch whose holders refuse copies. Once that epoch is complete they have every blob that was ever
 // acknowledged and is still live. If they then have none, the group can go.
 
-// GroupDeleted reports whether a group has existed and is gone. It held no live blob, and its id is never used again.
+// RevivalFormat is the first in which a deleted group can come back, for a live piece that a disk has brought from the past.
+const RevivalFormat format.Level = 4
+
+// GroupDeleted reports whether a group has existed and is gone. Its holders had no blob, and no other group ever gets its id.
 func (c *Config) GroupDeleted(id record.GroupID) bool { return id <= c.LastGroup && c.Group(id) == nil }
 
 // Deletable reports whether the group may be deleted once its holders show no piece under its latest epoch.

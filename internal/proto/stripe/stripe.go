@@ -132,6 +132,15 @@ func (c *Codec) prove(id record.BlobID, pieces [][]byte) error {
 	return nil
 }
 
+// CodeOf returns the code that a stored shard's trailer names.
+func CodeOf(piece []byte) config.Code {
+	if len(piece) < trailerSize {
+		return config.Code{}
+	}
+	trailer := piece[len(piece)-trailerSize:]
+	return config.Code{Codec: config.Codec(trailer[0]), K: int(trailer[1]), M: int(trailer[2])}
+}
+
 // Decode returns a blob, and the sums that its writer made. pieces has the Data of shard i at index i, or nil.
 // It fails with record.ErrChecksum rather than return other bytes. Given more than k shards, it gets past one that is wrong.
 func (c *Codec) Decode(id record.BlobID, pieces [][]byte) ([]byte, record.Sums, error) {

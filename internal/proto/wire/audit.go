@@ -57,6 +57,8 @@ type AuditPage struct {
 	// Next is the From of the next page, unless this is the Last.
 	Next string
 	Last bool
+	// Returning says that a server has a piece of an Unreachable file, which it has yet to hand back to the holders.
+	Returning bool `msg:",omitempty"`
 }
 
 // FileReport is what a server's report says of files as a whole.
@@ -66,6 +68,8 @@ type FileReport struct {
 	Garbage int64 `msg:",omitempty"`
 	// WantsAudit, if not zero, asks for an audit that begins at this cluster time or later. ReportReply.Audited says when one has.
 	WantsAudit config.Time `msg:",omitempty"`
+	// Stranded are the groups that cannot take back a live piece that it has. The code is zero unless that is a shard.
+	Stranded []GroupCode `msg:",omitempty"`
 }
 
 // RouteLoss counts the files of a route that one owner's records mark as lost.

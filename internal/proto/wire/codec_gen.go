@@ -540,34 +540,52 @@ func (z *Audit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AuditPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Checked"
-	o = append(o, 0x86, 0xa7, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
-	o = msgp.AppendInt(o, z.Checked)
-	// string "Short"
-	o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Short)))
-	for za0001 := range z.Short {
-		o = msgp.AppendString(o, z.Short[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Returning == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Lost"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-	for za0002 := range z.Lost {
-		o = msgp.AppendString(o, z.Lost[za0002])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Checked"
+		o = append(o, 0xa7, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+		o = msgp.AppendInt(o, z.Checked)
+		// string "Short"
+		o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Short)))
+		for za0001 := range z.Short {
+			o = msgp.AppendString(o, z.Short[za0001])
+		}
+		// string "Lost"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+		for za0002 := range z.Lost {
+			o = msgp.AppendString(o, z.Lost[za0002])
+		}
+		// string "Unreachable"
+		o = append(o, 0xab, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
+		for za0003 := range z.Unreachable {
+			o = msgp.AppendString(o, z.Unreachable[za0003])
+		}
+		// string "Next"
+		o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+		o = msgp.AppendString(o, z.Next)
+		// string "Last"
+		o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+		o = msgp.AppendBool(o, z.Last)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Returning"
+			o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Returning)
+		}
 	}
-	// string "Unreachable"
-	o = append(o, 0xab, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
-	for za0003 := range z.Unreachable {
-		o = msgp.AppendString(o, z.Unreachable[za0003])
-	}
-	// string "Next"
-	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
-	o = msgp.AppendString(o, z.Next)
-	// string "Last"
-	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
-	o = msgp.AppendBool(o, z.Last)
 	return
 }
 
@@ -680,6 +698,12 @@ func (z *AuditPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Last")
 				return
 			}
+		case "Returning":
+			z.Returning, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Returning")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -706,7 +730,7 @@ func (z *AuditPage) Msgsize() (s int) {
 	for za0003 := range z.Unreachable {
 		s += msgp.StringPrefixSize + len(z.Unreachable[za0003])
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Next) + 5 + msgp.BoolSize
+	s += 5 + msgp.StringPrefixSize + len(z.Next) + 5 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
@@ -2808,8 +2832,8 @@ func (z *FileHold) Msgsize() (s int) {
 func (z *FileReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Lost == nil {
 		zb0001Len--
@@ -2818,6 +2842,10 @@ func (z *FileReport) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Garbage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.Stranded == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2850,6 +2878,28 @@ func (z *FileReport) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "WantsAudit")
 			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Stranded"
+			o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Stranded)))
+			for za0002 := range z.Stranded {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o, err = z.Stranded[za0002].Group.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Stranded", za0002, "Group")
+					return
+				}
+				// string "Code"
+				o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+				o, err = z.Stranded[za0002].Code.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Stranded", za0002, "Code")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -2938,6 +2988,62 @@ func (z *FileReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WantsAudit")
 				return
 			}
+		case "Stranded":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stranded")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Stranded) >= int(zb0004) {
+				z.Stranded = (z.Stranded)[:zb0004]
+			} else {
+				z.Stranded = make([]GroupCode, zb0004)
+			}
+			for za0002 := range z.Stranded {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stranded", za0002)
+					return
+				}
+				if zb0005 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Stranded", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						bts, err = z.Stranded[za0002].Group.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Stranded", za0002, "Group")
+							return
+						}
+					case "Code":
+						bts, err = z.Stranded[za0002].Code.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Stranded", za0002, "Code")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Stranded", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2956,7 +3062,10 @@ func (z *FileReport) Msgsize() (s int) {
 	for za0001 := range z.Lost {
 		s += 1 + z.Lost[za0001].Route.Msgsize() + msgp.Int64Size
 	}
-	s += 8 + msgp.Int64Size + 11 + z.WantsAudit.Msgsize()
+	s += 8 + msgp.Int64Size + 11 + z.WantsAudit.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Stranded {
+		s += 1 + 6 + z.Stranded[za0002].Group.Msgsize() + 5 + z.Stranded[za0002].Code.Msgsize()
+	}
 	return
 }
 

@@ -31,6 +31,8 @@ type Options struct {
 	Feed    *feed.Feed
 	Store   *records.Store
 	Objects *object.Service
+	// Stranded is the holder's.
+	Stranded func() []wire.GroupCode
 }
 
 // Auditor is safe for concurrent use.

@@ -43,7 +43,7 @@ func (a *Auditor) Report(suspect bool) wire.FileReport {
 	if suspect && a.Feed.Current().Format >= wire.AuditFormat || a.wanted > now { // the cluster's time may have been put back
 		a.wanted = now
 	}
-	return wire.FileReport{Lost: *a.lost.Load(), Garbage: a.garbage.Load(), WantsAudit: a.wanted}
+	return wire.FileReport{Lost: *a.lost.Load(), Garbage: a.garbage.Load(), WantsAudit: a.wanted, Stranded: a.Stranded()}
 }
 
 // HearAudited takes the time at which the controller's last audit began.

@@ -95,24 +95,28 @@ func (c *Census) Take(extents []Extent) []Count {
 //
 // A writer may have staged the blob under an epoch that neither this server nor the old holders have heard of.
 // So the holders' own word that the epoch is their latest is not enough.
-func (c *Census) Lost(extents []Extent, latest func() (*config.Config, error)) ([]bool, error) {
+//
+// The servers outside the group are asked before the holders' last answers, since pieces pass from those to these.
+func (c *Census) Lost(extents []Extent, latest func() (*config.Config, error)) (lost []bool, outside []Outside, _ error) {
 	counts, lost := c.Take(extents), make([]bool, len(extents))
+	outside = c.askOutside(c.Feed.Current(), extents, counts)
 	if !slices.ContainsFunc(counts, func(c Count) bool { return c.Nowhere }) {
-		return lost, nil
+		return lost, outside, nil
 	}
+	again := c.Take(extents)
 	cfg, err := latest()
 	if err != nil {
-		return lost, err
+		return lost, outside, err
 	}
 	for i, count := range counts {
-		lost[i] = count.Nowhere && !count.outdated(cfg, extents[i])
+		lost[i] = count.Nowhere && !count.outdated(cfg, extents[i]) && outside[i] == NoneOutside && again[i].Nowhere
 	}
-	return lost, nil
+	return lost, outside, nil
 }
 
 func (c Count) outdated(cfg *config.Config, e Extent) bool {
 	if c.epoch == 0 {
-		return false
+		return e.Count == nil && c.Nowhere && cfg.Group(e.Blob.ID.Group()) != nil // it has been revived
 	}
 	g := cfg.Group(e.Blob.ID.Group())
 	return g == nil || g.Epoch != c.epoch

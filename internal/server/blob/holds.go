@@ -56,7 +56,7 @@ func (h *Holds) renew() {
 		env.Sleep(h.peers.Runtime, wire.HoldEvery)
 		var files []wire.FileHold
 		files, more = h.due()
-		cfg, byOwner := h.peers.Feed.Current(), map[config.ServerID][]wire.FileHold{}
+		cfg, byOwner := h.peers.Newest.Current(), map[config.ServerID][]wire.FileHold{}
 		for _, f := range files {
 			for _, id := range keepersOf(cfg, f.Key) {
 				byOwner[id] = append(byOwner[id], f)

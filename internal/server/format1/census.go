@@ -54,11 +54,16 @@ func (f *oldFile) count(census *blob.Census, chunk wire.FetchOld) blob.Count {
 	if !count.Short() {
 		return count
 	}
+	for _, reply := range census.Gather(releasedHolders(cfg, route), callTimeout, func(config.ServerID) wire.Request { return wire.Request{FetchOld: &chunk} }) {
+		if reply != nil && reply.Status == wire.OK {
+			count.Copies++
+		}
+	}
 	// A part can be migrated while its file's record stays the same, so the caller's second read would not show it.
 	now, err := f.Coord.Confirmed(f.key, callTimeout)
 	if err == nil && len(now.OldBlobs) == 0 && now.Live {
 		return blob.Count{Copies: config.Copies}
 	}
-	count.Nowhere = err == nil && absent == len(holders)
+	count.Nowhere = err == nil && absent == len(holders) && count.Copies == 0
 	return count
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -89,11 +90,22 @@ func (r Reader) fetch(wanted oldRange, origin record.Version) blob.Pending {
 			return data, nil
 		}
 		data, errMigrated := r.fetchMigrated(wanted, origin)
-		if errMigrated != nil {
-			return nil, errors.Join(err, errMigrated)
+		if errMigrated == nil {
+			return data, nil
 		}
-		return data, nil
+		if data, errRestored := race(r.Coord.Peers, releasedHolders(cfg, route), wanted)(); errRestored == nil {
+			return data, nil
+		}
+		return nil, errors.Join(err, errMigrated)
 	}
+}
+
+// releasedHolders returns the old holders that the route has let go of. One that is restored from a backup has its bytes again.
+func releasedHolders(cfg *config.Config, route *config.Route) []config.ServerID {
+	if route.Upgrade == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(route.Upgrade.Owners), func(id config.ServerID) bool { return cfg.Server(id).HoldsOld })
 }
 
 func (r Reader) fetchMigrated(wanted oldRange, origin record.Version) ([]byte, error) {

@@ -10,10 +10,12 @@ import (
 
 	"baton.example/baton/internal/check/format1disk"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -285,4 +287,40 @@ func TestDeletesFreeAFullClusterAndLetItMigrate(t *testing.T) {
 	}
 	c.awaitMigration()
 	c.expect(name(0), first)
+}
+
+// The copies were made before the upgrade, and are put back after the migration has ended.
+func TestServersThatAreRestoredFromOldCopiesServeTheirOldBytes(t *testing.T) {
+	c := newCluster(t, 1)
+	_, data := c.oldFile("k", blobSize)
+	lift := c.holdUpMigration()
+	c.upgrade(nil)
+	c.awaitServing(c.nodes...)
+	var copies []*disk.Mem
+	for _, n := range c.nodes[:3] {
+		copies = append(copies, n.disk.Synced(c.Rand))
+	}
+	lift()
+	c.awaitMigration()
+	c.holdUpMigration()
+	for i, n := range c.nodes[:3] {
+		c.cutPower(n)
+		n.disk = copies[i]
+	}
+	for _, n := range c.nodes[:3] {
+		c.boot(n)
+	}
+	c.awaitServing(c.nodes...)
+	c.Run(5 * time.Second)
+	var found *api.Audited
+	c.do(c.outside, func() (err error) {
+		if _, err = c.operator().Salvage(api.Salvage{Confirm: true}); err == nil {
+			found, err = c.operator().AuditAll(nil)
+		}
+		return err
+	})
+	if found.Checked != 1 || len(found.Lost)+found.Unreachable > 0 {
+		t.Errorf("the audit says %+v", *found)
+	}
+	c.expect("k", data)
 }

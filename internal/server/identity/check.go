@@ -71,6 +71,9 @@ func (s Self) Check(folders []Folder) error {
 		// The boot proves the records by their config. So they, and all that were labelled with them, outlive a change of the secret.
 		case l.Cluster.IsZero() && (isBornWithID(cluster) || l.Secret != s.Secret && l.Secret != records.Secret):
 			return Stranger(f.Path, "belongs to another cluster")
+		// A label cannot vouch for itself, and opening a folder changes it.
+		case s.Cluster == nil && records.Cluster.IsZero() && l.Secret != s.Secret && l.Secret != records.Secret:
+			return Stranger(f.Path, "was labelled under another secret, and no control member has answered to tell whether it is this cluster's")
 		case disks[l.Disk] != "":
 			return fmt.Errorf("%w: %s is a copy of %s: give only the newer of the two", ErrStranger, f.Path, disks[l.Disk])
 		}
@@ -98,7 +101,7 @@ func isBornWithID(id config.ClusterID) bool { return !id.IsZero() && !id.Upgrade
 // is taken for damage, unless the config has such a server.
 func (s Self) checkOld(f Folder, cluster config.ClusterID) error {
 	switch owner := f.oldOwner(); {
-	case owner == "":
+	case owner == "" || f.Unused:
 		return nil
 	case isBornWithID(cluster):
 		return Stranger(f.Path, "belongs to another cluster, of an earlier release")

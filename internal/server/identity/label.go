@@ -54,6 +54,8 @@ type Folder struct {
 	Path string
 	// Content is that of the label's file, or nil.
 	Content []byte
+	// Unused says that it is known to hold no piece. An earlier release may have left its name there all the same.
+	Unused bool
 }
 
 // Label returns false unless one of the lines is sound.

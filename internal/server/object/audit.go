@@ -173,9 +173,10 @@ func (a *auditPage) findNowhere(files []*auditedFile) error {
 			}
 		}
 	}
-	lost, err := a.census.Lost(suspects, a.Records.Latest)
+	lost, outside, err := a.census.Lost(suspects, a.Records.Latest)
 	for i, f := range of {
 		f.nowhere = f.nowhere || lost[i]
+		a.Returning = a.Returning || outside[i] == blob.SomeOutside
 	}
 	return err
 }

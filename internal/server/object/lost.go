@@ -24,7 +24,7 @@ func (s *Service) verdict(file *record.Entry, failure error) error {
 		return failure
 	}
 	if isAbsent {
-		lost, _ := (&blob.Census{Client: s.blobs}).Lost([]blob.Extent{absent.Extent}, s.Records.Latest) // the read tries again anyway
+		lost, _, _ := (&blob.Census{Client: s.blobs}).Lost([]blob.Extent{absent.Extent}, s.Records.Latest) // the read tries again anyway
 		if !lost[0] {
 			return failure
 		}

@@ -14,7 +14,8 @@ package reclaim
 //   - The slow sweep: Each holder also goes round all its pieces, 100 a second, and keeps its place across restarts. This
 //     frees what lost notes left.
 //   - Holds: A download of several blobs tells the key's owners twice a second, and nothing that it holds is dropped. A
-//     hold lapses after 10 s. Once its bucket is deleted it tells every server, and they wait 2 s to hear of that.
+//     hold lapses after 10 s. Once its bucket is deleted it tells every server, and they wait 2 s to hear of that, and
+//     as long again after a pause.
 //
 // # Erasing in time
 //

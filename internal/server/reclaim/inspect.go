@@ -30,7 +30,7 @@ func (r *Reclaimer) examine(notes []owner.Note) (all []*inquiry) {
 	r.confirm(asked)
 	later, now := r.Feed.Current(), r.Peers.Now()
 	for _, q := range all {
-		q.judge(cfg, r.Owner.UnreadInDeletedBucket)
+		q.judge(cfg, r.unreadInDeletedBucket)
 		if route := later.RouteOf(q.Key); q.verdict == forTheSweep && route != nil && sweepMayAsk(route, q.Blobs, now) {
 			q.windows, q.answers, tested = route.Windows[:1], nil, append(tested, q)
 		}

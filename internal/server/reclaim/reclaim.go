@@ -60,6 +60,9 @@ type Reclaimer struct {
 	// Each of these is a time by the owner's NoteClock. Its loop has done all that fell due before it.
 	forgotten, tidied, swept atomic.Int64
 
+	// listened is when listen last ran, and deafUntil what it found. Both are times by Elapsed.
+	listened, deafUntil atomic.Int64
+
 	tested, noted, released atomic.Int64
 }
 
@@ -76,6 +79,7 @@ func New(o Options) *Reclaimer {
 
 // Start begins reclaiming in the background.
 func (r *Reclaimer) Start() {
+	r.Tasks.Go(r.listen)
 	for _, pass := range []func() error{(&releaser{Reclaimer: r}).pass, (&sweeper{Reclaimer: r}).pass, r.tidyPass(), r.forgetPass()} {
 		r.Tasks.Go(func() {
 			for began := r.Runtime.Elapsed(); r.rest(began); {

@@ -202,9 +202,9 @@ func (s *sweeper) test(ids []record.BlobID, noted func(verdict) bool) error {
 	var suspects []owner.Note
 	for _, r := range reads {
 		if r.err == nil {
-			note := record.Note{State: record.Untested, Key: r.info.Key, Blobs: []record.BlobID{r.id.Blob()}, Bytes: int64(r.info.Size)}
-			suspects = append(suspects, owner.Note{Note: note})
-		} else if !errors.Is(r.err, pieces.ErrNotFound) && !errors.Is(r.err, pieces.ErrCorrupt) { // if repair brings it, it arrives again
+			suspects = append(suspects, untested(r.info))
+		} else if !errors.Is(r.err, pieces.ErrNotFound) && !errors.Is(r.err, pieces.ErrCorrupt) && !errors.Is(r.err, pieces.ErrUnreadable) {
+			// If repair brings or replaces such a piece, it arrives again. The slow pass comes round to the rest.
 			return r.err
 		}
 	}

@@ -20,9 +20,14 @@ type inode struct {
 	dirty  []write
 	writes int          // how many there have been
 	holes  map[int]bool // the pages that have been punched, and take no space
+	bad    []int        // the offsets that cannot be read until they are written
 }
 
 type extent struct{ from, to int }
+
+func (e extent) has(at int) bool { return e.from <= at && at < e.to }
+
+func (n *inode) isBad(e extent) bool { return slices.ContainsFunc(n.bad, e.has) }
 
 // write is a change that no sync has covered.
 type write struct {
@@ -34,6 +39,7 @@ type write struct {
 
 // noteWrite comes before the change itself.
 func (n *inode) noteWrite(e extent) {
+	n.bad = slices.DeleteFunc(n.bad, e.has)
 	n.writes++
 	w := write{extent: e, number: n.writes}
 	if to := min(e.to, n.syncedLen()); e.from < to && !bytes.Equal(n.cached[e.from:to], n.synced[e.from:to]) {
@@ -43,7 +49,7 @@ func (n *inode) noteWrite(e extent) {
 }
 
 func (n *inode) clone() *inode {
-	return &inode{slices.Clone(n.cached), slices.Clone(n.synced), slices.Clone(n.dirty), n.writes, maps.Clone(n.holes)}
+	return &inode{slices.Clone(n.cached), slices.Clone(n.synced), slices.Clone(n.dirty), n.writes, maps.Clone(n.holes), slices.Clone(n.bad)}
 }
 
 // used returns the bytes that the file takes of its disk.
@@ -109,6 +115,9 @@ type memFile struct {
 
 func (f memFile) ReadAt(b []byte, off int64) (n int, err error) {
 	err = f.mount.do(func(*Mem) error {
+		if f.inode.isBad(extent{int(off), int(off) + len(b)}) {
+			return ErrIO
+		}
 		if n = copy(b, f.inode.cached[min(int(off), len(f.inode.cached)):]); n < len(b) {
 			return io.EOF
 		}

@@ -15,3 +15,20 @@ func (m *Mem) RotIn(content []byte) (found bool) {
 	})
 	return found
 }
+
+// FailReadsOf has reads of some bytes fail with ErrIO, in each file that has them, until they are written again or mend is called.
+func (m *Mem) FailReadsOf(content []byte) (mend func()) {
+	var marked []*inode
+	m.eachFolder(func(folder *Mem) {
+		for _, n := range folder.names {
+			if at := bytes.Index(n.cached, content); at >= 0 {
+				n.bad, marked = append(n.bad, at), append(marked, n)
+			}
+		}
+	})
+	return func() {
+		for _, n := range marked {
+			n.bad = nil
+		}
+	}
+}

@@ -120,7 +120,7 @@ func (t *txn) apply(o op) {
 			t.clearLost(g, o.ID)
 		}
 	case opLack:
-		t.lack(o.ID)
+		t.lack(o.ID, o.Value)
 	case opRetire, opStay:
 		t.state.Retiring = o.Kind == opRetire
 	case opReap:
@@ -196,11 +196,11 @@ func (t *txn) lose(id record.BlobID, arrival record.Seq) {
 	}
 }
 
-func (t *txn) lack(id record.BlobID) {
+func (t *txn) lack(id record.BlobID, why []byte) {
 	g := t.groupOrNew(id.Group())
 	if _, held := t.piece(g, id); !held {
 		t.clearLost(g, id)
-		t.rows.Set(lostTable.piece(g.Born, id), nil)
+		t.rows.Set(lostTable.piece(g.Born, id), why)
 		g.Lost++
 		t.state.Head++ // so that a position tells a disk that has gone back to before this
 		g.Head = t.state.Head

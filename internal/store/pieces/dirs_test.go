@@ -267,3 +267,15 @@ func TestGroupsMoveUnderManyCallersOnRealDisks(t *testing.T) {
 	}
 	wg.Wait()
 }
+
+func TestAFolderIsUnusedUntilItTakesAPiece(t *testing.T) {
+	dir := t.TempDir()
+	s := openReal(t, Small(), time.Hour, dir)
+	if !IsUnused(FolderIn(dir)) {
+		t.Error("a new store passes for used")
+	}
+	must(t, s.Put(piece(1, 1, 10)))
+	if IsUnused(FolderIn(dir)) {
+		t.Error("a store with a piece passes for unused")
+	}
+}

@@ -39,6 +39,9 @@ package pieces
 //     Its groups get new epochs.
 //   - A data file is gone, shorter than it was, or shows neither its label nor its last frame: The same. A probe looks
 //     every 2 s, and syncs a page if the disk is idle.
+//   - A piece fails its checksums: It is discarded, and listed as lost.
+//   - The device fails to read a piece: It is kept, and listed as unreadable. If that is the end of the log, or comes while
+//     the index is rebuilt, the disk is out of use until the next start.
 //   - A start finds pieces beyond the end of a file: They are forgotten, and the disk's history ends, so its groups count
 //     as lost.
 //   - A write, a sync or the index is refused for room: The puts under way fail as full. Everything else is written again
@@ -72,8 +75,8 @@ package pieces
 //     home takes a piece, and before a part gives one up. A start takes the newest layout. If a part that it names is
 //     missing or has gone back, the group is lost. A part that it does not name goes first, and is shown at once.
 //
-// One task moves one group at a time, in batches of up to 8 MiB, and rests for as long as it works. It first empties disks
-// that are retiring, then gathers groups that are spread, and then evens the disks out.
+// Once StartMover allows it, one task moves one group at a time, in batches of up to 8 MiB, and rests for as long as it
+// works. It first empties disks that are retiring, then gathers groups that are spread, and then evens the disks out.
 //
 // The disks are even once they are equally full within 5%. While others have room, the first keeps 1/20 free, and as much
 // again as the records take. Directories on one file system count it once. A disk that refuses a write though it shows

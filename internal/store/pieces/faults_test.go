@@ -150,10 +150,8 @@ func TestAnExtentWaitsForItsReaders(t *testing.T) {
 
 func TestADamagedPieceIsDiscardedAndRememberedAsLost(t *testing.T) {
 	r := started(t, 1)
-	read, unreadable, scrubbed, sound := piece(1, 3, 9000), piece(1, 6, 9000), piece(1, 9, 9000), piece(1, 12, 9000)
-	r.put(read, unreadable, scrubbed, sound)
-	f := r.withFaults()
-	f.badPage = r.firstPage(unreadable)
+	read, scrubbed, sound := piece(1, 3, 9000), piece(1, 9, 9000), piece(1, 12, 9000)
+	r.put(read, scrubbed, sound)
 	for _, at := range []page{r.firstPage(read), r.firstPage(scrubbed) + 1} {
 		must(t, r.volumes[0].data.files[0].WriteAt(at.bytes()+30, []byte("rot")))
 	}
@@ -163,11 +161,58 @@ func TestADamagedPieceIsDiscardedAndRememberedAsLost(t *testing.T) {
 	r.world.Run(2 * scrubDelay)
 	r.mems[0].PowerLoss()
 	r.withFaults()
-	r.lost(read.ID, unreadable.ID, scrubbed.ID)
+	r.lost(read.ID, scrubbed.ID)
 	r.put(read)
 	r.must(func() error { return r.Drop(scrubbed.ID).Wait() })
-	r.lost(unreadable.ID)
+	r.lost()
 	r.holds(read, sound)
+}
+
+func TestAPieceThatTheDeviceFailsToReadIsKept(t *testing.T) {
+	for name, meet := range map[string]func(*rig, Piece){
+		"a read":       func(r *rig, p Piece) { r.getFails(ErrUnreadable, p) },
+		"the scrubber": func(r *rig, _ Piece) { r.world.Run(2 * scrubDelay) },
+		"a start":      func(r *rig, _ Piece) { must(t, r.boot()) },
+	} {
+		r, p := started(t, 1), piece(1, 1, 9000)
+		f := r.withFaults()
+		r.put(p)
+		f.badPage = r.firstPage(p)
+		meet(r, p)
+		if got := r.Unreadable(); !slices.Equal(got, []record.BlobID{p.ID}) {
+			t.Errorf("after %s, the unreadable pieces are %x", name, got)
+		}
+		f.badPage = 0
+		r.lost()
+		r.holds(p)
+		if got := r.Unreadable(); len(got) > 0 {
+			t.Errorf("after %s and a good read, the unreadable pieces are %x", name, got)
+		}
+	}
+}
+
+func TestAStartThatCannotReadWhatItNeedsErasesNothing(t *testing.T) {
+	for name, badPage := range map[string]func(*rig, Piece) page{
+		"the last frame": func(r *rig, _ Piece) page { return r.volumes[0].data.framePage(r.volumes[0].state.Applied) },
+		"a header, in a rebuild": func(r *rig, p Piece) page {
+			r.must(func() error { return createFile(r.volumes[0].dir, rebuildName, nil) })
+			return r.firstPage(p)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, p := started(t, 1, func(r *rig) { r.within = time.Second }), piece(1, 1, 9000)
+			r.put(p)
+			f := &faults{badPage: badPage(r, p)}
+			r.mems[0], r.wrap = r.mems[0].Synced(r.world.Rand), f.wrap(r, 0)
+			if err := r.boot(); !errors.Is(err, ErrDiskFailed) {
+				t.Errorf("the start gave %v", err)
+			}
+			r.world.Run(time.Minute)
+			f.badPage = 0
+			must(t, r.boot())
+			r.holds(p)
+		})
+	}
 }
 
 func TestTheScrubberIsPacedAndGoesOnAfterARestart(t *testing.T) {
@@ -292,5 +337,25 @@ func TestGroupsSpreadByRoom(t *testing.T) {
 	}
 	if small := len(r.volumes[0].groupIDs()); small < 9 || small > 11 {
 		t.Fatalf("a disk with a fifth of the room has %d of 50 groups", small)
+	}
+}
+
+func TestNothingMovesToANewDiskBeforeTheMoverIsStarted(t *testing.T) {
+	r := started(t, 1, func(r *rig) { r.mems[0].SetCapacity(8 << 20) })
+	for n := range uint64(40) {
+		r.put(piece(record.GroupID(1+n%8), n, 100_000))
+	}
+	added := disk.NewMem(r.world.Rand)
+	added.SetCapacity(8 << 20)
+	r.mems, r.unbooted = append(r.mems, added), true
+	must(t, r.boot())
+	r.world.Run(time.Minute)
+	if groups := r.Shelves()[1].Groups; len(groups) > 0 {
+		t.Fatalf("the new disk has taken %v", groups)
+	}
+	r.StartMover()
+	r.world.Run(time.Minute)
+	if len(r.Shelves()[1].Groups) == 0 {
+		t.Fatal("the new disk has taken nothing")
 	}
 }

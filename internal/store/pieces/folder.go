@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"os"
 	"path/filepath"
 
 	"baton.example/baton/internal/store/disk"
@@ -8,6 +9,22 @@ import (
 
 // FolderIn returns the folder to which the store keeps, in a directory.
 func FolderIn(dir string) string { return filepath.Join(dir, piecesDir) }
+
+// IsUnused reports whether a folder that is not open has a store that has never taken a piece: no data file reaches beyond the log.
+func IsUnused(folder string) bool {
+	var l label
+	if unseal(labelMagic, 0, 0, PeekFile(folder, labelName), &l) == 0 {
+		return false
+	}
+	return promptly(func() bool {
+		for n, empty := 0, (logStart + l.LogPages).bytes(); ; n, empty = n+1, 0 {
+			info, err := os.Stat(filepath.Join(folder, dataName(n)))
+			if err != nil || info.Size() > empty {
+				return os.IsNotExist(err)
+			}
+		}
+	})
+}
 
 // UseFolder lets the server keep a small file of its own on the ith disk. It fails if that disk has failed, or hangs.
 func UseFolder[T any](s *Store, i int, use func(disk.FS) (T, error)) (T, error) {

@@ -19,6 +19,18 @@ func (s *Store) LostGroups() []record.GroupID {
 	return s.groupIDs(func(g *group) bool { return g.failure() != nil })
 }
 
+// MissingParts returns, for each part of a lost group that Open did not find, a mark that the Shelf of its disk continues.
+// It returns none if a disk of the group has failed since. It does not block.
+func (s *Store) MissingParts(id record.GroupID) []record.Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := s.groups[id]
+	if g == nil || slices.ContainsFunc(g.parts, func(p part) bool { return p.failure() != nil }) {
+		return nil
+	}
+	return g.awaited
+}
+
 // Rehome lets a lost group start again with what is left of it, and no value. The caller must first have a new epoch for the
 // group, or the disks that are left would answer for what the failed one acknowledged. It does not block.
 func (s *Store) Rehome(id record.GroupID) {
@@ -84,7 +96,9 @@ func (s *Store) assemble(id record.GroupID, disks []*volume, tidied *Ticket) *gr
 	})
 	row, _ := newest.row(id)
 	g := &group{id: id, value: row.Value, version: row.Layout.Version}
-	g.parts, g.missing = row.Layout.resolve(id, newest, disks)
+	if g.parts, g.awaited = row.Layout.resolve(id, newest, disks); len(g.awaited) > 0 {
+		g.missing = fmt.Errorf("%w: a part of the group was on a disk that is missing, or has gone back", ErrDiskFailed)
+	}
 
 	// A disk that the layout does not name has come back after a failure, or was joining or leaving at a crash.
 	var returned parts
@@ -111,7 +125,7 @@ func (s *Store) assemble(id record.GroupID, disks []*volume, tidied *Ticket) *gr
 func (g groupRow) isEmpty() bool { return g.Pieces == 0 && g.Lost == 0 }
 
 // resolve finds the parts of a layout that was stored on own.
-func (l layout) resolve(id record.GroupID, own *volume, disks []*volume) (found parts, missing error) {
+func (l layout) resolve(id record.GroupID, own *volume, disks []*volume) (found parts, missing []record.Position) {
 	switch len(l.Parts) {
 	case 0:
 		return parts{{volume: own}}, nil
@@ -121,7 +135,7 @@ func (l layout) resolve(id record.GroupID, own *volume, disks []*volume) (found 
 	for _, p := range l.Parts {
 		i := slices.IndexFunc(disks, func(v *volume) bool { return !found.on(v) && v.continues(id, p.Reached) })
 		if i < 0 {
-			missing = fmt.Errorf("%w: a part of the group was on a disk that is missing, or has gone back", ErrDiskFailed)
+			missing = append(missing, p.Reached)
 			continue
 		}
 		found = append(found, part{disks[i], p.Mask})

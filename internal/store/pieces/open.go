@@ -86,7 +86,7 @@ func (v *volume) settleLog() (frames []frame, _ error) {
 			if o.Kind != opPut || slices.ContainsFunc(o.Row.Extents, v.data.lacks) {
 				continue
 			}
-			// Either error means that the piece is not there to be kept, as its check will find.
+			// Either error is left to the piece's check.
 			if err := v.data.rewrite(o.Row.Extents...); err != nil && !errors.Is(err, disk.ErrIO) && !errors.Is(err, disk.ErrNoSpace) {
 				return err
 			}
@@ -133,6 +133,9 @@ func (v *volume) tornPieces(last frame) (torn []op, _ error) {
 			// One that lacks only zeros reads well, but would pass for a sign that the file was cut short.
 			if _, err = v.data.readPiece(o.ID, row, 0, row.Size); errors.Is(err, ErrCorrupt) || slices.ContainsFunc(row.Extents, v.data.lacks) {
 				torn, err = append(torn, loseOp(o.ID, row)), nil
+			} else if errors.Is(err, ErrUnreadable) {
+				v.noteRead(o.ID, err)
+				err = nil
 			}
 			return err
 		})

@@ -22,8 +22,9 @@ type group struct {
 	// value and version are the last that were sent to the parts.
 	value   []byte
 	version uint64
-	// missing is set if Open did not find all that the layout names.
+	// missing is set if Open did not find all that the layout names, and awaited has how far each of those parts had got.
 	missing error
+	awaited []record.Position
 
 	// busy is set while a task moves pieces or changes the parts. turning is set too while that keeps puts waiting.
 	busy, turning *env.Latch

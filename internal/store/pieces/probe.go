@@ -1,7 +1,10 @@
 package pieces
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/store/disk"
@@ -13,13 +16,14 @@ const probeEvery = 2 * time.Second
 // runProbe fails a disk that no longer has its files, or takes no writes.
 func (v *volume) runProbe() error {
 	var seen uint64
+	v.locked(func() { seen = v.state.Applied })
 	for v.tasks.Tick(probeEvery) {
 		var applied uint64
 		v.locked(func() { applied = v.state.Applied })
-		idle := applied == seen
+		idle, earlier := applied == seen, seen
 		seen = applied
 		err := v.watched(func() error {
-			if err := v.checkFiles(applied); err != nil || !idle {
+			if err := cmp.Or(v.checkFiles(applied), v.checkFrame(earlier)); err != nil || !idle {
 				return err
 			}
 			return v.data.writeLabel()
@@ -49,6 +53,23 @@ func (v *volume) checkFiles(applied uint64) error {
 		return err
 	}
 	return errors.New("the data file has been overwritten, or cannot be read")
+}
+
+// checkFrame fails if the file has gone back to before a frame: its page is blank, or has an earlier one. Mere damage is neither.
+// The probe asks about the last frame that it saw before, since those of the meantime may have gone into the older file.
+// The error has the next start rebuild the index, which would otherwise go on claiming the pieces.
+func (v *volume) checkFrame(number uint64) error {
+	at := v.data.framePage(number)
+	b, err := v.data.read([]extent{{at, 1}}, 0, 1)
+	if err != nil {
+		return nil //nolint:nilerr // one bad page says little about the rest
+	}
+	var f frame
+	sound := unseal(frameMagic, v.data.Salt, at, b, &f) > 0
+	if sound && f.Number < number || !slices.ContainsFunc(b, func(c byte) bool { return c != 0 }) {
+		return fmt.Errorf("%w: the data file has been replaced by an older copy of itself", ErrCorrupt)
+	}
+	return nil
 }
 
 // check fails if a file has been removed, replaced, unmounted or cut short.

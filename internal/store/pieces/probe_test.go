@@ -39,6 +39,33 @@ func TestAnIdleDiskThatLosesItsPiecesFailsWithinSeconds(t *testing.T) {
 	}
 }
 
+func TestAnOlderDataFileOfTheSameSizeIsAFault(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		r, gap, later := started(t, 1), piece(1, 1, 9000), piece(1, 3, 9000)
+		r.put(gap, piece(1, 2, 9000))
+		r.must(func() error { return r.Drop(gap.ID).Wait() })
+		file := r.volumes[0].data.files[0]
+		old := make([]byte, file.least.Load())
+		_, err := file.ReadAt(old, 0)
+		r.put(later)
+		r.world.Run(2 * probeEvery)
+		mark := r.Shelves()[0].Mark
+		must(t, errors.Join(err, file.WriteAt(0, old)))
+		if busy {
+			r.put(piece(1, 4, 9000))
+		}
+		r.world.Run(2 * probeEvery)
+		if !slices.Equal(slices.Concat(r.losses...), []record.GroupID{1}) {
+			t.Fatalf("told of %v: %+v", r.losses, r.Disks())
+		}
+		must(t, r.boot())
+		r.getFails(ErrNotFound, later)
+		if r.Shelves()[0].Continues(mark) {
+			t.Fatal("after a restart the disk passes for whole")
+		}
+	}
+}
+
 func TestOneBadPageDoesNotFailADisk(t *testing.T) {
 	r := started(t, 1)
 	r.put(piece(1, 1, 9000))

@@ -21,6 +21,7 @@ func (s *Store) Read(id record.BlobID, offset, length int) (record.Blocks, error
 // Get returns a whole piece, checked, as Put took it.
 func (s *Store) Get(id record.BlobID) (Piece, error) {
 	c, err := s.read(id, 0, record.MaxBlobSize)
+	s.noteGet(id, err)
 	return c.piece(), err
 }
 
@@ -101,6 +102,7 @@ func (v *volume) read(id record.BlobID, offset, length int) (content, error) {
 			return content{}, err
 		}
 		c, err := v.data.readPiece(id, row, offset, length)
+		v.noteRead(id, err)
 		if errors.Is(err, ErrCorrupt) {
 			if cause := v.data.check(); cause != nil { // it is not this piece alone
 				v.fail(cause)
@@ -151,7 +153,7 @@ func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int
 		firstPage, err = d.read(row.Extents, 0, 1)
 	}
 	if errors.Is(err, disk.ErrIO) {
-		return c, fmt.Errorf("%w: %w", ErrCorrupt, err) // a bad sector; on a dead disk, noting the loss fails too
+		return c, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	} else if err != nil {
 		return c, err
 	}

@@ -68,9 +68,9 @@ func (v *volume) emptyIndex(state stateRow) (err error) {
 	})
 }
 
-// adopt adds the sound pieces that begin within some pages.
+// adopt adds the sound pieces that begin within some pages. It fails if it cannot read one: what it passes over is erased.
 func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
-	b, err := v.data.readAround(within)
+	b, err := v.data.read([]extent{within}, 0, within.Pages)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ type rig struct {
 	tuning  Tuning
 	within  time.Duration
 	losses  [][]record.GroupID
+	// unbooted says that its server never gets as far as starting the mover.
+	unbooted bool
 	// wrap, if set, stands between the store and each disk.
 	wrap func(i int, d Disk) Disk
 }
@@ -64,7 +66,9 @@ func (r *rig) boot() (err error) {
 		o.Disks = append(o.Disks, d)
 	}
 	return r.do(func() error {
-		r.Store, err = Open(o)
+		if r.Store, err = Open(o); err == nil && !r.unbooted {
+			r.StartMover()
+		}
 		return err
 	})
 }
@@ -153,6 +157,7 @@ func openReal(t testing.TB, tuning Tuning, within time.Duration, dirs ...string)
 		EraseWithin: func() time.Duration { return within },
 	})
 	must(t, err)
+	s.StartMover()
 	t.Cleanup(func() { _ = s.Close() })
 	return s
 }

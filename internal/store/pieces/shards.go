@@ -109,10 +109,25 @@ func (s *Store) Owe(g record.GroupID, ids []record.BlobID) *Ticket {
 	}
 	t := newTicket(s.options.Runtime)
 	for _, id := range ids {
-		group.home().submitUnder(t, &change{op: op{Kind: opLack, ID: id}})
+		group.home().submitUnder(t, &change{op: op{Kind: opLack, ID: id, Value: []byte(owedMark)}})
 	}
 	t.finish(nil)
 	return t
+}
+
+// owedMark is the value of a row in lostTable that Owe has made.
+const owedMark = "o"
+
+// IsOwed reports whether Lost lists a piece because of Owe, and not of damage. If it cannot tell, it says no.
+func (s *Store) IsOwed(id record.BlobID) bool {
+	all, _ := s.partsOf(id.Group())
+	return slices.ContainsFunc(all, func(p part) bool {
+		owed, _ := serve(p.volume, func() (owed bool, _ error) {
+			err := p.index.Get(lostTable.piece(p.view(id.Group()).Born, id), func(value []byte) { owed = string(value) == owedMark })
+			return owed, err
+		})
+		return owed
+	})
 }
 
 // Discard treats a piece as damaged, though it has the right checksums. Lost then lists it.

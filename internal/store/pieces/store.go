@@ -30,6 +30,8 @@ var (
 	ErrDiskFailed = errors.New("the disk has failed")
 	// ErrCorrupt means that a stored piece was damaged. It has been discarded, and Lost lists it.
 	ErrCorrupt = disk.ErrCorrupt
+	// ErrUnreadable means that the device has failed to read a piece. The piece is still held, and Unreadable lists it.
+	ErrUnreadable = errors.New("the disk cannot read the piece")
 	// ErrVoid means that a position is not in the group's history here. Its user must start again from zero.
 	ErrVoid = errors.New("the position is void")
 	// ErrInvalid means that an argument is out of range.
@@ -81,9 +83,9 @@ type Store struct {
 	keepFree atomic.Int64 // the last answer of Options.KeepFree
 
 	// mu is held from choosing a change's disks until it is in their queues.
-	mu     sync.Mutex
-	groups map[record.GroupID]*group
-	open   bool
+	mu                 sync.Mutex
+	groups             map[record.GroupID]*group
+	open, moverStarted bool
 }
 
 // Open recovers the disks, and prepares those that are empty. It leaves out a disk that does not work, and fails if none does.
@@ -96,10 +98,18 @@ func Open(o Options) (*Store, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.findGroups()
-	if len(s.volumes) > 1 {
+	return s, nil
+}
+
+// StartMover lets groups move between the disks from now on. The caller must first have checked that each disk is its own,
+// and have stored their Shelves elsewhere, or a disk that takes a group could go unmissed. It does not block.
+func (s *Store) StartMover() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.volumes) > 1 && !s.moverStarted {
+		s.moverStarted = true
 		s.tasks.Go(s.runMover)
 	}
-	return s, nil
 }
 
 func (s *Store) awaitVolumes() error {

@@ -58,12 +58,13 @@ type volume struct {
 	calls   calls
 	// damaged counts the pieces that were found damaged or cut off in this run, and scrubbed the bytes that the scrubber has read.
 	damaged, scrubbed int64
+	unreadable        map[record.BlobID]struct{}
 }
 
 func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
 	v := &volume{
 		rt: o.Runtime, log: o.Log.With("disk", d.name()), disk: d, eraseWithin: o.EraseWithin, onFailure: onFailure,
-		tasks: env.NewGroup(o.Runtime), space: newSpace(),
+		tasks: env.NewGroup(o.Runtime), space: newSpace(), unreadable: map[record.BlobID]struct{}{},
 		queue: queue{groups: map[record.GroupID]*queuedGroup{}},
 	}
 	for _, wake := range []*env.Signal{&v.wakeWriter, &v.wakeCommitter, &v.wakeCheckpoint, &v.wakeEraser, &v.wakeReaper} {

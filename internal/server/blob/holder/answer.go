@@ -35,7 +35,7 @@ func replyTo(err error) *wire.Reply {
 	case errors.Is(err, errOldEpoch):
 		status = wire.Redirect
 	case errors.Is(err, errBehind), errors.Is(err, errExcused), errors.Is(err, errSilent),
-		errors.Is(err, pieces.ErrBusy), errors.Is(err, pieces.ErrDiskFailed), errors.Is(err, pieces.ErrClosed):
+		errors.Is(err, pieces.ErrBusy), errors.Is(err, pieces.ErrUnreadable), errors.Is(err, pieces.ErrDiskFailed), errors.Is(err, pieces.ErrClosed):
 		status = wire.NotReady
 	case errors.Is(err, pieces.ErrFull):
 		status = wire.Full

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -27,16 +28,15 @@ func (h *Holder) census(q *wire.Census) *wire.Reply {
 }
 
 // presence says Lacking only under the epoch. Under a later one, the piece may have been handed on and dropped.
+// It says Present under any: epochs follow each other quickly during a repair.
 func (h *Holder) presence(id record.BlobID, epoch config.Epoch, read bool) wire.Presence {
-	held := false
-	err := h.within(id.Group(), epoch, func(*config.Group) (err error) {
-		held, err = h.holds(id, read)
-		return err
-	})
+	_, before := h.enter(id.Group(), epoch)
+	held, err := h.holds(id, read)
+	_, after := h.under(id.Group(), epoch)
 	switch {
 	case held:
 		return wire.Present
-	case err == nil:
+	case cmp.Or(before, err, after) == nil:
 		return wire.Lacking
 	}
 	return wire.Unsure

@@ -273,20 +273,21 @@ func (h *Holder) storeShard(p pieces.Piece) error {
 	return nil
 }
 
-// discardOther makes room for a shard, if this server has other bytes under its id.
-// The new one has just been decoded back to its blob, so the old one is wrong.
+// discardOther makes room for a piece, if this server has other bytes under its id, or cannot read them.
+// A new shard has just been decoded back to its blob, so the old one is wrong.
 func (h *Holder) discardOther(p pieces.Piece) error {
 	old, err := h.Pieces.Get(p.ID)
 	switch {
 	case errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt):
 		return nil
+	case errors.Is(err, pieces.ErrUnreadable):
 	case err != nil || bytes.Equal(old.Data, p.Data):
 		return err
 	}
 	if err := p.Sums.Check(p.ID, p.Data); err != nil {
 		return err
 	}
-	h.Log.Error("replacing a shard that has sound checksums and wrong bytes", "blob", fmt.Sprintf("%x", p.ID[:]))
+	h.Log.Error("replacing a piece that cannot be read, or has sound checksums and wrong bytes", "blob", fmt.Sprintf("%x", p.ID[:]))
 	return h.Pieces.Discard(p.ID)
 }
 

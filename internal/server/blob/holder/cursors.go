@@ -81,6 +81,8 @@ func (h *Holder) maintain() {
 	defer h.mu.Unlock()
 	h.keepInventory()
 	h.shedSurplus()
+	h.mendUnreadable()
+	h.unreadable = h.unreadableIn()
 	for _, g := range h.groups {
 		if len(g.sources) == 0 {
 			continue

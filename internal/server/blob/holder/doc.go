@@ -33,6 +33,7 @@ package holder
 //   - If a member lacks a piece that it listed, all members are read to the end again, since the piece may have moved
 //     between two answers.
 //   - A damaged piece is fetched or rebuilt. If the members cannot supply it, the server logs a warning and forgets it.
+//   - A piece that the device fails to read stays, counts as missing, and is replaced once the members have supplied it.
 //   - Drops are remembered for a while, so that a late copy does not bring a dead blob back. One that returns all the same
 //     is only garbage.
 //
@@ -46,8 +47,8 @@ package holder
 // inventory to be synced. Otherwise the inventory lags by up to a second. Below format 3 only losses that members report
 // hold a group up.
 //
-// A salvaged group's returning piece is dropped only once those whose slots call for it have it, or know that it is dead
-// (rule D4).
+// No group moves between the disks until this boot has stored its inventory.
 //
-// A server that failed the disk check keeps the pieces of groups that have left it, until their members have been heard
-// from with one fault at most, or have completed a later epoch.
+// A piece that no slot of this server calls for is dropped only once the holders have it, or its blob is proven dead (rule D4).
+// One that a record names is handed back, and the controller revives its group if that has been deleted. Few pieces need more than
+// one question to the holders for each page. The rest cost a read of their header and a question to the owners of their key.

@@ -12,18 +12,18 @@ import (
 // Rule D4. In each scene the first holder drops group 1.
 func TestEveryDropOfAWholeGroupIsLoggedWithItsReason(t *testing.T) {
 	for want, scene := range map[string]func(r *rig, a, b, c *server){
-		`has no slot" pieces=2 `: func(r *rig, a, b, c *server) {
+		`has no slot, `: func(r *rig, a, b, c *server) {
 			r.fill(2, a, b, c)
 			r.move(r.servers[3:6]...)
 			r.awaitComplete()
 		},
-		`has been deleted" pieces=1 `: func(r *rig, a, _, _ *server) {
+		`has been deleted, `: func(r *rig, a, _, _ *server) {
 			r.put(a) // a stray, which was never acknowledged to a client
 			r.change(config.Delta{Format: format.Newest, SealGroups: []record.GroupID{1}})
 			r.awaitComplete()
 			r.change(config.Delta{DeleteGroups: []record.GroupID{1}})
 		},
-		`was salvaged, .*" pieces=0 `: func(r *rig, a, b, c *server) {
+		`is with the holders or dead`: func(r *rig, a, b, c *server) {
 			_, plugIn := r.salvagedWithout(a, b, c)
 			plugIn()
 		},

@@ -111,7 +111,8 @@ func (h *Holder) isMember(cfg *config.Config, id record.GroupID) bool {
 	return c != nil && c.HasMember(h.Peers.Self)
 }
 
-// dropSurplus is rule B9(b) for whole groups. The store hides a group at once, so the check and the drop are one step under mu.
+// dropSurplus forgets the groups that this server has left, once shedSurplus has emptied them.
+// The store hides a group at once, so the check and the drop are one step under mu.
 func (h *Holder) dropSurplus(cfg *config.Config) {
 	for _, g := range h.groups {
 		if !g.ended && !h.isMember(cfg, g.id) {
@@ -120,8 +121,7 @@ func (h *Holder) dropSurplus(cfg *config.Config) {
 	}
 	for _, id := range h.Pieces.Groups() {
 		if reason := h.whySurplus(cfg, id); reason != "" {
-			info, _ := h.Pieces.Group(id) // only for the log
-			h.Log.Info("dropping a group", "group", id, "reason", reason, "pieces", info.Pieces, "bytes", info.Bytes, "config", cfg.Version)
+			h.Log.Info("dropping a group", "group", id, "reason", reason, "config", cfg.Version)
 			h.Pieces.DropGroup(id)
 		}
 	}
@@ -129,21 +129,17 @@ func (h *Holder) dropSurplus(cfg *config.Config) {
 
 // whySurplus returns nothing for a group that must be kept.
 func (h *Holder) whySurplus(cfg *config.Config, id record.GroupID) (reason string) {
-	switch c := cfg.Group(id); {
-	case cfg.GroupDeleted(id):
-		return "the group was empty, and has been deleted"
-	case c == nil || h.isMember(cfg, id):
-		// A group that the config has never had is no part of this cluster's history, so nothing shows that it is surplus.
+	// A group that the config has never had is no part of this cluster's history, so nothing shows that it is surplus.
+	if h.isMember(cfg, id) || id > cfg.LastGroup {
 		return ""
-	case h.isAside(cfg, c):
-		return ""
-	case !c.Salvaged:
-		return "its holders have completed an epoch in which this server has no slot"
 	}
 	if info, err := h.Pieces.Group(id); err != nil || info.Pieces > 0 {
-		return "" // see shedSurplus
+		return ""
 	}
-	return "the group was salvaged, and its holders now have all that this server had"
+	if cfg.GroupDeleted(id) {
+		return "the group has been deleted, and all that this server had of it is dead"
+	}
+	return "this server has no slot, and all that it had is with the holders or dead"
 }
 
 // configure follows the members that the config names. A new epoch needs a new answer from each of them.

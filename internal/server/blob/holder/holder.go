@@ -51,6 +51,8 @@ type Options struct {
 	Progressed func()
 	// Diskless is told, at every tick, that no disk works. Only a restart can bring one back.
 	Diskless func(error)
+	// Judge says which of some pieces are of blobs that a record names, and which are proven dead. It may leave any open.
+	Judge func([]pieces.Info) (live, dead []record.BlobID)
 	// Memory bounds the bytes of the pieces that are being fetched, and Page the blobs in one answer to a comparison.
 	// Zero is the default.
 	Memory int64
@@ -78,9 +80,12 @@ type Holder struct {
 	newShards recent[storedShard]
 	dropped   recentDrops
 	stock     stock
-	shedding  bool // shedSurplus has a task running
-	audiences []*audience
-	reports   uint64
+	shedder   shedder
+	// unreadable counts, as of the last tick, each group's pieces that a disk has failed to read. mendUnreadable has a task if rereading.
+	unreadable map[record.GroupID]int64
+	rereading  bool
+	audiences  []*audience
+	reports    uint64
 }
 
 // Open returns a holder that answers requests, and does no work of its own until Start.
@@ -99,7 +104,15 @@ func Open(o Options) (*Holder, error) {
 }
 
 // Start begins the background work, which ends with Options.Tasks.
-func (h *Holder) Start() { h.Tasks.Go(h.run) }
+func (h *Holder) Start() {
+	h.Tasks.Go(h.run)
+	h.Tasks.Go(func() {
+		// Until the stored inventory has every disk, one that took a group could go unmissed.
+		if h.saveInventoryNow() == nil {
+			h.Pieces.StartMover()
+		}
+	})
+}
 
 // ConfigChanged does not block.
 func (h *Holder) ConfigChanged() { h.wake.Notify() }

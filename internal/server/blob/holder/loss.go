@@ -90,12 +90,16 @@ func (h *Holder) takeLosses(cfg *config.Config, refused []record.GroupID, presen
 	}
 }
 
-// loseUnlisted is lose, for a group that had come to a disk since the shelves were last seen. That may be any that is away.
+// loseUnlisted is lose, for a group that had come to a disk since the shelves were last seen.
+// Unless the group's other parts say which, that may be any that is away.
 func (h *Holder) loseUnlisted(cfg *config.Config, id record.GroupID) {
-	if len(h.stock.Away) == 0 {
-		h.lose(cfg, id, record.Position{})
-	} else {
+	switch marks := h.Pieces.MissingParts(id); {
+	case len(marks) > 0:
+		h.lose(cfg, id, marks...)
+	case len(h.stock.Away) > 0:
 		h.lose(cfg, id, h.stock.Away...)
+	default:
+		h.lose(cfg, id, record.Position{})
 	}
 }
 
@@ -125,7 +129,7 @@ func (h *Holder) takeLossesAtStart(first bool) {
 		}
 	}
 	h.stock.Wiped = wiped
-	// The store moves groups between disks from when it opens, even in a run that never gets as far as saving an inventory.
+	// The inventory lags, so a group may have left its shelf for a disk that is now away.
 	var moved []record.GroupID
 	for _, s := range h.stock.Shelves {
 		if isBack(s.Mark) {
@@ -142,9 +146,10 @@ func (h *Holder) takeLossesAtStart(first bool) {
 }
 
 // healIfAlone follows this server's finishing an epoch. Every blob was acknowledged by two holders, so unless the group has
-// another fault, it has now fetched all that it lost. The caller holds mu.
+// another fault, it has now fetched all that it lost, but for the pieces of slots that have left it. The caller holds mu.
 func (h *Holder) healIfAlone(c *config.Group) {
-	if h.stock.Losses[c.ID] != nil && len(c.Faults()) == 1 {
+	refilled := kindsFor(c, c.SlotsHeld(h.Peers.Self)) == kindsFor(c, c.SlotsOf(h.Peers.Self))
+	if h.stock.Losses[c.ID] != nil && refilled && len(c.Faults()) == 1 {
 		delete(h.stock.Losses, c.ID)
 		h.stock.unsaved = true
 	}

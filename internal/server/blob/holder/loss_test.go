@@ -178,7 +178,7 @@ func TestAnOfferedPieceIsNotDroppedOnceItsSlotHasComeBack(t *testing.T) {
 	lift := r.block(from(a, to(last, everything)))
 	plugIn()
 	r.within(aWhile, "repair", func() bool { return r.has(last, only) })
-	r.late = func(reply *wire.Reply) bool { return reply.From.Server == last.id && reply.Has != nil }
+	r.late = func(reply *wire.Reply) bool { return reply.From.Server == last.id && reply.Shown != nil }
 	lift()
 	r.within(aWhile, "the offer", func() bool { return r.delayed > 0 })
 	r.move(a)
@@ -199,4 +199,29 @@ func TestAGroupThatMovedToTheMissingDiskUnseenIsAFault(t *testing.T) {
 	r.expectFaults(a, b)
 	plugIn()
 	r.finish()
+}
+
+// A has made good a disk that died long ago. The group then overflows onto another, which is late at the next start.
+func TestAGroupThatIsSpreadOverALateDiskDoesNotAwaitADeadOne(t *testing.T) {
+	r, a, b, c := newRig(t)
+	dead := disk.NewMem(r.Rand)
+	a.disks = append(a.disks, dead)
+	for _, absent := range []bool{false, true} {
+		a.absent[dead] = absent
+		r.boot(a)
+		r.wait(aWhile)
+	}
+	r.put(a, b, c)
+	first := r.diskOf(a)
+	first.SetCapacity(0)
+	r.put(a, b, c)
+	if r.diskOf(a) == first {
+		t.Fatal("the group has not overflowed")
+	}
+	first.SetCapacity(1 << 30)
+	plugIn := r.unplug(a)
+	r.unplug(b)
+	r.expectFaults(a, b)
+	plugIn()
+	r.expectFaults()
 }

@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -114,20 +115,48 @@ func (m *mending) forget(needless, nowhere []record.BlobID) error {
 	if err := m.save(m.group); err != nil {
 		return err
 	}
-	for _, id := range nowhere {
+	suspects := m.mayBeNeeded(nowhere)
+	for _, id := range suspects {
 		m.Log.Warn("the other members cannot supply a piece that was damaged here: it was being written at a crash, or deleted, or is lost",
 			"blob", fmt.Sprintf("%x", id[:]))
 	}
 	for i, id := range slices.Concat(needless, nowhere) {
-		if err := m.forgetOne(id, i >= len(needless)); err != nil {
+		if err := m.forgetOne(id, i >= len(needless), slices.Contains(suspects, id)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// mayBeNeeded picks, among pieces that cannot be had, those that a file may need. One that this holder never had was only listed because
+// a member showed a shard of its blob. That is nearly always what a release has left on a server that was away.
+func (m *mending) mayBeNeeded(ids []record.BlobID) (suspects []record.BlobID) {
+	var owed []record.BlobID
+	for _, id := range ids {
+		if m.Pieces.IsOwed(id) {
+			owed = append(owed, id)
+		} else {
+			suspects = append(suspects, id)
+		}
+	}
+	if len(owed) == 0 {
+		return suspects
+	}
+	j, _ := m.join(m.config, blobsOf(owed)) // the next audit is not misled by a failure here
+	var stubs []pieces.Info
+	for _, s := range j.blobs {
+		if kinds := slices.Collect(s.all().All()); len(kinds) > 0 {
+			if p, err := (&reading{Holder: m.Holder, shown: s}).fetchKind(kinds[0]); err == nil {
+				stubs = append(stubs, pieces.Info{ID: s.blob, Key: p.Key})
+			}
+		}
+	}
+	live, _ := m.Judge(stubs)
+	return append(suspects, slices.DeleteFunc(owed, func(id record.BlobID) bool { return !slices.Contains(live, id.Blob()) })...)
+}
+
 // forgetOne must not drop a piece that has been stored since it was listed, or that a later epoch has listed again.
-func (m *mending) forgetOne(id record.BlobID, nowhere bool) error {
+func (m *mending) forgetOne(id record.BlobID, nowhere, suspect bool) error {
 	defer lock(m.Holder, m.storing, id.Blob())()
 	held, err := m.Pieces.Has(id)
 	if err != nil || held {
@@ -140,8 +169,8 @@ func (m *mending) forgetOne(id record.BlobID, nowhere bool) error {
 	}
 	if nowhere {
 		m.needAllAgain(m.group)
-		m.group.unmended = true
 	}
+	m.group.unmended = m.group.unmended || suspect
 	forgotten := m.Pieces.Drop(id)
 	m.mu.Unlock()
 	return forgotten.Wait()

@@ -46,7 +46,7 @@ func (h *Holder) progress(g *group) wire.GroupProgress {
 	if l := h.stock.Losses[g.id]; l != nil {
 		p.Lost = l.Epoch
 	}
-	p.Whole = p.Lost == 0
+	p.Whole, p.Missing = p.Lost == 0, h.unreadable[g.id]
 	for _, s := range g.sources {
 		p.Missing = max(p.Missing, info.Lost, s.missing)
 		// A comparison knows only its own page. While that lacks something, the totals say more.

@@ -94,6 +94,22 @@ type blob struct {
 	pieces.Piece
 	acks map[config.Epoch][]*server
 	dead bool
+	// undecided says that the owners of its key cannot tell whether a record names it.
+	undecided bool
+}
+
+// judge stands in for the owners of the keys. A record names each blob that has been acknowledged, until it is released.
+func (r *rig) judge(held []pieces.Info) (live, dead []record.BlobID) {
+	for _, p := range held {
+		switch b := r.blobs[slices.IndexFunc(r.blobs, func(b *blob) bool { return b.ID == p.ID.Blob() })]; {
+		case b.undecided:
+		case b.acknowledged() && !b.dead:
+			live = append(live, p.ID)
+		default:
+			dead = append(dead, p.ID)
+		}
+	}
+	return live, dead
 }
 
 func (b *blob) acknowledged() bool {
@@ -332,13 +348,15 @@ func (r *rig) boot(s *server) {
 	r.change(config.Delta{Boots: []config.Boot{{Name: s.name, Address: s.name, Weight: 1, Intact: !s.wiped}}})
 	s.wiped = false
 	updates := feed.New(p, r.config)
+	var h *Holder
 	calls := peers.New(peers.Options{
+		Local:   func(req *wire.Request) *wire.Reply { return h.Handle(req) },
 		Runtime: p, Network: r.net.From(p), Feed: updates, Newest: updates, Self: s.id, Pacer: pace.New(p),
 		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
 	})
-	h, err := Open(Options{
+	h, err = Open(Options{
 		Runtime: p, Tasks: env.NewGroup(p), Peers: calls, Pieces: store, Log: log, Page: smallPage, Memory: r.memory,
-		Progressed: func() {}, Diskless: func(error) { r.kill(s) }, Inventory: &s.inventory,
+		Progressed: func() {}, Diskless: func(error) { r.kill(s) }, Inventory: &s.inventory, Judge: r.judge,
 	})
 	r.must(err)
 	s.process, s.holder, s.reports = p, h, map[record.GroupID]wire.GroupProgress{}

@@ -14,7 +14,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// shown is what the members of a wide group have shown of one blob, all under one epoch. The answers need not be a snapshot.
+// shown is what the members of a group have shown of one blob, all under one epoch. The answers need not be a snapshot.
 type shown struct {
 	group *config.Group
 	blob  record.BlobID
@@ -45,9 +45,20 @@ func (s shown) all() (kinds record.PieceKinds) {
 	return kinds
 }
 
+// atAll reports whether each of some members has shown a piece.
+func (s shown) atAll(members []config.ServerID, kind record.PieceKind) bool {
+	return !slices.ContainsFunc(members, func(id config.ServerID) bool { return !s.of(id).Has(kind) })
+}
+
+// without leaves out one member's answer.
+func (s shown) without(member config.ServerID) shown {
+	s.by = slices.DeleteFunc(slices.Clone(s.by), func(a answer) bool { return a.member == member })
+	return s
+}
+
 // enough reports whether the blob can be had: from a copy, or from k different shards.
 func (s shown) enough() bool {
-	return s.all().Has(record.Copy) || s.all().Shards().Count() >= s.group.Code.K
+	return s.all().Has(record.Copy) || s.group.IsWide() && s.all().Shards().Count() >= s.group.Code.K
 }
 
 // coded reports whether every holder has shown the shard of its own slot.

@@ -1,53 +1,134 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
+	"maps"
+	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/pace"
 )
 
-// This file is rule B9(b) for single pieces: a member drops the kinds that none of its slots has called for since the last
-// complete epoch. A salvaged group has completed on too many faults, so such pieces may be the only ones. There, any server
-// that has one first gives it to the holders whose slots call for it (rule D4).
+// This file is rules B9(b) and D4: what becomes of a piece that none of this server's slots has called for since the last complete epoch.
+//
+// That the group has completed without this server proves nothing of any one blob. The server may have been given up, beside a fault
+// that nobody had seen, or its disk may have been away, or be a backup. So each piece stays until one of these is known:
+//
+//   - the holders whose slots call for it show it, or it is a copy and they show the whole stripe;
+//   - the owners of its key prove its blob dead;
+//   - a record names its blob, and those holders have taken the piece from here.
+
+const (
+	// A group that keeps some such pieces is looked at again after shedAgainAfter, or after shedShare times as long as that took.
+	shedAgainAfter = time.Second
+	shedShare      = 4
+)
+
+var (
+	errUndecided = errors.New("nothing shows yet whether a record names the blob")
+	errRepairing = errors.New("the holders have yet to finish the epoch")
+	errStranded  = errors.New("a record names the blob, and the group cannot take the piece")
+)
+
+// shedder is the state of the work on surplus pieces. Holder.mu guards it.
+type shedder struct {
+	running bool
+	// kept has the groups of which the last pass had to keep some.
+	kept map[record.GroupID]keptGroup
+}
+
+type keptGroup struct {
+	until time.Duration
+	// stranded says that the group must be revived to take a live piece. code is that of the piece, if it is a shard.
+	stranded bool
+	code     config.Code
+}
+
+// Stranded returns the groups that are deleted, sealed or too narrow, and of which this server has a live piece. It does not block.
+func (h *Holder) Stranded() (groups []wire.GroupCode) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(h.shedder.kept)) {
+		if kept := h.shedder.kept[id]; kept.stranded {
+			groups = append(groups, wire.GroupCode{Group: id, Code: kept.code})
+		}
+	}
+	return groups
+}
 
 // shedSurplus starts a task for the groups that have such pieces. The caller holds mu.
 func (h *Holder) shedSurplus() {
-	cfg := h.Peers.Feed.Current()
-	var groups []*config.Group
-	for _, id := range h.Pieces.Groups() {
-		c := cfg.Group(id)
-		bySlot := c != nil && (c.Salvaged || c.IsWide() && c.HasMember(h.Peers.Self))
-		if bySlot && h.surplusKinds(c) != 0 && (c.Salvaged || !h.isAside(cfg, c)) {
-			groups = append(groups, c)
-		}
-	}
-	if len(groups) == 0 {
+	if h.shedder.running {
 		return
 	}
-	h.runAlone(&h.shedding, func() {
-		for _, c := range groups {
-			for kind := range h.surplusKinds(c).All() {
-				if err := h.shed(c, kind); err != nil {
-					h.Log.Debug("surplus pieces stay for now", "group", c.ID, "kind", kind, "error", err)
-				}
-			}
+	cfg, kept := h.Peers.Feed.Current(), map[record.GroupID]keptGroup{}
+	var due []record.GroupID
+	for _, id := range h.Pieces.Groups() {
+		if h.surplusKinds(cfg, id) == 0 {
+			continue
 		}
-	})
+		if kept[id] = h.shedder.kept[id]; h.Runtime.Elapsed() >= kept[id].until {
+			due = append(due, id)
+		}
+	}
+	h.shedder.kept = kept
+	if len(due) > 0 {
+		h.runAlone(&h.shedder.running, func() {
+			// In step with the ticks, the sweep's test could always find a floor too young.
+			h.Tasks.Sleep(time.Duration(h.Runtime.Uint64() % uint64(tick)))
+			for _, id := range due {
+				h.shedGroup(id)
+			}
+		})
+	}
 }
 
-func (h *Holder) surplusKinds(c *config.Group) record.PieceKinds {
-	info, _ := h.Pieces.Group(c.ID) // a failed disk holds nothing
-	return info.Kinds() &^ kindsFor(c, c.SlotsHeld(h.Peers.Self))
+// surplusKinds returns none for a group that the config has never had.
+func (h *Holder) surplusKinds(cfg *config.Config, id record.GroupID) record.PieceKinds {
+	info, _ := h.Pieces.Group(id) // a failed disk holds nothing
+	if c := cfg.Group(id); c != nil {
+		return info.Kinds() &^ kindsFor(c, c.SlotsHeld(h.Peers.Self))
+	}
+	if cfg.GroupDeleted(id) {
+		return info.Kinds()
+	}
+	return 0
 }
 
-// shed drops a group's pieces of one kind, a page at a time. Their ids are a range.
-func (h *Holder) shed(c *config.Group, kind record.PieceKind) error {
-	for after := record.NewBlobID(c.ID, 0, 0).Piece(kind); !h.Tasks.Stopped(); {
-		page, err := h.Pieces.List(c.ID, after, h.Page)
+// shedding is one pass over a group's surplus pieces.
+type shedding struct {
+	*Holder
+	id record.GroupID
+	// config is nil if the group has been deleted.
+	config *config.Group
+	keptGroup
+	// why is the first reason for which a piece has stayed.
+	why error
+}
+
+func (h *Holder) shedGroup(id record.GroupID) {
+	began, cfg := h.Runtime.Elapsed(), h.Peers.Feed.Current()
+	s := &shedding{Holder: h, id: id, config: cfg.Group(id)}
+	for kind := range h.surplusKinds(cfg, id).All() {
+		s.why = cmp.Or(s.shed(kind), s.why)
+	}
+	if now := h.Runtime.Elapsed(); s.why != nil {
+		h.Log.Debug("surplus pieces stay for now", "group", id, "error", s.why)
+		s.until = now + max(shedAgainAfter, shedShare*(now-began))
+	}
+	h.locked(func() { h.shedder.kept[id] = s.keptGroup })
+}
+
+// shed goes through the pieces of one kind, a page at a time. Their ids are a range.
+func (s *shedding) shed(kind record.PieceKind) error {
+	for after := record.NewBlobID(s.id, 0, 0).Piece(kind); !s.Tasks.Stopped(); {
+		page, err := s.Pieces.List(s.id, after, s.Page)
 		var ids []record.BlobID
 		for _, e := range page {
 			if e.ID.Kind() == kind {
@@ -57,14 +138,7 @@ func (h *Holder) shed(c *config.Group, kind record.PieceKind) error {
 		if err != nil || len(ids) == 0 {
 			return err
 		}
-		if c.Salvaged {
-			for _, holder := range holdersOf(c, kind) {
-				if err := h.offerTo(holder, c.Epoch, ids); err != nil {
-					return err
-				}
-			}
-		}
-		if err := h.dropShed(c, ids); err != nil {
+		if err := s.shedPage(ids); err != nil {
 			return err
 		}
 		after = ids[len(ids)-1]
@@ -72,62 +146,120 @@ func (h *Holder) shed(c *config.Group, kind record.PieceKind) error {
 	return nil
 }
 
-// offerTo returns nil once the holder has synced each piece, or knows that it is dead.
-func (h *Holder) offerTo(holder config.ServerID, epoch config.Epoch, ids []record.BlobID) error {
-	reply, err := h.Peers.Call(holder, wire.Request{HasPieces: &wire.HasPieces{Blobs: ids}}, compareTimeout)
+// shedPage fails only if the next page would too.
+func (s *shedding) shedPage(ids []record.BlobID) error {
+	safe, doubtful, err := s.compareSurplus(ids)
 	if err != nil {
 		return err
 	}
-	if len(reply.Has) != len(ids) {
-		return errors.New("a holder has not answered for every piece")
-	}
-	for i, id := range ids {
-		if reply.Has[i] {
-			continue
+	live, dead := s.judge(doubtful)
+	var failure error
+	for i := 0; i < len(live) && failure == nil; i++ {
+		switch err := s.handBack(live[i]); {
+		case err == nil:
+			safe = append(safe, live[i])
+		case errors.Is(err, pieces.ErrUnreadable):
+			s.why = cmp.Or(s.why, err)
+		default:
+			failure = err
 		}
-		if err := h.offerPiece(holder, epoch, id); err != nil {
-			return err
-		}
 	}
-	return nil
+	if len(live)+len(dead) < len(doubtful) {
+		s.why = cmp.Or(s.why, errUndecided)
+	}
+	return cmp.Or(s.Pieces.Drop(dead...).Wait(), s.dropShed(safe), failure)
 }
 
-func (h *Holder) offerPiece(holder config.ServerID, epoch config.Epoch, id record.BlobID) error {
-	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Repair, Bytes: record.MaxBlobSize, Peer: uint64(holder)})()
-	p, err := h.Pieces.Get(id)
+// compareSurplus returns the pieces that the holders do not need from here, and those that they may.
+// It leaves out those that they can have from each other, until the group is at rest.
+func (s *shedding) compareSurplus(ids []record.BlobID) (safe, doubtful []record.BlobID, _ error) {
+	c, kind := s.config, ids[0].Kind()
+	if c == nil || kind != record.Copy && (!c.IsWide() || kind.Number() >= len(c.Holders)) {
+		return nil, ids, nil
+	}
+	j, err := s.join(c, blobsOf(ids))
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, b := range j.blobs {
+		switch {
+		case b.atAll(holdersOf(c, kind), kind), kind == record.Copy && b.coded():
+			safe = append(safe, ids[i])
+		case (j.unheard != nil || !c.IsComplete()) && b.without(s.Peers.Self).enough():
+			s.why = cmp.Or(s.why, j.unheard, errRepairing)
+		default:
+			doubtful = append(doubtful, ids[i])
+		}
+	}
+	return safe, doubtful, nil
+}
+
+// judge leaves open a piece whose key cannot be read.
+func (s *shedding) judge(ids []record.BlobID) (live, dead []record.BlobID) {
+	var infos []pieces.Info
+	for _, id := range pace.Paced(s.Peers.Pacer, pace.Chore, ids) {
+		if info, err := s.Pieces.Stat(id); err == nil {
+			infos = append(infos, info)
+		}
+	}
+	if len(infos) == 0 {
+		return nil, nil
+	}
+	return s.Judge(infos)
+}
+
+// handBack returns nil once each holder whose slot calls for a piece has synced it, or knows that it is dead.
+func (s *shedding) handBack(id record.BlobID) error {
+	defer s.Peers.Pacer.Turn(pace.Work{Class: pace.LastCopy, Bytes: s.usualPiece()})()
+	p, err := s.Pieces.Get(id)
 	if errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt) {
 		return nil // there is nothing left to keep
 	} else if err != nil {
 		return err
 	}
-	put := wire.Request{PutCopy: &wire.PutCopy{Blob: id, Epoch: epoch, Key: p.Key, Sums: p.Sums}, Payload: p.Data}
+	c, code := s.config, config.Code{}
 	if id.IsShard() {
-		put = wire.Request{PutShard: &wire.PutShard{Shard: id, Epoch: epoch, Key: p.Key, Sums: p.Sums}, Payload: p.Data}
+		code = stripe.CodeOf(p.Data)
 	}
-	reply, err := h.Peers.Call(holder, put, fetchTimeout)
-	if reply != nil && reply.Status == wire.Absent {
-		return nil // the holder has been told that it is dead
+	if c == nil || c.Sealed || id.IsShard() && code != c.Code {
+		s.stranded, s.code = true, cmp.Or(code, s.code)
+		return errStranded
 	}
-	return err
+	put := wire.Request{PutCopy: &wire.PutCopy{Blob: id, Epoch: c.Epoch, Key: p.Key, Sums: p.Sums}, Payload: p.Data}
+	if id.IsShard() {
+		put = wire.Request{PutShard: &wire.PutShard{Shard: id, Epoch: c.Epoch, Key: p.Key, Sums: p.Sums}, Payload: p.Data}
+	}
+	var failure error
+	for _, holder := range holdersOf(c, id.Kind()) {
+		// Absent means that the holder has been told that it is dead.
+		if reply, err := s.call(holder, put, fetchTimeout); reply == nil || reply.Status != wire.Absent {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
 }
 
 // dropShed checks the epoch again, in one step with the drop, since a slot may have come back.
 //
 // The stored cursors go first. They may date from when this server had the slot, and would hold again if it came back.
-func (h *Holder) dropShed(c *config.Group, ids []record.BlobID) error {
-	h.mu.Lock()
-	h.reconcile()
-	if now := h.Peers.Feed.Current().Group(c.ID); now == nil || now.Epoch != c.Epoch {
-		h.mu.Unlock()
+func (s *shedding) dropShed(ids []record.BlobID) error {
+	c := s.config
+	if len(ids) == 0 || c == nil {
+		return nil
+	}
+	s.mu.Lock()
+	s.reconcile()
+	if now := s.Peers.Feed.Current().Group(c.ID); now == nil || now.Epoch != c.Epoch {
+		s.mu.Unlock()
 		return errOldEpoch
 	}
-	done := h.Pieces.QueueValue(c.ID, nil)
+	done := s.Pieces.QueueValue(c.ID, nil)
 	if done.Err() == nil {
-		done = h.Pieces.Drop(ids...)
+		done = s.Pieces.Drop(ids...)
 	}
-	if g := h.group(c.ID); g != nil {
+	if g := s.group(c.ID); g != nil {
 		g.unsaved = true
 	}
-	h.mu.Unlock()
+	s.mu.Unlock()
 	return done.Wait()
 }
