@@ -129,7 +129,7 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 		c.routed.Add(1)
 	}
 	if isWrite(r) {
-		return k.throttled(k.write)
+		return k.throttled(k.writeWithinTimeout)
 	}
 	return k.throttled(k.read)
 }

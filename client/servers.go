@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"baton.example/baton/client/shared/extension"
@@ -126,8 +127,9 @@ func (p *pool) instant() int64 { return int64(time.Since(p.epoch)) }
 
 // server is one endpoint and what is known of its health. That is only ever a hint, so its fields need not agree.
 type server struct {
-	pool *pool
-	url  *url.URL
+	stopping atomic.Bool // it takes no new requests, and is not gone
+	pool     *pool
+	url      *url.URL
 	// number is its place in the pool.
 	number int
 
@@ -183,7 +185,7 @@ func (s *server) probe() {
 		if s.pool.background.Err() != nil {
 			return // closing the client says nothing about the server
 		}
-		s.silent.Store(!ready)
+		s.silent.Store(!ready && !s.stopping.Load())
 		if !ready {
 			s.penalize()
 			return
@@ -233,6 +235,8 @@ func (s *server) ready() bool {
 		return false
 	}
 	response, err := s.pool.transport.RoundTrip(r)
+	// A server that is stopping may close its port, and still finish its requests.
+	s.stopping.Store(err == nil && response.Header[extension.StoppingHeader] != nil || s.stopping.Load() && errors.Is(err, syscall.ECONNREFUSED))
 	if err != nil {
 		return false
 	}

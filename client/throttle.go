@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -23,9 +24,11 @@ const (
 )
 
 // throttle refuses calls on behalf of overloaded servers, for which even a refusal costs a good part of a small request.
-// Buckets share throttles by hash. Times are instants of the pool.
+// Times are instants of the pool.
 type throttle struct {
 	until atomic.Int64
+	// bucket is the one that it last throttled. Buckets share throttles by hash, and take turns.
+	bucket atomic.Pointer[string]
 
 	mu              sync.Mutex
 	at              int64
@@ -34,6 +37,22 @@ type throttle struct {
 
 func (c *Client) throttleOf(bucket string) *throttle {
 	return &c.throttles[extension.KeyHash(bucket)%uint64(len(c.throttles))]
+}
+
+// holds reports whether the throttle is a bucket's.
+func (t *throttle) holds(bucket string) bool {
+	held := t.bucket.Load()
+	return held != nil && *held == bucket
+}
+
+// observeOf is observe for a call to any of the throttle's buckets. One that is shed gets the throttle, if that is idle.
+func (t *throttle) observeOf(bucket string, now int64, shed bool) {
+	if shed && now >= t.until.Load() {
+		t.bucket.Store(new(bucket))
+	}
+	if t.holds(bucket) {
+		t.observe(now, shed)
+	}
 }
 
 // refuses takes a random number in [0, 1).
@@ -71,21 +90,27 @@ func (t *throttle) count(now int64, accepted float64) {
 func (k *call) throttled(run func() (*http.Response, error)) (*http.Response, error) {
 	c := k.client
 	t := c.throttleOf(k.bucket)
-	if t.refuses(c.servers.instant(), rand.Float64()) {
+	if t.holds(k.bucket) && t.refuses(c.servers.instant(), rand.Float64()) {
 		c.throttled.Add(1)
 		closeBody(k.request)
-		const document = "<Error><Code>SlowDown</Code><Message>The servers are overloaded, so the client did not send this request.</Message></Error>"
-		return &http.Response{
-			Status: "503 Service Unavailable", StatusCode: http.StatusServiceUnavailable, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-			Header: http.Header{extension.OverloadHeader: {"1"}}, Request: k.request,
-			Body: io.NopCloser(strings.NewReader(document)), ContentLength: int64(len(document)),
-		}, nil
+		refusal := ownAnswer(k.request, http.StatusServiceUnavailable, "SlowDown", "The servers are overloaded, so the client did not send this request.")
+		refusal.Header.Set(extension.OverloadHeader, "1")
+		return refusal, nil
 	}
 	response, err := run()
-	t.observe(c.servers.instant(), err == nil && wasShed(response))
+	t.observeOf(k.bucket, c.servers.instant(), err == nil && wasShed(response))
 	return response, err
 }
 
 func wasShed(r *http.Response) bool {
 	return r.StatusCode == http.StatusServiceUnavailable && r.Header[extension.OverloadHeader] != nil
+}
+
+// ownAnswer returns an error as a server would have sent it.
+func ownAnswer(r *http.Request, status int, code, message string) *http.Response {
+	document := "<Error><Code>" + code + "</Code><Message>" + message + "</Message></Error>"
+	return &http.Response{
+		Status: fmt.Sprint(status, " ", http.StatusText(status)), StatusCode: status, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header: http.Header{}, Request: r, Body: io.NopCloser(strings.NewReader(document)), ContentLength: int64(len(document)),
+	}
 }

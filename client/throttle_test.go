@@ -33,3 +33,16 @@ func TestAThrottleSendsLittleMoreThanIsAcceptedAndThenEnds(t *testing.T) {
 		t.Fatalf("afterwards, only %d were sent", sent)
 	}
 }
+
+func TestAThrottleHoldsOnlyTheBucketThatWasShed(t *testing.T) {
+	var th throttle
+	th.observeOf("flooded", 0, true)
+	th.observeOf("quiet", 1, false)
+	th.observeOf("other", 2, true)
+	if !th.holds("flooded") || th.holds("quiet") || th.holds("other") {
+		t.Errorf("it holds %q", *th.bucket.Load())
+	}
+	if th.observeOf("other", int64(2*throttleFor), true); !th.holds("other") {
+		t.Error("an idle throttle is not handed on")
+	}
+}

@@ -29,20 +29,29 @@ const (
 // uploadParams say which call of a multipart upload a request is.
 func uploadParams() []string { return []string{uploadsParam, uploadIDParam, partNumberParam} }
 
-// longUpload is the duration above which an upload whose reservation expired does not get a second one.
-const longUpload = time.Minute
+const (
+	// longUpload is the duration above which an upload whose reservation expired would probably outlast the next one too.
+	longUpload = time.Minute
+	// maxExpiries is how many reservations of one write may expire before it fails.
+	maxExpiries = 8
+)
 
 // writeState is what all attempts of one write share, also across the SDK's retries, which run one after another.
 type writeState struct {
 	token     string // its reservation, once it has one
 	uncertain bool   // an attempt may have taken effect
-	expired   bool   // an earlier reservation has expired
-	// unreserved means that a new reservation would probably expire too, or that the cluster gives none for this kind of write.
+	expiries  int
+	// once means that each reservation goes to a single server, and is never sent again. It then outlasts handovers.
+	once bool
+	// unreserved means that the cluster is too old to give the reservation that the write needs.
 	// The write is then sent without one, to a single server.
 	unreserved bool
 	rewindable bool  // the SDK can read the body again
 	copied     int64 // the size of a copy's source
 }
+
+// shared reports whether the write has a reservation that further attempts may carry.
+func (s *writeState) shared() bool { return s.token != "" && !s.once }
 
 // writeStateKey finds the *writeState of an SDK call in its context.
 type writeStateKey struct{}
@@ -62,7 +71,7 @@ func (s *writeState) markIndeterminate(err error) error {
 	if err == nil || !s.uncertain || errors.Is(err, ErrIndeterminate) {
 		return err
 	}
-	return &indeterminateError{err, s.token != ""}
+	return &indeterminateError{err, s.shared()}
 }
 
 // reservable reports whether the call is a PUT, DELETE or copy of a file or a part, or creates or completes an upload.
@@ -81,20 +90,21 @@ func (k *call) write() (*http.Response, error) {
 		state = new(writeState)
 	}
 	for {
-		// A request that nobody can send a second time has no use for a reservation.
-		response, err := k.writeOnce(state, k.reservable() && !state.unreserved && (retried || replayable(k.request)))
+		state.once = state.once || !state.rewindable && !replayable(k.request) // nobody could send it a second time
+		response, err := k.writeOnce(state)
 		if err != nil || response.StatusCode != extension.StatusExpired || state.token == "" {
 			return response, err
 		}
 		// No attempt is in doubt, or writeOnce would have failed. So the write can start afresh.
 		_ = response.Body.Close()
-		state.unreserved = state.expired || k.winner.age() > longUpload
-		state.token, state.expired = "", true
-		if !replayable(k.request) {
+		state.token, state.expiries = "", state.expiries+1
+		state.once = state.once || state.expiries > 1 || k.winner.age() > longUpload
+		if !replayable(k.request) || state.expiries >= maxExpiries {
 			return nil, errExpired // for the SDK, which rewinds the body and retries
 		}
 		again, signed := k.request.Clone(k.request.Context()), k.signed
 		again.Header.Del(extension.ReservationHeader)
+		again.Header.Del(extension.OnceHeader)
 		if k, err = k.client.newCall(again); err != nil {
 			return nil, err
 		}
@@ -107,19 +117,29 @@ func (k *call) write() (*http.Response, error) {
 	}
 }
 
-func (k *call) writeOnce(state *writeState, reserve bool) (*http.Response, error) {
-	if reserve && state.token == "" {
+func (k *call) writeOnce(state *writeState) (*http.Response, error) {
+	switch {
+	case !k.reservable():
+		if err := k.date(); err != nil {
+			closeBody(k.request)
+			return nil, err
+		}
+	case !state.unreserved && !state.shared():
 		refusal, err := k.reserve(state)
 		if state.token == "" && !state.unreserved {
 			closeBody(k.request)
 			return refusal, err
 		}
 	}
-	reserved := state.token != ""
-	if reserved {
+	if state.token != "" {
 		k.request.Header.Set(extension.ReservationHeader, state.token)
+	}
+	reserved := state.shared()
+	if reserved {
 		k.repeatable, k.copied = replayable(k.request), state.copied
 		k.retried = state.rewindable
+	} else if state.token != "" {
+		k.request.Header.Set(extension.OnceHeader, "true")
 	}
 	response, err := k.run()
 	state.uncertain = state.uncertain || slices.ContainsFunc(k.attempts, (*attempt).uncertain)
@@ -140,6 +160,7 @@ func (k *call) writeOnce(state *writeState, reserve bool) (*http.Response, error
 // reserve sets the write's token, or marks it as unreserved. If it does neither, it returns the server's refusal or an error,
 // which becomes the write's result. So a write whose condition fails sends no body.
 func (k *call) reserve(state *writeState) (*http.Response, error) {
+	state.token = ""
 	query, header := extension.ReserveParam, http.Header{}
 	for _, name := range uploadParams() {
 		if k.query.Has(name) {
@@ -164,6 +185,10 @@ func (k *call) reserve(state *writeState) (*http.Response, error) {
 		return response, err
 	}
 	_ = response.Body.Close()
+	if state.once && response.Header[extension.TimeHeader] == nil {
+		state.unreserved = true
+		return nil, nil
+	}
 	state.token = response.Header.Get(extension.ReservationHeader)
 	if state.token == "" {
 		return nil, errors.New("baton: the server gave no reservation; is it a Baton server?")
@@ -171,4 +196,19 @@ func (k *call) reserve(state *writeState) (*http.Response, error) {
 	state.copied, _ = strconv.ParseInt(response.Header.Get(extension.SourceSizeHeader), 10, 64) // zero if it is no copy
 	k.first = reserving.winner.server                                                           // it has just shown that it is alive
 	return nil, nil
+}
+
+// date gives a write that takes no reservation the cluster's time, and a server that has just shown that it is alive.
+func (k *call) date() error {
+	asking := &call{client: k.client, signed: k.signed, owners: k.owners, repeatable: true}
+	asking.request = (&http.Request{Method: http.MethodGet, URL: &url.URL{Path: extension.ReadyPath}, Header: http.Header{}}).WithContext(k.request.Context())
+	response, err := asking.run()
+	if err != nil {
+		return err
+	}
+	if now := response.Header[extension.TimeHeader]; now != nil {
+		k.request.Header[extension.TimeHeader] = now
+	}
+	k.first = asking.winner.server
+	return response.Body.Close()
 }

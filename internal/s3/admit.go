@@ -41,7 +41,7 @@ func newRefusals() *refusals {
 // serveInTurn comes after authorization, so that nobody can make another team's bucket look noisy.
 func (q *request) serveInTurn(op *operation) error {
 	q.trace.enter(stepQueue)
-	q.ticket.Write, q.ticket.Bytes = op.method != http.MethodGet && op.method != http.MethodHead, q.r.ContentLength
+	q.ticket.Write, q.ticket.Bytes = op.method != http.MethodGet && op.method != http.MethodHead, q.announcedBytes()
 	if !q.limits.gate.Enter(q.r.Context(), &q.ticket, q.bucket) {
 		q.trace.code = "SlowDown"
 		q.drain()
@@ -55,7 +55,7 @@ func (q *request) serveInTurn(op *operation) error {
 }
 
 func (q *request) drain() {
-	if q.r.ContentLength <= 0 || q.r.ContentLength > maxDrained || q.expectsContinue() {
+	if n := q.announcedBytes(); n <= 0 || n > maxDrained || q.expectsContinue() {
 		return
 	}
 	buffer := q.refusals.buffers.Get().(*drainBuffer)

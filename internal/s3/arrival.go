@@ -2,11 +2,13 @@ package s3
 
 import (
 	"net/http"
+	"strconv"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/object"
 )
@@ -25,11 +27,23 @@ func (q *request) confine(key *config.Key) {
 		began := time.Now().Add(-max(q.silence(), time.Since(q.trace.began)))
 		c.Bucket, c.Abandoned, c.Waited = q.bucket, q.abandoned, q.silence
 		c.Age = func() time.Duration { return time.Since(began) }
+		if sent, err := strconv.ParseInt(q.header(extension.TimeHeader), 10, 64); err == nil {
+			// The network may have held it up too. A false date can only get this request refused.
+			began = began.Add(-max(q.Now().Sub(time.Unix(0, sent))-time.Since(began), 0))
+			c.Waited = c.Age
+		}
 		if q.found != nil {
 			c.Found = q.found.ID
 		}
 	}
 	q.Backend, q.Multipart = q.Confine(c)
+}
+
+// tellTime gives the client a date for its next write, once every server takes that.
+func (q *request) tellTime() {
+	if q.handler.Backend.Config().Format >= 4 {
+		q.set(extension.TimeHeader, strconv.FormatInt(q.Now().UnixNano(), 10))
+	}
 }
 
 // silence returns how long ago the client's last byte came. It asks the kernel: a process that was paused has only just seen it.

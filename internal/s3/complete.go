@@ -205,7 +205,7 @@ func (q *request) completeUpload() error {
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
 		},
 	}
-	if order.Reserved, err = q.reservation(); err != nil {
+	if order.Reserved, order.Since, err = q.reservationOfFile(); err != nil {
 		return err
 	}
 	file, err := q.Multipart.Complete(order)
@@ -225,7 +225,7 @@ func (q *request) completeUpload() error {
 // location returns the URL of a path on the host that the client has named.
 func (q *request) location(path string) string {
 	location := url.URL{Scheme: "http", Host: q.r.Host, Path: path}
-	if q.r.TLS != nil {
+	if q.r.TLS != nil || q.header("X-Forwarded-Proto") == "https" {
 		location.Scheme = "https"
 	}
 	return location.String()

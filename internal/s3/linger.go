@@ -3,6 +3,7 @@ package s3
 import (
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -15,7 +16,17 @@ const (
 // stillSending reports whether a known caller is in the middle of a large body.
 func (q *request) stillSending() bool {
 	waiting := q.expectsContinue() && q.trace.Received == 0
-	return q.Backend != nil && !waiting && q.r.ContentLength-q.trace.Received > drainedByNetHTTP
+	return q.Backend != nil && !waiting && q.announcedBytes()-q.trace.Received > drainedByNetHTTP
+}
+
+// announcedBytes returns the body's length, or -1. Over TLS the SDKs send it in chunks, and give the length in a header of their own.
+func (q *request) announcedBytes() int64 {
+	if q.r.ContentLength < 0 {
+		if n, err := strconv.ParseInt(q.header("X-Amz-Decoded-Content-Length"), 10, 64); err == nil && n >= 0 {
+			return min(n, maxObjectBytes)
+		}
+	}
+	return q.r.ContentLength
 }
 
 // failAndLinger answers at once, and then drops the rest of the body for a while. Closing a socket with bytes unread

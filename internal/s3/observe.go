@@ -76,9 +76,13 @@ func (q *request) probe() bool {
 	case path == balancerPath && q.stopping():
 		status = http.StatusNotFound
 		q.Stopping.watched.Store(true)
-	case q.stopping() || q.Unfit != nil && q.Unfit():
+	case q.Unfit != nil && q.Unfit():
 		status = http.StatusServiceUnavailable
+	case q.stopping():
+		status = http.StatusServiceUnavailable
+		q.set(extension.StoppingHeader, "true")
 	}
+	q.tellTime()
 	_ = q.respond(status)
 	return true
 }

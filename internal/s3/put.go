@@ -18,7 +18,7 @@ func (q *request) newWrite() (w object.Write, err error) {
 	if w.If != nil {
 		w.Call = q.call(q.header("If-Match"))
 	}
-	w.Reserved, err = q.reservation()
+	w.Reserved, w.Since, err = q.reservationOfFile()
 	return w, err
 }
 

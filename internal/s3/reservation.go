@@ -72,6 +72,7 @@ func (q *request) reserve() error {
 	for _, key := range q.reservationKeys {
 		signed = append(signed, q.tokenMAC(key, fields, scope)...)
 	}
+	q.tellTime()
 	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
 	return q.respond(http.StatusOK)
 }
@@ -145,4 +146,13 @@ func (q *request) reservation() (*coord.Reservation, error) {
 		return nil, err
 	}
 	return &t.Reservation, err
+}
+
+// reservationOfFile returns the request's reservation either as one that several attempts share, or as that of the only one.
+func (q *request) reservationOfFile() (shared, once *coord.Reservation, _ error) {
+	r, err := q.reservation()
+	if q.r.Header[extension.OnceHeader] != nil {
+		return nil, r, err
+	}
+	return r, nil, err
 }

@@ -38,6 +38,7 @@ type fault func(id int, w http.ResponseWriter, r *http.Request, front http.Handl
 type arrival struct {
 	id            int
 	method, token string
+	once          bool
 }
 
 // cluster is six front ends on one backend, with a bucket on servers 1 to 3, and a client that knows its routes.
@@ -120,7 +121,7 @@ func (c *cluster) intercept(id int, front http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c.mu.Lock()
 		if strings.HasPrefix(r.URL.Path, "/"+bucket+"/") {
-			c.arrivals = append(c.arrivals, arrival{id, r.Method, r.Header.Get(extension.ReservationHeader)})
+			c.arrivals = append(c.arrivals, arrival{id, r.Method, r.Header.Get(extension.ReservationHeader), r.Header[extension.OnceHeader] != nil})
 		}
 		fault := c.fault
 		c.mu.Unlock()

@@ -68,7 +68,8 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := test.start(t, client.Options{})
 			c.injectFirst(1, http.MethodPut, test.fault)
-			if err := test.write(c); !errors.Is(err, client.ErrIndeterminate) || !slices.Equal(tokensOf(c.arrived(http.MethodPut)), []string{""}) {
+			err := test.write(c)
+			if sent := c.arrived(http.MethodPut); !errors.Is(err, client.ErrIndeterminate) || len(sent) != 1 || sent[0].token != "" && !sent[0].once {
 				t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
 			}
 		})
@@ -96,14 +97,15 @@ func TestAnExpiredReservation(t *testing.T) {
 			front.ServeHTTP(w, r)
 		}
 	}
-	for name, body := range map[string]io.Reader{"is replaced, then dropped": strings.NewReader("new"), "also by the SDK's retries": seekOnly{strings.NewReader("new")}} {
+	for name, body := range map[string]io.Reader{"is replaced, then by one that outlasts handovers": strings.NewReader("new"), "also by the SDK's retries": seekOnly{strings.NewReader("new")}} {
 		t.Run(name, func(t *testing.T) {
 			c := startWithoutHedges(t)
 			c.injectFirst(100, http.MethodPut, expire(c))
 			c.must(c.put("k", body))
 			c.holds("k", "new")
-			if tokens := tokensOf(c.arrived(http.MethodPut)); len(tokens) != 3 || tokens[0] == tokens[1] || tokens[1] == "" || tokens[2] != "" {
-				t.Errorf("sent with %q", tokens)
+			sent := c.arrived(http.MethodPut)
+			if tokens := slices.Compact(tokensOf(sent)); len(sent) != 3 || len(tokens) != 3 || slices.Contains(tokens, "") || sent[1].once || !sent[2].once {
+				t.Errorf("sent as %+v", sent)
 			}
 		})
 	}

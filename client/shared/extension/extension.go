@@ -16,6 +16,13 @@ const (
 	StampHeader = "X-Baton-Routes"
 	// ReservationHeader carries a token: in the response to ReserveParam, and then in every attempt of the write.
 	ReservationHeader = "X-Baton-Reservation"
+	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
+	OnceHeader = "X-Baton-Once"
+	// TimeHeader has the cluster's time in Unix nanoseconds, in the responses to ReserveParam and ReadyPath. A write that has
+	// no reservation sends it back, and so undoes nothing that began later. A cluster that gives none knows no OnceHeader either.
+	TimeHeader = "X-Baton-Time"
+	// StoppingHeader comes with the 503 at ReadyPath of a server that will still finish its requests.
+	StoppingHeader = "X-Baton-Stopping"
 	// SourceSizeHeader comes with a copy's reservation, and has the size of the file that it reads.
 	SourceSizeHeader = "X-Baton-Source-Size"
 	// FinalHeader marks the refusal of an attempt if no other attempt with its reservation has taken effect either, and none can.

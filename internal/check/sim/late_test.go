@@ -144,6 +144,31 @@ func TestALateReservedAttemptHidesNoLaterWrite(t *testing.T) {
 	}
 }
 
+func TestAWriteKeepsNoVersionFromABucketThatWasDeleted(t *testing.T) {
+	s := scripted(t, 6, time.Second, "b")
+	s.Run(aWhile) // for its route to get more windows than a new one has
+	n, held, ended := s.nodes[0], true, false
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reset || held && p.Request.PutCopy != nil }
+	s.on(n, func(c *object.Service) {
+		_ = putOf("b", "f", record.InlineLimit+1)(c) // either outcome is right
+		ended = true
+	})
+	s.Run(50 * ms)
+	s.do(t, s.nodes[1], deleteB)
+	s.do(t, s.nodes[1], createB)
+	s.Run(200 * ms)
+	held = false
+	s.await("the slow put", aWhile, func() bool { return ended })
+	s.do(t, s.nodes[1], putOf("b", "f", 1))
+	s.do(t, s.nodes[1], func(c *object.Service) error {
+		file, err := c.Read(object.Read{Bucket: "b", Key: "f"})
+		if err == nil && file.Size != 1 {
+			t.Error("the later put is lost")
+		}
+		return err
+	})
+}
+
 // arrive returns a caller whose request for bucket b has just reached a server.
 func (s *sim) arrive(n *node, key *config.Key) object.Caller {
 	arrived := s.Elapsed()

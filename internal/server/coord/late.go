@@ -53,7 +53,7 @@ func (w *writer) cameLater(counter uint64) bool {
 
 // yieldTo returns nil if the write may replace a winner.
 func (w *writer) yieldTo(winner *record.Record) error {
-	if w.cameLater(winner.Origin.Counter) || w.Since != nil && winner.Origin.Above(w.Since.Version) {
+	if w.cameLater(winner.Origin.Counter) || w.Since != nil && (winner.Origin.Above(*w.before) || w.key.Bucket != w.Since.Bucket) {
 		return ErrLate
 	}
 	// A delete that came later has left no trace, if the floor has passed it and grace is over.
@@ -62,6 +62,22 @@ func (w *writer) yieldTo(winner *record.Record) error {
 		return ErrLate
 	}
 	return nil
+}
+
+// adoptSince gives a write that is sent only once its place. A plain one has the reserved version for as long as it can keep it.
+func (w *writer) adoptSince() {
+	switch r := w.Since; {
+	case r == nil:
+	case r.Swap:
+		w.before = &r.Base
+	default:
+		w.before, w.id, w.opened = &r.Version, r.Version.Write, r.Version.Window
+		w.key.Bucket, w.attempt = r.Bucket, r.Version.Attempt
+		w.originate(r.Version)
+		if _, known := w.Feed.Await(r.Config, configWait); known {
+			w.placedIn = r.Bucket
+		}
+	}
 }
 
 // mayHideLaterWrites reports whether a fresh ballot could pass the version of a write that began after this one's client left.
@@ -93,12 +109,14 @@ func (w *writer) awaitReplacement() error {
 func (w *writer) endLate(outcome error) error {
 	switch {
 	case !errors.Is(outcome, ErrLate):
-		return outcome
 	case w.If != nil:
-		return fmt.Errorf("%w: %w", ErrConflict, outcome)
-	case w.Waited == nil || w.exposure == inDoubt || w.before == nil:
-		return outcome
+		outcome = fmt.Errorf("%w: %w", ErrConflict, outcome)
+	case w.Waited != nil && w.exposure != inDoubt && w.before != nil && w.window != nil:
+		w.withdraw(w.Value.Version)
+		outcome = w.awaitReplacement()
 	}
-	w.withdraw(w.Value.Version)
-	return w.awaitReplacement()
+	if w.Since != nil && errors.Is(outcome, ErrLate) {
+		return ErrReservationExpired // so its client starts it again
+	}
+	return outcome
 }

@@ -57,8 +57,9 @@ type writer struct {
 	untried bool
 	// seen is what a conditional write's last look found, if it may still yield to a rival's round.
 	seen *findings
-	// placed is set while an unsent write has a version that two owners have heard of, and that it means to keep.
-	placed bool
+	// placedIn is set while an unsent write has a version that two owners have heard of, and that it means to keep.
+	// It is of no use in another bucket, whose windows are numbered afresh.
+	placedIn record.BucketID
 	// before, once known, is no lower than the origin of any value that was confirmed before the call began.
 	before *record.Version
 	rivalry
@@ -76,9 +77,7 @@ func (o *op) put(req Write) (Written, error) {
 			w.id = callID(w.Call.Name, &w.Value)
 		}
 	}
-	if w.Since != nil {
-		w.before = &w.Since.Version
-	}
+	w.adoptSince()
 	err := w.adoptReservation()
 	if err == nil {
 		w.id, w.counter, w.opened = cmp.Or(w.ID, w.id), max(w.counter, w.Above.Counter), max(w.opened, w.Above.Window)
@@ -159,7 +158,7 @@ func (w *writer) plainPass() error {
 	}
 	w.replaced = t.winner.Manifest
 	if t.promise.Above(w.Value.Version) {
-		w.placed = false
+		w.placedIn = 0
 		if w.exposure != unsent { // otherwise it can simply choose a higher version
 			w.needRound()
 		}
@@ -183,7 +182,7 @@ func (w *writer) plainQuery() (*findings, error) {
 		q.intent = wire.Propose
 		return w.query(q)
 	}
-	if w.placed && w.floor <= w.Value.Version.Window {
+	if w.placedIn == w.key.Bucket && w.floor <= w.Value.Version.Window {
 		// Under the version that it has, it loses to every write that has begun since.
 		q.intent, q.version = wire.Propose, w.Value.Version
 		return w.query(q)
@@ -197,7 +196,9 @@ func (w *writer) plainQuery() (*findings, error) {
 	if err == nil && (w.cameLater(t.counter()) || w.Since != nil) {
 		w.next, err = runRound, errAgain // a later write may be under way, and must not be hidden
 	}
-	w.placed = err == nil
+	if w.placedIn = 0; err == nil {
+		w.placedIn = w.key.Bucket
+	}
 	return t, err
 }
 
@@ -236,8 +237,9 @@ func (w *writer) commit() (err error) {
 	if w.exposure == unsent {
 		w.first, w.ownWindow = w.Value.Version, w.Value.Version.Window
 	}
+	assert.True(w.Value.Version.Window <= w.window.Num, "a version is from no later window than its commit, or it would hide later writes")
 	assert.True(!w.Value.Version.IsZero(), "a value is sent only under a version")
 	assert.True(w.Reserved != nil || !w.first.Above(w.Value.Version), "a write's versions never fall, or it could not tell its own from a rival's")
-	w.exposure, w.pinned, w.placed = inDoubt, true, false
+	w.exposure, w.pinned, w.placedIn = inDoubt, true, 0
 	return w.send(w.Value)
 }

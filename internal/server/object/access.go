@@ -77,9 +77,17 @@ func (s *Service) gate(bucket record.BucketID, needed config.Right) (err error) 
 	return s.check(cfg, cfg.Bucket(bucket), needed)
 }
 
-// gated makes a write one of the caller's, which has to pass the gate. The clearing up after a call does not.
-func (s *Service) gated(w coord.Write) coord.Write {
-	w.Allowed = func(bucket record.BucketID) error { return s.gate(bucket, config.Write) }
+// gated makes a write one of the caller's, which has to pass any checks of its own, and then the gate.
+// The clearing up after a call does not.
+func (s *Service) gated(w coord.Write, checks ...func() error) coord.Write {
+	w.Allowed = func(bucket record.BucketID) error {
+		for _, check := range checks {
+			if err := check(); err != nil {
+				return err
+			}
+		}
+		return s.gate(bucket, config.Write)
+	}
 	if w.Abandoned == nil {
 		w.Abandoned = s.caller.Abandoned
 	}

@@ -19,10 +19,11 @@ type Completion struct {
 	// Assemble is given the upload's headers and the latest part of each number. It picks the file's parts, in order
 	// of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
-	// If, Abandoned and Reserved are as in a Write.
+	// If, Abandoned, Reserved and Since are as in a Write.
 	If        func(present *record.Record) error
 	Abandoned func() bool
 	Reserved  *coord.Reservation
+	Since     *coord.Reservation
 }
 
 var (
@@ -77,7 +78,7 @@ func (m *multipart) complete(req *Completion, waited func() time.Duration) (reco
 	if err != nil {
 		return record.Record{}, err
 	}
-	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.first, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved}
+	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.first, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
 	w.If = func(present *record.Record) error {
 		switch {
@@ -156,6 +157,7 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
 func (s *Service) Abort(bucket string, u record.Upload) error {
+	waited := s.waited()
 	m, _, err := s.findUpload(bucket, u)
 	if err != nil {
 		return err
@@ -170,7 +172,8 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 				return err
 			}
 		}
-		if _, err := m.swap(state.Origin, m.gated(coord.Write{})); err != nil {
+		end := m.gated(coord.Write{}, func() error { return m.yieldToParts(m.PartsPrefix(), waited) })
+		if _, err := m.swap(state.Origin, end); err != nil {
 			return err
 		}
 		m.tidySoon()

@@ -138,7 +138,7 @@ func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
 func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 	if r := req.Reserved; r != nil {
 		// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
-		if followed, err := u.hasPart(number, func(origin record.Version) bool { return origin.Above(r.Version) }); err != nil {
+		if followed, err := u.hasPart(u.NumberPrefix(number), func(origin record.Version) bool { return origin.Above(r.Version) }); err != nil {
 			return nil, err
 		} else if !followed {
 			req.Reserved = nil
@@ -169,26 +169,27 @@ func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
 		return record.Version{}, err
 	}
 	if p.req.Reserved == nil {
-		p.lastCheck = func() error { return p.yield(waited) }
+		p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.number), waited) })
 	}
 	return p.content.Commit(meta)
 }
 
-// yield refuses a late part if it has been sent again since it arrived. Each sending has a key of its own, so no query shows that.
-func (p *stagedPart) yield(waited func() time.Duration) error {
-	if !p.Records.Late(waited()) {
+// yieldToParts refuses a late call if a part whose name has a prefix has been sent since it arrived.
+// Each sending has a key of its own, so no query shows that.
+func (m *multipart) yieldToParts(prefix string, waited func() time.Duration) error {
+	if !m.Records.Late(waited()) {
 		return nil
 	}
-	followed, err := p.of.hasPart(p.number, func(origin record.Version) bool { return p.Records.Within(waited(), config.Time(origin.Counter)) })
+	followed, err := m.hasPart(prefix, func(origin record.Version) bool { return m.Records.Within(waited(), config.Time(origin.Counter)) })
 	if followed {
 		return coord.ErrLate
 	}
 	return err
 }
 
-// hasPart reports whether the origin of some sending of a part matches.
-func (m *multipart) hasPart(number uint16, match func(record.Version) bool) (found bool, err error) {
-	err = m.eachPart(m.NumberPrefix(number), "", func(p Part) bool {
+// hasPart reports whether the origin of some part whose name has a prefix matches.
+func (m *multipart) hasPart(prefix string, match func(record.Version) bool) (found bool, err error) {
+	err = m.eachPart(prefix, "", func(p Part) bool {
 		found = match(p.Origin)
 		return !found
 	})

@@ -1,7 +1,6 @@
 package object
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -37,10 +36,9 @@ type content struct {
 	ref    coord.Ref
 	key    record.Key
 	value  record.Record
-	upload *blob.Upload // nil for a tombstone or an inline body
-	named  bool         // a record that names its blobs has been sent
-	// lastCheck, if set, comes just before the gate.
-	lastCheck func() error
+	upload *blob.Upload   // nil for a tombstone or an inline body
+	named  bool           // a record that names its blobs has been sent
+	checks []func() error // for the gate
 }
 
 // Close implements Staged.
@@ -86,12 +84,9 @@ func (c *content) Commit(meta record.Meta) (record.Version, error) {
 		}
 		defer room.end()
 	}
-	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since})
+	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since}, c.checks...)
 	if !record.Internal(c.key.Name) { // any other is written once
 		w.Waited = waited
-	}
-	if gate := w.Allowed; c.lastCheck != nil {
-		w.Allowed = func(bucket record.BucketID) error { return cmp.Or(c.lastCheck(), gate(bucket)) }
 	}
 	if c.upload != nil {
 		w.Bytes = c.upload

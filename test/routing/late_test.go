@@ -1,0 +1,87 @@
+package routing
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
+)
+
+func TestAStreamOutlastsAHandover(t *testing.T) {
+	c := start(t)
+	c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		c.backend.RaiseFloor()
+		front.ServeHTTP(w, r)
+	})
+	unsigned := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+	in := &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: io.MultiReader(strings.NewReader("new")), ContentLength: new(int64(3))}
+	_, err := c.sdk.PutObject(t.Context(), in, unsigned)
+	c.must(err)
+	c.holds("k", "new")
+	if sent := c.arrived(http.MethodPut); len(sent) != 1 || sent[0].token == "" {
+		t.Errorf("sent as %+v", sent)
+	}
+}
+
+func TestAWriteThatTakesNoReservationIsDated(t *testing.T) {
+	c := start(t)
+	var dated atomic.Bool
+	c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		dated.Store(r.Header[extension.TimeHeader] != nil)
+		front.ServeHTTP(w, r)
+	})
+	_, err := c.sdk.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("other")})
+	if c.must(err); !dated.Load() {
+		t.Error("it came with no date")
+	}
+}
+
+func TestATimeoutOfAnHTTPClientHidesNoDoubt(t *testing.T) {
+	c := start(t)
+	var stored atomic.Bool
+	c.injectFirst(100, http.MethodPut, func(_ int, _ http.ResponseWriter, r *http.Request, front http.Handler) {
+		front.ServeHTTP(httptest.NewRecorder(), r)
+		stored.Store(true)
+		c.pause()
+	})
+	r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://any.test/"+bucket+"/k", strings.NewReader("new"))
+	c.must(err)
+	response, err := (&http.Client{Transport: c.client, Timeout: 2 * time.Second}).Do(r)
+	if err == nil {
+		c.must(response.Body.Close())
+	}
+	if inDoubt := errors.Is(err, client.ErrIndeterminate) || err == nil && response.StatusCode == http.StatusInternalServerError; stored.Load() && !inDoubt {
+		t.Errorf("a stored write got %v", err)
+	}
+}
+
+func TestAnUploadStaysWithAServerThatIsStopping(t *testing.T) {
+	c := start(t)
+	var stopping atomic.Int64
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		switch {
+		case r.Method == http.MethodPut:
+			stopping.CompareAndSwap(0, int64(id))
+			time.Sleep(time.Second)
+		case r.URL.Path == extension.ReadyPath && stopping.Load() == int64(id):
+			w.Header().Set(extension.StoppingHeader, "true")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		front.ServeHTTP(w, r)
+	})
+	c.must(c.put("k", seekOnly{strings.NewReader("new")}))
+	if sent := c.arrived(http.MethodPut); len(sent) != 1 {
+		t.Errorf("sent as %+v", sent)
+	}
+}
