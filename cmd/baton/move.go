@@ -62,7 +62,7 @@ func showMoved(w io.Writer, m *api.Moved) {
 	if m.End.IsZero() {
 		fmt.Fprintf(w, "%s moves %s at %s, copying about %s.\n", subject, routesAndSlots(m.Routes, m.Slots), timeText(m.Start), byteCount(m.Bytes))
 	} else {
-		fmt.Fprintf(w, "%s lends %s from %s until %s.\n", subject, routeCount(m.Routes), timeText(m.Start), timeText(m.End))
+		fmt.Fprintf(w, "%s lends %s from %s until %s, copying about %s.\n", subject, routeCount(m.Routes), timeText(m.Start), timeText(m.End), byteCount(m.Bytes))
 	}
 	if m.Skipped > 0 {
 		fmt.Fprintf(w, "It leaves out %s that the --to server owns already.\n", routeCount(m.Skipped))

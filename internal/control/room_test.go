@@ -91,7 +91,6 @@ func TestOrdersGoWhereThereIsRoomOrAreRefused(t *testing.T) {
 		c.refused(err, `no room for a route of bucket "b0": its records need 100.0 MiB`)
 		_, err = c.admin.Drain(api.Drain{Server: owner})
 		c.refused(err, "no room")
-		c.cancel(c.move(api.Move{Bucket: "b0", Replace: 1, In: time.Hour, For: time.Hour})) // a loan copies nothing
 		equal(c, "the routes that a split moves", must(c.admin.Split(api.Split{Order: api.Order{DryRun: true}, Bucket: "b0"}))(c).Routes, 0)
 
 		c.leaveRoom(0, others...)

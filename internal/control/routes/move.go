@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/control/core"
-	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
@@ -37,11 +36,7 @@ func (d *Draft) PlanMove(plan *config.Plan, m *api.Move) error {
 		plan.End = plan.Start + config.Time(m.For)
 	}
 	for _, r := range routes {
-		var c place.Need
-		if m.For == 0 { // a loan copies no old bytes
-			c = d.needOf(r)
-		}
-		p, old := d.mover(), core.OwnersAt(r, plan.Start)
+		p, old, c := d.mover(), core.OwnersAt(r, plan.Start), d.needOf(r)
 		next := p.ForMove(old, replace, from, to, c)
 		if id := p.Room.Lacking(old, next, c); id != 0 {
 			return d.noRoom(r, id, c)

@@ -33,12 +33,10 @@ func (d *Draft) handOver(plan *config.Plan, r *config.Route, to config.Owners) {
 	note(plan, config.Handover{Span: r.Span, From: core.OwnersAt(r, plan.Start), To: to}, d.tracker.loads.of(r).Records)
 }
 
-// note adds the handover of a route whose records have the given size to a plan. A loan copies no old records.
+// note adds the handover of a route whose records have the given size to a plan. Borrowers copy them too.
 func note(plan *config.Plan, h config.Handover, bytes float64) {
 	plan.Handovers, plan.Routes = append(plan.Handovers, h), plan.Routes+1
-	if plan.End == 0 {
-		plan.Bytes += int64(bytes) * int64(place.Newcomers(h.From, h.To))
-	}
+	plan.Bytes += int64(bytes) * int64(place.Newcomers(h.From, h.To))
 }
 
 // checkRoom refuses to plan more for routes that have too many plans.

@@ -77,21 +77,21 @@ func (d *Draft) reserveIncoming(p *place.Placer) {
 	}
 }
 
-// keepersOf returns the servers that hold all of a route, or will. Borrowers copy no old records.
+// keepersOf returns the servers that hold all of a route, or will. Only the borrowers in a redeploy copy no old records.
 func keepersOf(r *config.Route) []config.ServerID {
 	keepers := slices.Clone(r.Windows[0].Owners[:])
-	add := func(owners config.Owners, loan bool) {
+	add := func(owners config.Owners, loan bool, plan config.PlanID) {
 		for _, id := range owners {
-			if !loan && !slices.Contains(keepers, id) {
+			if (!loan || plan != 0 && plan != config.RedeployPlan) && !slices.Contains(keepers, id) {
 				keepers = append(keepers, id)
 			}
 		}
 	}
 	for _, w := range r.Windows[1:] {
-		add(w.Owners, w.Loan)
+		add(w.Owners, w.Loan, w.Plan)
 	}
 	for _, p := range r.Planned {
-		add(p.Owners, p.Loan)
+		add(p.Owners, p.Loan, p.Plan)
 	}
 	return keepers
 }

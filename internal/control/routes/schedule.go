@@ -55,8 +55,16 @@ func onLoan(toCome []step) bool {
 func (d *Draft) arrange(r *config.Route, steps []step) []config.Planned {
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.Start, b.Start) })
 	planned, owners := make([]config.Planned, len(steps)), r.Last().Owners
+	var loans loanBook
 	for i, s := range steps {
+		if s.Back {
+			s = loans.handBack(s, owners, d.mayOwn)
+		}
+		before := owners
 		owners = s.on(owners, d.Placement().Copysets)
+		if !s.Back {
+			loans.note(step{config.Planned{Plan: s.Plan, Owners: owners}, before})
+		}
 		planned[i] = config.Planned{Plan: s.Plan, Start: s.Start, Owners: owners, Back: s.Back, Loan: onLoan(steps[i+1:])}
 	}
 	return planned

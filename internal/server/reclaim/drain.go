@@ -29,7 +29,7 @@ func (r *Reclaimer) Hear(news *wire.Notes) *wire.Reply {
 
 // handOverNotes gives each page of notes to a random server that stays, once this one's drain has begun. They wait out grace again there.
 func (r *Reclaimer) handOverNotes(cfg *config.Config) error {
-	if leaves := cfg.Server(r.Self).Leaves; leaves == 0 || r.Peers.Now() < leaves {
+	if leaves := cfg.Server(r.Self).Leaves; leaves == 0 || r.Peers.Clock.Now() < leaves {
 		return nil
 	}
 	staying := slices.DeleteFunc(slices.Collect(cfg.Servers()), func(s *config.Server) bool { return s.Leaves != 0 })
