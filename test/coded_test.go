@@ -179,7 +179,8 @@ func TestEveryCodedBlobOutlivesAnyMOfItsHolders(t *testing.T) {
 					victims = append(victims, s.Server)
 				}
 			}
-			same(t, "the servers to spare", a.locate(codedBucket, "0").Spare, code.M)
+			same(t, "the servers to spare", a.locate(codedBucket, "0").BytesSpare, code.M)
+			same(t, "the servers to spare, with its record", a.locate(codedBucket, "0").Spare, 2)
 			a.destroy(victims...)
 			a.expectFiles(victims...)
 			same(t, "the servers to spare after the loss", a.locate(codedBucket, "0").Spare, 0)

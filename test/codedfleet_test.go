@@ -38,7 +38,7 @@ func (c *cluster) expectCoding(code string, failures int) {
 	c.eventually(func() error {
 		status := c.status()
 		s = status.Storage
-		if s.Overdue > time.Since(began) || s.Code != code || s.CodedFailuresTolerated == nil || *s.CodedFailuresTolerated != failures {
+		if s.Overdue > time.Since(began) || s.Code != code || s.Blobs.Coded == nil || *s.Blobs.Coded != failures {
 			out, _ := c.typed("status")
 			return fmt.Errorf("want no old backlog, %s, and coded blobs that can lose %d servers:\n%s", code, failures, out)
 		}

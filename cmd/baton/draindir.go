@@ -30,7 +30,7 @@ func drainDir(
 		return result, err
 	}
 	say := newsTo(cmd.ErrOrStderr())
-	return result, client.EmptyDir(ctx, order, result.Start, func(left int64) { say(byteCount(left) + " left on " + order.Dir) })
+	return result, client.EmptyDir(ctx, order, result.Moved, func(left int64) { say(byteCount(left) + " left on " + order.Dir) })
 }
 
 func showDrainedDir(w io.Writer, o outcome) {

@@ -34,12 +34,12 @@ func showLocation(w io.Writer, l *admin.Location) {
 		showRemains(w, l)
 	} else {
 		fmt.Fprintf(w, "Size:\t%d bytes\nRecord on:\t%s\nBytes on:\t%s\n", l.Size, strings.Join(l.Record, " "), strings.Join(l.Bytes, " "))
-		switch {
-		case !slices.ContainsFunc(l.Blobs, hasShards):
+		if !slices.ContainsFunc(l.Blobs, hasShards) {
 			fmt.Fprintf(w, "Fewest copies:\t%d\n", l.Copies)
-		case l.Spare < 0:
-			fmt.Fprintln(w, "Can lose:\tnothing: these servers cannot supply all its bytes")
-		default:
+		}
+		if l.Spare < 0 {
+			fmt.Fprintln(w, "Can lose:\tnothing: these servers cannot supply all of it")
+		} else {
 			fmt.Fprintf(w, "Can lose:\t%s\n", plural(l.Spare, "server"))
 		}
 	}

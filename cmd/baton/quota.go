@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 func quotaCommand() *cobra.Command {
@@ -80,8 +81,11 @@ func usageCommand() *cobra.Command {
 	}, func(w io.Writer, all []api.Usage) {
 		fmt.Fprintln(w, "BUCKET\tSIZE\tMAX SIZE\tFILES\tMAX FILES\tCERTAINTY")
 		for _, u := range all {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", u.Bucket,
-				byteCount(u.Bytes), limitText(u.MaxBytes, byteCount), humanize.Comma(u.Files), limitText(u.MaxFiles, humanize.Comma), u.Certainty)
+			size, files := byteCount(u.Bytes), humanize.Comma(u.Files)
+			if u.Certainty == wire.Unknown.String() {
+				size, files = "?", "?"
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", u.Bucket, size, limitText(u.MaxBytes, byteCount), files, limitText(u.MaxFiles, humanize.Comma), u.Certainty)
 		}
 	})
 }

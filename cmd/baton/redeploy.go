@@ -56,7 +56,7 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 		}
 		shell := admin.RestartShell{Script: *script, LockFile: cmp.Or(cluster.SecretFile, clusterFile(cmd))}
 		order.Restart, order.Orphans, order.Operator = shell.Restart, shell.Running, fmt.Sprintf("process %d on %s", os.Getpid(), host)
-		order.Progress = redeployProgress()
+		order.Machine, order.Progress = host, redeployProgress()
 		return client.Redeploy(cmd.Context(), order)
 	}, showRedeployed)
 }

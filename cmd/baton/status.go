@@ -140,7 +140,7 @@ func showDisks(w io.Writer, servers []api.Server) {
 func healthText(s api.Server) string {
 	text := string(s.Health)
 	switch {
-	case !s.MissesFiles():
+	case !s.MissesFiles() && (s.Unpulled == 0 || s.Health == api.Down):
 	case s.Full:
 		text += ", full"
 	default:
@@ -174,7 +174,7 @@ func planState(p api.Plan, now time.Time) string {
 	case !p.End.IsZero() && now.After(p.Start):
 		return "on loan"
 	}
-	if p.Slots > 0 && now.After(p.Start) {
+	if (p.Slots > 0 || p.Disk != nil) && now.After(p.Start) {
 		return "moving"
 	}
 	return "planned"

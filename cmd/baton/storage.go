@@ -24,7 +24,7 @@ func showStorage(w io.Writer, s api.Storage) {
 	if s.PausedGroups > 0 {
 		fmt.Fprintf(w, "; paused in %s on too few servers, hosts or zones", plural(s.PausedGroups, "group"))
 	}
-	fmt.Fprintf(w, "\nMargin:\tthe weakest blob %s", marginText(s.FailuresTolerated))
+	fmt.Fprintf(w, "\nMargin:\tthe weakest file %s", marginText(s.FailuresTolerated))
 	if coded := s.CodedFailuresTolerated; coded != nil && *coded != s.FailuresTolerated {
 		fmt.Fprintf(w, "; the weakest coded one %s", marginText(*coded))
 	}

@@ -15,7 +15,9 @@ func (t *controller) advise(health place.Healths) *wire.ReportReply {
 		if health[s.ID] == place.Down || core.SpaceOf(b.Disks).Full() {
 			advice.Unfit = append(advice.Unfit, s.ID)
 		}
-		if health[s.ID] != place.Down {
+		if health[s.ID] == place.Down {
+			advice.Down = append(advice.Down, s.ID)
+		} else {
 			advice.Roomy = advice.Roomy && !core.SpaceOf(b.Disks).Crowded()
 			advice.Releasing = advice.Releasing || b.Usage.Releasing
 		}

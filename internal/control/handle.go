@@ -70,15 +70,16 @@ func (m *Member) report(t *controller, from wire.Sender, report *wire.Report) *w
 	if c.Server(from.Server) == nil {
 		return wire.Fail(fmt.Errorf("server %d has not registered", from.Server))
 	}
-	m.heartbeats.Hear(from, report)
 	t.Routes.Hear(c, from.Server, report)
 	t.Groups.Hear(c, from, report)
+	m.heartbeats.Hear(from, report) // last, so that whoever sees it sees the news that came with it
 	// If the server hears no answers, its reports may be arriving late, and its clocks would look slow.
 	if report.Term != 0 {
 		t.Time.Hear(from.Server, report)
 	}
-	now := t.Time.Read()
-	return &wire.Reply{Version: c.Version, Report: new(*t.advice.Load()), Time: &now}
+	now, advice := t.Time.Read(), *t.advice.Load()
+	advice.RollCall = t.LastRollCall(from.Server)
+	return &wire.Reply{Version: c.Version, Report: &advice, Time: &now}
 }
 
 func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.Reply {
@@ -124,7 +125,7 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 	case api.CommandKeys:
 		return query(m, payload, orders.ListKeys)
 	case api.CommandStatus:
-		return m.read(func(c *config.Config) *wire.Reply { return result(t.Status(c), nil) })
+		return query(m, payload, t.QueryStatus)
 	case api.CommandRoutes:
 		return query(m, payload, func(c *config.Config, query api.RoutesQuery) (*api.RoutesPage, error) {
 			return routes.List(c, t.Time.Now(), query)

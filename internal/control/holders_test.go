@@ -15,6 +15,7 @@ type holder struct {
 	capacity int64
 	shares   []int64        // of its capacity, for each disk; nil if it has one disk for pieces and another for records
 	stalled  bool           // it finishes no epoch
+	slow     bool           // it fetches nothing
 	idleAt   config.Version // a config under which it has nothing to do, which keeps long tests quick
 	groups   map[record.GroupID]wire.GroupProgress
 	sent     map[record.GroupID]wire.GroupProgress // in the controller's present term
@@ -112,7 +113,7 @@ func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire
 		if g.HasHolder(id) {
 			size, shards := c.share(g, g.SlotsOf(id))
 			kept, _ := c.share(g, g.SlotsHeld(id))
-			if size > p.Bytes && !h.stalled && h.used()+size-p.Bytes <= h.capacity {
+			if size > p.Bytes && !h.stalled && !h.slow && h.used()+size-p.Bytes <= h.capacity {
 				c.copied += size - p.Bytes
 				p.Bytes = size
 			}

@@ -30,10 +30,6 @@ func register(d *core.Draft, req *wire.Register) *wire.Reply {
 	case s == nil && req.Previous == 0, s != nil && req.Previous == s.Boot:
 		boot.Zone = d.Config.SpellZone(boot)
 		d.Delta.Boots = append(d.Delta.Boots, boot)
-		// A drained server that comes back with another disk is a new machine under an old name.
-		if s != nil && s.Leaves != 0 && !boot.Intact && !d.Term.Needs(s.ID) {
-			d.Delta.Leave = append(d.Delta.Leave, config.Leaving{Server: s.ID})
-		}
 		return &wire.Reply{}
 	case s != nil && req.Previous < s.Boot && s.Log == boot.Log:
 		return &wire.Reply{Version: s.Boot}

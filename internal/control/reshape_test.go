@@ -202,7 +202,7 @@ func TestARouteThatSwampsItsOwnersMovesThoughTheySeemDown(t *testing.T) {
 	})
 }
 
-func TestADrainedServerLeavesAndItsNameComesBack(t *testing.T) {
+func TestADrainedServerTakesNothingUntilAnOperatorSaysSo(t *testing.T) {
 	withCluster(t, 6, Options{}, func(c *cluster) {
 		c.create(40)
 		// Both of these would give s1 routes after the drain.
@@ -224,7 +224,11 @@ func TestADrainedServerLeavesAndItsNameComesBack(t *testing.T) {
 		c.refused(err, "now down")
 		c.boot(1, false)
 		c.change(wire.BucketChange{Name: "later"})
-		equal(c, "routes that name the new s1", c.naming(1), 1)
+		quiesce()
+		equal(c, "routes and groups of s1 with an empty disk", c.naming(1)+c.memberships(1), 0)
+		equal(c, "the error of the undo", c.admin.Undrain("s1"), nil)
+		c.change(wire.BucketChange{Name: "last"})
+		equal(c, "routes that name it then", c.naming(1), 1)
 	})
 }
 

@@ -20,12 +20,14 @@ const (
 func (s *Server) report(r *running, progressed env.Signal) {
 	var term uint64
 	var unanswered int
+	rollCalls := s.startRollCalls(r, progressed)
 	measured, allLoads := s.Runtime.Elapsed(), true
 	// The next report goes at the next tick, or soon after there is progress.
 	var soon bool
 	wait := func() { soon = progressed.Wait(env.UntilTick(s.Runtime, reportEvery)) }
 	for all := true; !soon && !s.tasks.Stopped() || s.tasks.Sleep(reportGap); {
 		soon = true
+		standing := rollCalls.current() // first, so that the rest of the report is no older
 		progress, err := r.owner.Progress(all)
 		if err != nil {
 			s.Log.Error("cannot report progress", "error", err)
@@ -38,6 +40,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.Usage.Releasing = r.reclaim.Releasing()
 		report.Backups = r.owner.Backups()
+		report.Standing, report.HasStrays = standing, r.holder.HasStrays()
 		report.Changed = s.Store.Changed()
 		report.OldestEra = r.blobs.OldestEra()
 		allLoads = allLoads || all
@@ -70,6 +73,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		r.blobs.HearReleasing(reply.Report.Releasing)
 		r.audit.HearAudited(reply.Report.Audited)
 		r.reclaim.HearRoomy(reply.Report.Roomy)
+		rollCalls.hear(reply)
 		all, term = reply.Report.Term != term, reply.Report.Term
 		if !all {
 			wait()

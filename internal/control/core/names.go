@@ -41,6 +41,9 @@ func DescribePlan(p *config.Plan) *api.Moved {
 	if p.ID != 0 {
 		moved.Plan = p.ID.String()
 	}
+	if p.Disk != nil {
+		moved.Disk = &api.DiskOf{Server: p.Disk.Server, Dir: p.Disk.Dir}
+	}
 	if p.End != 0 {
 		moved.End = p.End.Std()
 	}

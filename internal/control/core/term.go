@@ -29,7 +29,7 @@ const (
 type RouteSet map[config.RouteID]struct{}
 
 // Term is what one controller knows of the servers, from the time that it took over.
-// Any task may use ID, Began, Heartbeats, Time and Health. All else belongs to the controller's task.
+// Any task may use ID, Began, Heartbeats, Time, Health and the roll calls. All else belongs to the controller's task.
 type Term struct {
 	Rt         env.Runtime
 	log        *slog.Logger
@@ -38,6 +38,7 @@ type Term struct {
 	Heartbeats *Heartbeats
 	Time       *timekeeper
 	Health     atomic.Pointer[place.Healths] // as of the last round
+	rolls      rollCalls
 
 	Config   *config.Config
 	Servers  []serverState         // indexed by id
@@ -154,6 +155,7 @@ func (t *Term) CheckHealth() {
 			t.log.Warn("a server is down", "server", s.Name)
 		} else if state.health == place.Down {
 			t.log.Info("a server is up again", "server", s.Name)
+			t.callReturned(s.ID)
 		}
 		state.health = all[s.ID]
 		maps.Copy(t.Dirty, state.Routes)

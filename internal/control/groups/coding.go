@@ -15,7 +15,7 @@ import (
 // This file tells operators what coding saves, what it has yet to do, and how repair is getting on.
 
 // describeStorage sums up the groups.
-func (t *Tracker) describeStorage(c *config.Config, groups []Group, alive func(config.ServerID) bool) api.Storage {
+func (t *Tracker) describeStorage(c *config.Config, groups []Group, alive, level func(config.ServerID) bool) api.Storage {
 	chosen := t.chosen.Load()
 	s := api.Storage{Code: chosen.code.String(), WhyCopies: chosen.whyNone, FailuresTolerated: config.Copies - 1, Repair: t.repair.describe()}
 	now, weakest := t.term.Rt.Elapsed(), math.MaxInt
@@ -27,7 +27,7 @@ func (t *Tracker) describeStorage(c *config.Config, groups []Group, alive func(c
 		}
 		if g.Bytes > 0 {
 			// Holders that each lack a few pieces seldom lack the same ones.
-			weakest = min(weakest, max(g.margin(g.sound(alive, now)), min(g.margin(alive), 0)))
+			weakest = min(weakest, max(g.margin(g.sound(level, now)), min(g.margin(alive), 0)))
 		}
 		if g.ShardBytes > 0 && (s.CodedFailuresTolerated == nil || g.codedMargin(alive) < *s.CodedFailuresTolerated) {
 			margin := g.codedMargin(alive)
@@ -41,6 +41,9 @@ func (t *Tracker) describeStorage(c *config.Config, groups []Group, alive func(c
 		case !g.IsWide() && !chosen.code.IsZero():
 			bytes, overdue = g.Bytes, t.heldFor(g, now)-c.Settings.CodingAge()
 			s.NarrowGroups += core.OneIf(overdue > 0)
+			if overdue+c.Settings.CodingAge() == forEver {
+				s.AgeUnknown, overdue = true, max(now-t.term.Began-c.Settings.CodingAge(), 1)
+			}
 		case g.IsWide() && c.Settings.Code != config.NoCode:
 			bytes, overdue = g.backlog(now, c.Settings.CodingAge())
 			if !c.Codes(g.Group) {

@@ -9,16 +9,20 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
 
-// drainDirKind is the plan that makes room for the pieces of one disk. The server empties the disk by itself.
+// drainDirKind is the plan that makes room for the pieces of one disk, and then has its server empty it.
 const drainDirKind config.Kind = "drain-dir"
 
 // PlanDrainDir moves slots off a server until its other disks can take all that it has, with a tenth to spare if it can.
 func (d *Draft) PlanDrainDir(plan *config.Plan, s *config.Server, dir string) error {
 	plan.Kind = drainDirKind
+	if d.Config.Format >= config.DirDrainFormat {
+		plan.Disk = &config.DirDrain{Server: s.ID, Dir: filepath.Clean(dir)}
+	}
 	m, err := d.planningSlots(plan)
 	if err != nil {
 		return err
@@ -36,12 +40,44 @@ func (d *Draft) PlanDrainDir(plan *config.Plan, s *config.Server, dir string) er
 	return nil
 }
 
+// advanceDirDrains takes the drains of disks to their next stage.
+func (d *survey) advanceDirDrains() {
+	for plan := range d.Config.Plans() {
+		if !plan.DrainsDir() || plan.GroupsPending || plan.Start > d.Now {
+			continue
+		}
+		if stage := d.nextDirStage(plan); stage != plan.Disk.Stage {
+			next, disk := *plan, *plan.Disk
+			disk.Stage, next.Disk = stage, &disk
+			d.Delta.PutPlans = append(d.Delta.PutPlans, next)
+		}
+	}
+}
+
+func (d *survey) nextDirStage(plan *config.Plan) config.DirStage {
+	id := plan.Disk.Server
+	if slices.ContainsFunc(plan.Groups, func(h config.GroupHandover) bool {
+		g := d.Config.Group(h.Group)
+		return plan.Disk.Stage == config.MakingRoom && g != nil && IsHandingOver(g, h)
+	}) {
+		return config.MakingRoom
+	}
+	// A disk that has failed may be destroyed only once its groups are whole again. The groups are read after the heartbeat, so
+	// they show the losses that came with it.
+	beat, _ := d.Term.Heartbeats.Last(d.Config.Server(id))
+	done := slices.Contains(beat.Standing.Emptied, plan.ID) || d.Health[id] == place.Down && !d.Term.Needs(id)
+	if done && !slices.ContainsFunc(d.All(), func(g Group) bool { return g.HasMember(id) && g.isWiped(id) }) {
+		return config.Emptied
+	}
+	return config.Emptying
+}
+
 // withoutDir returns what a server's pieces take, and what they could take without one of its disks.
 // A disk that shares its file system leaves its room to the others, which this does not count.
 func withoutDir(disks []wire.DiskState, dir string) (used, usable int64) {
 	for _, disk := range disks {
 		used += disk.Used
-		if disk.Problem == "" && !disk.Retiring && filepath.Clean(disk.Dir) != filepath.Clean(dir) {
+		if disk.Problem == "" && !disk.Retiring && !disk.IsAt(dir) {
 			usable += disk.Used + disk.Room
 		}
 	}

@@ -45,6 +45,7 @@ func groupsStart(plan *config.Plan) config.Time {
 
 // runPlans begins as many of the plans' handovers as the limits allow, and returns the groups that still wait for one.
 func (m *slotMover) runPlans() groupSet {
+	m.advanceDirDrains()
 	waiting := groupSet{}
 	for plan := range m.Config.Plans() {
 		if !plan.GroupsPending || groupsStart(plan) > m.Now {

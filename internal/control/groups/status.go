@@ -25,8 +25,9 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 	measured := t.term.Measured()
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
 	writable := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].Full }
+	level := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].Lagging }
 	groups := t.holdings.all(c)
-	s.Storage = t.describeStorage(c, groups, alive)
+	s.Storage = t.describeStorage(c, groups, alive, level)
 	for _, g := range groups {
 		addHoldings(s, g)
 		for _, id := range g.Members() {
@@ -36,7 +37,7 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 		lostDisk := slices.ContainsFunc(g.Holders, g.isWiped)
 		lacking := func(id config.ServerID) bool {
 			leaves := c.Server(id).Leaves
-			return !writable(id) || g.On(id).Missing > 0 || g.isWiped(id) || leaves != 0 && leaves <= now || !measured && g.On(id).Group == 0
+			return !writable(id) || !level(id) || g.On(id).Missing > 0 || g.isWiped(id) || leaves != 0 && leaves <= now || !measured && g.On(id).Group == 0
 		}
 		hasPlan, isDue := planned.changes(g.Group), due.changes(g.Group)
 		counts := &s.Groups
@@ -46,7 +47,7 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 		counts.Writable += core.OneIf(!g.Closed && core.CountFunc(g.Holders[:config.Copies], writable) >= config.Quorum)
 		counts.Incomplete += core.OneIf(!g.IsComplete())
 		counts.Planned += core.OneIf(hasPlan)
-		counts.Short += core.OneIf(lostDisk || g.isShort(alive, t.term.Rt.Elapsed()))
+		counts.Short += core.OneIf(lostDisk || g.isShort(level, t.term.Rt.Elapsed()))
 		counts.Unreadable += core.OneIf(g.isUnreadable(alive))
 		counts.TwoFaults += core.OneIf(g.hasTooManyFaults(alive))
 		s.Awaited.GroupsSettled += core.OneIf(hasPlan && !isDue)

@@ -3,6 +3,7 @@ package orders
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
@@ -17,7 +18,9 @@ func (d *Draft) Cancel(c *api.Cancel) (*api.Cancelled, error) {
 	case err != nil:
 		return nil, err
 	case plan.Cancelled != nil:
-		return describeCancelled(plan), nil
+		return d.describeCancelled(plan), nil
+	case plan.Disk != nil && !plan.DrainsDir():
+		return nil, fmt.Errorf("plan %v has emptied %s: to use it again, empty its folder and restart the server", plan.ID, plan.Disk.Dir)
 	case plan.Server != 0 && d.Health[plan.Server] != place.Up && !d.Term.Needs(plan.Server):
 		return nil, fmt.Errorf("plan %v has drained %s, which is now down: start it first", plan.ID, d.Config.Server(plan.Server).Name)
 	}
@@ -41,7 +44,7 @@ func (d *Draft) Cancel(c *api.Cancel) (*api.Cancelled, error) {
 		return nil, fmt.Errorf("plan %v drains %s too: cancel that first", later, d.Config.Server(plan.Server).Name)
 	case plan.Server != 0:
 		d.Delta.Leave = append(d.Delta.Leave, config.Leaving{Server: plan.Server, At: leaves})
-	case undone > 0:
+	case undone > 0, plan.Disk != nil:
 	case plan.Kind == config.Split:
 		return nil, fmt.Errorf("plan %v has split its routes, which cannot be merged again", id)
 	default:
@@ -51,7 +54,7 @@ func (d *Draft) Cancel(c *api.Cancel) (*api.Cancelled, error) {
 	cancelled.Handovers, cancelled.Bucket, cancelled.Cancelled = nil, 0, &outcome
 	cancelled.Groups, cancelled.GroupsPending = groupsBack, len(groupsBack) > 0
 	d.Delta.PutPlans = append(d.Delta.PutPlans, cancelled)
-	return describeCancelled(&cancelled), nil
+	return d.describeCancelled(&cancelled), nil
 }
 
 // otherDrains returns when the server of a drain would leave without it, and the last drain that was ordered after it.
@@ -73,11 +76,15 @@ func (d *Draft) otherDrains(plan *config.Plan) (leaves config.Time, later config
 	return leaves, later
 }
 
-func describeCancelled(p *config.Plan) *api.Cancelled {
+func (d *Draft) describeCancelled(p *config.Plan) *api.Cancelled {
 	c := &api.Cancelled{Plan: p.ID.String(), Outcome: api.Unplanned, Unplanned: p.Cancelled.Unplanned, HandedBack: p.Cancelled.HandedBack}
 	c.SlotsUnplanned, c.SlotsHandedBack = p.Cancelled.SlotsUnplanned, p.Cancelled.SlotsHandedBack
 	if c.HandedBack+c.SlotsHandedBack > 0 {
 		c.Outcome, c.Start = api.HandedBack, p.Cancelled.Start.Std()
+	}
+	other := func(q *config.Plan) bool { return q.ID != p.ID }
+	if p.Disk != nil && !slices.ContainsFunc(d.Config.DirDrains(p.Disk.Server, p.Disk.Dir), other) {
+		c.Disk = core.DescribePlan(p).Disk
 	}
 	return c
 }

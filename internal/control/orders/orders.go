@@ -3,9 +3,11 @@ package orders
 
 import (
 	"fmt"
+	"slices"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/groups"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/control/redeploy"
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
@@ -57,6 +59,9 @@ func (d *Draft) Drain(order *api.Drain) (*api.Moved, error) {
 		return nil, err
 	}
 	moved, err := d.makePlan(order.Order, func(plan *config.Plan) error {
+		if d.staysAwayAfterSalvage(s) {
+			return fmt.Errorf("a salvage gave up on %s, so its disks may have the only copies of files: start it with them, and drain it once it is up", s.Name)
+		}
 		plan.Kind, plan.Server = config.Drain, s.ID
 		if err := d.Routes.PlanDrain(plan, s); err != nil {
 			return err
@@ -70,6 +75,12 @@ func (d *Draft) Drain(order *api.Drain) (*api.Moved, error) {
 		}
 	}
 	return moved, err
+}
+
+// staysAwayAfterSalvage reports whether a salvage has done without a server, which has not started since. Nobody knows what it has.
+func (d *Draft) staysAwayAfterSalvage(s *config.Server) bool {
+	salvaged := s.WrittenOff || slices.ContainsFunc(slices.Collect(d.Config.Groups()), func(g *config.Group) bool { return g.Salvaged })
+	return salvaged && s.Lost == s.Boot && s.Leaves != 0 && d.Health[s.ID] != place.Up && !d.Term.Needs(s.ID)
 }
 
 // Undrain lets a drained server take routes again. It moves none.

@@ -85,7 +85,7 @@ func (d *Draft) stillDrains(p *config.Plan) bool {
 	return p.Server != 0 && d.Leaving(p.Server) && d.Term.Needs(p.Server)
 }
 
-// isPending reports whether any of a plan's handovers has yet to begin.
+// isPending reports whether any of a plan's handovers has yet to begin, or its disk to be emptied.
 func (d *Draft) isPending(p *config.Plan) bool {
-	return d.Term.Pending[p.ID] > 0 || p.GroupsPending
+	return d.Term.Pending[p.ID] > 0 || p.GroupsPending || p.DrainsDir()
 }

@@ -28,7 +28,7 @@ func (r *rollout) groupsCanSpare(batch []config.ServerID) bool {
 		return false
 	}
 	if i := slices.IndexFunc(all, func(g groups.Group) bool { return g.ShardBytes > 0 && !g.CanSpare(batch, g.SlotsOf) }); i >= 0 {
-		r.waitFor("more servers to join: without %s, group %d (%s) would have no shard to spare", r.names(batch), all[i].ID, all[i].Code)
+		r.waitFor("more servers to join: without %s, group %d (%s) would have no shard to spare for one more fault", r.names(batch), all[i].ID, all[i].Code)
 		return false
 	}
 	if !r.hasStandInGroup(all, batch) {
@@ -100,11 +100,12 @@ func mostApart(sets *place.Copysets, usable func(config.ServerID) bool) (best co
 }
 
 // lastBatchIsWhole reports whether the servers that have restarted have fetched the pieces that they missed.
+// It passes over a group that is being moved or repaired, which may take hours: othersHaveFinished waits for that where it must.
 func (r *rollout) lastBatchIsWhole(all []groups.Group) bool {
 	restarted := r.at(config.Restarted)
 	for _, g := range all {
 		for _, id := range g.Holders {
-			if slices.Contains(restarted, id) && max(g.Complete, g.On(id).Finished) < config.Epoch(r.Config.Server(id).Boot) {
+			if slices.Contains(restarted, id) && !r.isMending(g, id) && max(g.Complete, g.On(id).Finished) < config.Epoch(r.Config.Server(id).Boot) {
 				r.waitFor("%s to fetch the pieces that it missed (%s)", r.Config.Server(id).Name, r.whyUnfinished(g, id))
 				return false
 			}
@@ -113,17 +114,32 @@ func (r *rollout) lastBatchIsWhole(all []groups.Group) bool {
 	return true
 }
 
-// othersHaveFinished reports whether every blob of the batch's groups is on two holders that stay, or has all their shards.
+// isMending reports whether a holder that has restarted waits for more than the pieces that it missed meanwhile.
+func (r *rollout) isMending(g groups.Group, id config.ServerID) bool {
+	s := r.Config.Server(id)
+	return len(g.Former)+len(g.Past) > 0 || slices.ContainsFunc(g.Holders, r.isDown) || slices.Contains(g.Wiped, id) && s.Lost != s.Boot
+}
+
+// lacking returns the holders outside a batch that a group cannot rely on yet, unless it can do without them and the batch.
+// A holder that has finished the latest epoch has its piece of every blob, whatever the others have yet to fetch.
+func (r *rollout) lacking(g groups.Group, batch []config.ServerID) []config.ServerID {
+	lacking := slices.DeleteFunc(g.Servers(), func(id config.ServerID) bool {
+		return slices.Contains(batch, id) || g.On(id).Finished == g.Epoch && g.On(id).Missing == 0 && !g.HasLostDisk(id) && !r.isDown(id)
+	})
+	if !slices.ContainsFunc(batch, g.HasMember) || g.CanSpare(slices.Concat(batch, lacking), g.SlotsOf) {
+		return nil
+	}
+	return lacking
+}
+
+// othersHaveFinished reports whether every blob of the batch's groups would outlast one more fault on the holders that stay.
 func (r *rollout) othersHaveFinished(all []groups.Group, batch []config.ServerID) bool {
 	left, why := 0, ""
 	for _, g := range all {
-		lacks := func(id config.ServerID) bool {
-			return !slices.Contains(batch, id) && (g.On(id).Finished != g.Epoch || g.On(id).Missing > 0 || g.HasLostDisk(id))
-		}
-		if i := slices.IndexFunc(g.Holders, lacks); i >= 0 && slices.ContainsFunc(batch, g.HasMember) {
+		if lacking := r.lacking(g, batch); len(lacking) > 0 {
 			left++
 			if why == "" {
-				why = r.whyUnfinished(g, g.Holders[i])
+				why = r.whyUnfinished(g, lacking[0])
 			}
 		}
 	}
@@ -136,6 +152,8 @@ func (r *rollout) othersHaveFinished(all []groups.Group, batch []config.ServerID
 func (r *rollout) whyUnfinished(g groups.Group, id config.ServerID) string {
 	name, missing := r.Config.Server(id).Name, g.On(id).Missing
 	switch {
+	case r.isDown(id):
+		return fmt.Sprintf("%s, which is down, has yet to be replaced in group %d", name, g.ID)
 	case g.HasLostDisk(id):
 		return fmt.Sprintf("%s has lost the disk of group %d", name, g.ID)
 	case missing > 0 && r.Term.Heartbeats.Spaces(r.Config.ServerCount())[id].Full():

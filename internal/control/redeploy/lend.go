@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
@@ -17,6 +18,7 @@ const startOfTime config.Time = 1
 
 // chooseBatch picks waiting servers of which no two share a route, which every group can spare, and which leave every route a borrower.
 // A server is passed over while a route whose bytes it may hold is on loan: that route has no two other holders to spare.
+// Nor has one with an owner that is down, whose replacement a loan would hold up.
 func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 	size = min(cmp.Or(size, max(1, len(r.Turns)/batchShare)), r.serversUp()-len(config.Owners{}))
 	if size < 1 {
@@ -29,14 +31,19 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 	}
 	busy := map[config.ServerID]bool{}
 	for route := range r.Config.Routes() {
-		if route.Last().Loan {
+		consulted := config.OwnersOf(route.Consulted(route.Last().Num))
+		down := slices.IndexFunc(consulted, r.isDown)
+		if down >= 0 {
+			r.waitFor("the routes of %s, which is down, to be replaced", r.Config.Server(consulted[down]).Name)
+		}
+		if route.Last().Loan || down >= 0 {
 			for _, id := range config.OwnersOf(route.Windows) {
 				busy[id] = true
 			}
 		}
 	}
-	for _, id := range r.at(config.Waiting) {
-		if busy[id] || len(batch) == size {
+	for _, id := range r.readyFirst() {
+		if busy[id] || r.isDown(id) || len(batch) == size {
 			continue
 		}
 		// Nothing repairs bytes in format 1, and a file may be on only two of its old holders.
@@ -61,8 +68,23 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 	return batch
 }
 
+// readyFirst returns the waiting servers, and those last that a move or repair of a group would hold up.
+func (r *rollout) readyFirst() []config.ServerID {
+	heldUp := map[config.ServerID]bool{}
+	for _, g := range r.groups.All() {
+		if len(g.Former)+len(g.Past)+len(g.Wiped) > 0 || slices.ContainsFunc(g.Holders, r.isDown) {
+			for _, id := range g.Members() {
+				heldUp[id] = heldUp[id] || len(r.lacking(g, []config.ServerID{id})) > 0
+			}
+		}
+	}
+	waiting := r.at(config.Waiting)
+	slices.SortStableFunc(waiting, func(a, b config.ServerID) int { return cmp.Compare(core.OneIf(heldUp[a]), core.OneIf(heldUp[b])) })
+	return waiting
+}
+
 // prepare lends out whatever the batch still owns, and clears it to stop once every route can do without it:
-// no request consults it, and two owners have proven that they hold every record and blob.
+// no request consults it, all three owners serve, and two of them have proven that they hold every record and blob.
 func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 	proven := make(map[config.RouteID]record.WindowNum, len(proofs))
 	for _, p := range proofs {
@@ -73,6 +95,7 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 		return
 	}
 	var owned []*config.Route
+	var unpulled []config.ServerID
 	consulted := 0
 	for route := range r.Config.Routes() {
 		leaving := among(batch, route.Windows)
@@ -84,6 +107,8 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 			consulted++
 		case !r.stillProves(route, proven[route.ID], batch):
 			r.ask(route, leaving)
+		case len(unpulled) == 0:
+			unpulled = r.routes.Unpulled(route)
 		}
 	}
 	switch {
@@ -95,6 +120,8 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 	case len(r.state.Unproven) > 0:
 		r.waitFor("two other servers to hold all that %s has (routes left: %d, such as bucket %q)", r.names(batch),
 			len(r.state.Unproven), r.Config.Bucket(r.Config.Route(r.state.Unproven[0].Under.Route).Span.Bucket).Name)
+	case len(unpulled) > 0:
+		r.waitFor("%s to catch up after restarting", r.names(unpulled))
 	case groupsCanSpare:
 		r.set(batch, config.Stopping)
 	}
@@ -169,12 +196,16 @@ func (r *rollout) lend(route *config.Route, lender config.ServerID) {
 	r.Claimed[route.ID] = struct{}{}
 }
 
-// handedBack reports whether every hand-back has been fixed and has settled.
+// handedBack reports whether every hand-back has been fixed and has settled, and every owner serves again.
 func (r *rollout) handedBack() bool {
 	r.waitFor("the last loans to be handed back")
 	for route := range r.Config.Routes() {
 		last := route.Last()
 		if !last.Loan && route.Settled < last.Num && (last.Back || route.Window(route.Settled).Loan) {
+			return false
+		}
+		if unpulled := r.routes.Unpulled(route); len(unpulled) > 0 {
+			r.waitFor("%s to catch up after restarting", r.names(unpulled))
 			return false
 		}
 	}

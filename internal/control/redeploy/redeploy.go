@@ -31,6 +31,7 @@ type rollout struct {
 	groups           *groups.Draft
 	*config.Redeploy // a copy, which the step edits
 	state            api.RedeployState
+	machine          string // the driver's, if the config can hold it
 }
 
 // Step takes the redeploy one step further, for its driver alone. Both parts are of the same draft.
@@ -55,6 +56,9 @@ func Step(onRoutes *routes.Draft, onGroups *groups.Draft, step *api.RedeployStep
 		}
 	}
 	r.Driver, r.Operator = step.Driver, step.Operator
+	if d.Config.Format >= config.MachineFormat {
+		r.machine = step.Machine
+	}
 	d.Term.Driver = core.DriverState{Seen: d.Elapsed, Steps: d.Term.Driver.Steps + 1}
 	// From here on the draft's other decisions see who is resting. A placer that it has already does not.
 	d.Delta.Redeploy = r.Redeploy
@@ -110,20 +114,26 @@ func (r *rollout) isBack(t config.Turn) bool {
 	return t.Stopped != 0 && r.Config.Server(t.Server).Boot > t.Stopped && r.Health[t.Server] == place.Up
 }
 
+func (r *rollout) isDown(id config.ServerID) bool { return r.Health[id] == place.Down }
+
 func (r *rollout) advance(step *api.RedeployStep) {
+	// A server that is being replaced holds up only the batches that need it, unless this redeploy may be what ended it.
+	drained, dead := r.Departures()
+	restarted := r.at(config.Restarted)
+	isGone := func(id config.ServerID) bool {
+		return r.isDown(id) && (!r.Term.Needs(id) || (drained[id] || dead[id]) && !slices.Contains(restarted, id))
+	}
 	for i := range r.Turns {
-		t := &r.Turns[i]
-		isDown, leaves := r.Health[t.Server] == place.Down, r.Config.Server(t.Server).Leaves != 0
-		switch {
-		case t.Stage == config.Lent && t.Stopped != 0 && isDown:
+		switch t := &r.Turns[i]; {
+		case t.Stage == config.Lent && t.Stopped != 0 && r.isDown(t.Server):
 			r.set([]config.ServerID{t.Server}, config.Stopping) // a failed restart left it down, so there is nothing to stop
-		case t.Stage == config.Waiting && (isDown || leaves) && !r.Term.Needs(t.Server):
+		case t.Stage == config.Waiting && isGone(t.Server):
 			t.Stage = config.Skipped
 		}
 	}
 	var missing []config.ServerID
 	for s := range r.Config.Servers() {
-		if r.Health[s.ID] != place.Up && r.Term.Needs(s.ID) {
+		if r.Health[s.ID] != place.Up && r.Term.Needs(s.ID) && (!isGone(s.ID) || r.Resting(s.ID)) {
 			missing = append(missing, s.ID)
 		}
 	}
@@ -160,7 +170,7 @@ func (r *rollout) set(servers []config.ServerID, stage config.Stage) {
 			t.Stage = stage
 			switch stage {
 			case config.Stopping:
-				t.Stopped = r.Config.Server(t.Server).Boot
+				t.Stopped, t.Machine = r.Config.Server(t.Server).Boot, r.machine
 			case config.Waiting:
 				t.Stopped, t.Excused = 0, false
 			default:
@@ -184,6 +194,7 @@ func (r *rollout) describe() *api.RedeployState {
 		s := r.Config.Server(t.Server)
 		r.state.Turns = append(r.state.Turns, api.Turn{
 			ID: s.ID, Name: s.Name, Zone: s.Zone, Address: s.Address, Endpoint: s.Endpoint, Build: s.Build, Stage: t.Stage, Back: r.isBack(t),
+			Down: r.isDown(t.Server), Machine: t.Machine,
 		})
 	}
 	if stopping := r.at(config.Stopping); len(stopping) > 0 {

@@ -60,7 +60,7 @@ func (d *Draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
 		return false
 	}
 	for i, p := range r.Planned {
-		if !d.reached(r, p.Start-config.Time(core.FixAhead)) || d.heldForRedeploy(r, p) {
+		if !d.reached(r, p.Start-config.Time(core.FixAhead)) || d.heldForRedeploy(r, p) || d.heldForCopy(r, p) {
 			return false
 		}
 		if d.Health.CountUp(p.Owners) >= config.Quorum && !d.heldForRoom(r, p) {

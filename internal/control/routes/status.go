@@ -47,13 +47,11 @@ func CountRoute(s *api.Status, c *config.Config, r *config.Route, now config.Tim
 	}
 }
 
-// CountAwaited needs s.Servers in order of id.
-func CountAwaited(s *api.Status, c *config.Config, r *config.Route) {
+// CountAwaited needs s.Servers in order of id, and the route's owners that are Unpulled.
+func CountAwaited(s *api.Status, c *config.Config, r *config.Route, unpulled []config.ServerID) {
 	last := r.Last()
-	// The renewal that a restarted owner is about to get is awaited as a plan is.
-	more := len(r.Planned) > 0 || slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
-		return BootedSince(c, id, last) && s.Servers[id-1].Health != api.Down
-	})
+	// The renewal that a restarted owner is about to get is awaited as a plan is, and so is its pull.
+	more := len(r.Planned) > 0 || slices.ContainsFunc(unpulled, func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down })
 	if more || !last.Periodic && r.Settled < last.Num {
 		s.Awaited.Settled++
 	}
@@ -65,10 +63,11 @@ func CountAwaited(s *api.Status, c *config.Config, r *config.Route) {
 	}
 }
 
-// CountRisks needs s.Servers in order of id.
-func CountRisks(s *api.Status, c *config.Config, r *config.Route) {
+// CountRisks needs what CountAwaited does.
+func CountRisks(s *api.Status, c *config.Config, r *config.Route, unpulled []config.ServerID) {
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
-	whole := func(id config.ServerID) bool { return alive(id) && !s.Servers[id-1].MissesFiles() }
+	answers := func(id config.ServerID) bool { return alive(id) && !slices.Contains(unpulled, id) }
+	whole := func(id config.ServerID) bool { return answers(id) && !s.Servers[id-1].MissesFiles() }
 	if copies(c, r, whole) < len(config.Owners{}) {
 		s.Routes.Short++
 	}
@@ -85,7 +84,7 @@ func CountRisks(s *api.Status, c *config.Config, r *config.Route) {
 	if full > 0 && writable < config.Quorum {
 		s.Routes.Full++
 	}
-	if !canServe(c, r, alive) {
+	if !canServe(c, r, answers) {
 		s.Routes.Refusing++
 	}
 }

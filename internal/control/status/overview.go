@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -38,9 +39,11 @@ func (v *View) Overview(c *config.Config) (*api.Overview, error) {
 // BusiestBuckets returns the few whose records are asked for most, the busiest first.
 func (v *View) BusiestBuckets(c *config.Config) []api.BusyBucket {
 	ops := map[record.BucketID]float64{}
+	health := *v.Health.Load()
+	isUp := func(id config.ServerID) bool { return core.DescribeHealth(health, id) != api.Down }
 	for r := range c.Routes() {
-		if load := v.Routes.LoadOf(r); load.Ops > 0 {
-			ops[r.Span.Bucket] += load.Ops
+		if rate := v.Routes.OpsOf(r, isUp); rate > 0 {
+			ops[r.Span.Bucket] += rate
 		}
 	}
 	busiest := []api.BusyBucket{}

@@ -23,8 +23,11 @@ func (v *View) PlanProgress(c *config.Config, query api.ProgressQuery) (*api.Pro
 	case plan.Bucket != 0:
 		progress.RoutesLeft, progress.BytesLeft = max(plan.Routes, 1), plan.Bytes
 	case plan.Server != 0:
-		progress.Cancelled = progress.Cancelled || c.Server(plan.Server).Leaves == 0
-		progress.NotesLeft = v.HasNotes(c.Server(plan.Server))
+		s := c.Server(plan.Server)
+		progress.Cancelled = progress.Cancelled || s.Leaves == 0
+		heard, _ := v.Answered(s, v.CallRoll(query.RollCall))
+		progress.Unheard = !heard && core.DescribeHealth(*v.Health.Load(), s.ID) != api.Down
+		progress.NotesLeft, progress.StraysLeft = v.HasNotes(s), v.HasStrays(s)
 		for r := range c.Routes() {
 			if r.Names(plan.Server) || slices.Contains(c.OldHolders(r), plan.Server) {
 				left(r)

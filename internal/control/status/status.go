@@ -24,6 +24,26 @@ type View struct {
 	Audited *atomic.Int64
 }
 
+// QueryStatus is Status, with the servers that have yet to answer the query's roll call.
+func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status, error) {
+	// The answers are read first. What a server reported with its answer is then in the status too.
+	call, heard, compared := v.CallRoll(query.RollCall), map[config.ServerID]bool{}, map[config.ServerID]bool{}
+	for server := range c.Servers() {
+		heard[server.ID], compared[server.ID] = v.Answered(server, call)
+	}
+	s := v.Status(c)
+	for _, server := range s.Servers {
+		switch {
+		case query.RollCall == 0 || server.Routes+server.Slots == 0:
+		case !heard[server.ID] || server.Health == api.Down:
+			s.Unanswered.Unheard = append(s.Unanswered.Unheard, server.Name)
+		case !compared[server.ID]:
+			s.Unanswered.Uncompared = append(s.Unanswered.Uncompared, server.Name)
+		}
+	}
+	return s, nil
+}
+
 // Status walks every route and group, on the task of the request that asked.
 func (v *View) Status(c *config.Config) *api.Status {
 	now := v.Time.Now()
@@ -36,7 +56,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Weight: cmp.Or(server.Weight, 1),
 			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: time.Duration(b.Clock - b.Time.Now),
-			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(),
+			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(), Lagging: v.Lags(server),
 			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},
 		})
 		if b.Usage.EraseLate && core.DescribeHealth(judged, server.ID) == api.Up {
@@ -52,13 +72,14 @@ func (v *View) Status(c *config.Config) *api.Status {
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
 	for server := range c.Servers() {
-		needed[server.ID] = v.HasNotes(server)
+		needed[server.ID] = v.HasNotes(server) || server.Leaves != 0 && v.HasStrays(server)
 		sound[server.ID] = server.Boot
 		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() {
 			sound[server.ID] = c.Version
 		}
 	}
 	zones := zonesOf(c)
+	recordBytes, recordMargin := int64(0), len(config.Owners{})-1
 	for r := range c.Routes() {
 		routes.CountRoute(s, c, r, now)
 		s.Routes.Crowded += core.OneIf(zones.crowded(r))
@@ -70,8 +91,13 @@ func (v *View) Status(c *config.Config) *api.Status {
 			s.Routes.Migrating++
 		}
 		if len(oldHolders) > 0 || !routes.AtRest(r, sound) {
-			routes.CountAwaited(s, c, r)
-			routes.CountRisks(s, c, r)
+			unpulled := v.Routes.Unpulled(c, r)
+			for _, id := range unpulled {
+				s.Servers[id-1].Unpulled++
+			}
+			routes.CountAwaited(s, c, r, unpulled)
+			routes.CountRisks(s, c, r, unpulled)
+			recordMargin = min(recordMargin, routes.Margin(s, c, r, unpulled))
 		}
 		for i := range r.Windows {
 			if i > 0 {
@@ -81,9 +107,10 @@ func (v *View) Status(c *config.Config) *api.Status {
 				needed[id] = true
 			}
 		}
-		bytes := int64(v.Routes.LoadOf(r).Bytes)
+		load := v.Routes.LoadOf(r)
+		recordBytes += int64(load.Records)
 		for _, id := range r.Last().Owners {
-			s.Servers[id-1].Bytes += bytes
+			s.Servers[id-1].Bytes += int64(load.Bytes)
 		}
 		for _, p := range r.Planned {
 			for _, id := range p.Owners {
@@ -101,12 +128,17 @@ func (v *View) Status(c *config.Config) *api.Status {
 			s.Awaited.Settled += p.Splits
 			s.Awaited.Complete += p.Splits
 		}
+		if p.DrainsDir() {
+			pending[p.ID]++
+			s.Awaited.GroupsComplete++
+		}
 		for _, h := range p.Groups {
 			pending[p.ID] += core.OneIf(groups.IsPlanned(c, p, h))
 		}
 		s.Plans = append(s.Plans, api.Plan{Moved: *core.DescribePlan(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
 	v.Groups.CountGroups(s, c, needed)
+	s.Storage.AddRecords(recordBytes, recordMargin)
 	v.countFiles(s, c)
 	for i, p := range slices.Collect(c.Plans()) {
 		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)

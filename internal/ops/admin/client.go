@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	attempt    = 3 * time.Second  // for one member or server to answer
-	patience   = 15 * time.Second // for the members to elect a controller
-	waitPoll   = 100 * time.Millisecond
-	followPoll = 250 * time.Millisecond
+	attempt      = 3 * time.Second  // for one member or server to answer
+	patience     = 15 * time.Second // for the members to elect a controller
+	waitPoll     = 100 * time.Millisecond
+	followPoll   = 250 * time.Millisecond
+	rollCallTime = 3 * time.Second
 )
 
 // Client sends commands to the controller. It is safe for concurrent use, and runs in the simulator too.
@@ -82,6 +83,14 @@ func (c *Client) Move(m api.Move) (*api.Moved, error) {
 
 // Cancel removes a plan's windows where they are still planned, and hands the routes back where they are fixed.
 func (c *Client) Cancel(plan string) (*api.Cancelled, error) {
+	cancelled, err := c.cancel(plan)
+	if err == nil && cancelled.Disk != nil {
+		err = c.confirmKept(*cancelled.Disk)
+	}
+	return cancelled, err
+}
+
+func (c *Client) cancel(plan string) (*api.Cancelled, error) {
 	return call[api.Cancelled](c, api.CommandCancel, api.Cancel{Plan: plan}, patience)
 }
 
@@ -114,14 +123,18 @@ func (c *Client) Routes(bucket string) ([]api.Route, error) {
 // Wait returns once no plan is pending and every route's last window is Settled or Complete, as asked.
 // Complete also takes every group, and no file that is lost. Coded takes that, and every blob that was due for coding at the start.
 // It outlasts a change of controller.
+//
+// A status goes by heartbeats, which may be from processes that have ended or do not know what they lack. So once one shows
+// the state, Wait has the roll called. Even a short timeout leaves the servers rollCallTime to answer.
 // progress, which may be nil, sees every status on the way.
 func (c *Client) Wait(ctx context.Context, until api.State, timeout time.Duration, progress func(*api.Status)) (*api.Status, error) {
 	if until != api.Settled && until != api.Complete && until != api.Coded {
 		return nil, fmt.Errorf("--until must be settled, complete or coded, not %q", until)
 	}
+	var query api.StatusQuery
 	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, waitPoll) {
-		waited := c.rt.Elapsed() - began
-		status, err := c.pollStatus()
+		waited, limit := c.rt.Elapsed()-began, timeout
+		status, err := call[api.Status](c, api.CommandStatus, query, attempt)
 		if err == nil {
 			if progress != nil {
 				progress(status)
@@ -131,12 +144,19 @@ func (c *Client) Wait(ctx context.Context, until api.State, timeout time.Duratio
 			} else {
 				err = status.HoldUp(until)
 			}
-			if err == nil {
+		}
+		if err == nil && query.RollCall == 0 {
+			query.RollCall = c.token(0)
+			continue
+		}
+		if err == nil {
+			if err = status.Unanswered.HoldUp(until); err == nil {
 				return status, nil
 			}
+			limit = max(timeout, rollCallTime)
 		}
 		c.waiting(err.Error())
-		if c.rt.Elapsed()-began >= timeout {
+		if c.rt.Elapsed()-began >= limit {
 			return nil, fmt.Errorf("timed out after %v: %w", timeout, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -30,9 +31,48 @@ func (c *Client) DrainDir(d api.DrainDir) (*api.Moved, error) {
 	return call[api.Moved](c, api.CommandDrainDir, d, patience)
 }
 
-// UndrainDir takes a disk that is being emptied into use again.
+// UndrainDir cancels the plans that are to empty a disk, and takes it into use again.
 func (c *Client) UndrainDir(server, dir string) error {
-	return c.retireNow(server, wire.Retire{Dir: dir, Undo: true})
+	status, err := c.Status()
+	if err != nil {
+		return err
+	}
+	s, err := serverNamed(status, server)
+	if err != nil {
+		return err
+	}
+	disk := api.DiskOf{Server: s.ID, Dir: filepath.Clean(dir)}
+	for _, p := range status.Plans {
+		if p.Disk != nil && *p.Disk == disk && !p.Cancelled && p.Pending > 0 {
+			if _, err := c.cancel(p.Plan); err != nil {
+				return err
+			}
+		}
+	}
+	return c.confirmKept(disk)
+}
+
+// confirmKept follows the cancelling of a disk's plans. It fails if the server has emptied the disk before it heard of that.
+func (c *Client) confirmKept(disk api.DiskOf) error {
+	status, err := c.Status()
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(status.Servers, func(s api.Server) bool { return s.ID == disk.Server })
+	if i < 0 {
+		return nil // the whole server has been drained and switched off
+	}
+	for began := c.rt.Elapsed(); ; env.Sleep(c.rt, waitPoll) {
+		reply, err := c.retire(status, status.Servers[i].Name, wire.Retire{Dir: disk.Dir, Undo: true})
+		switch {
+		case err != nil:
+			return fmt.Errorf("no plan is to empty %s, but its server has not confirmed that it stays in use: %w", disk.Dir, err)
+		case reply.From.Config >= status.Version && reply.Disk != nil && !reply.Disk.Retiring:
+			return nil
+		case c.rt.Elapsed()-began >= confirmPatience:
+			return fmt.Errorf("no plan is to empty %s, but its server has not heard of that after %v", disk.Dir, confirmPatience)
+		}
+	}
 }
 
 func (c *Client) retireNow(server string, r wire.Retire) error {
@@ -43,31 +83,58 @@ func (c *Client) retireNow(server string, r wire.Retire) error {
 	return err
 }
 
-func (c *Client) retire(status *api.Status, server string, r wire.Retire) (*wire.Reply, error) {
-	i := slices.IndexFunc(status.Servers, func(s api.Server) bool { return s.Name == server })
-	switch {
-	case i < 0:
-		return nil, Refusal(fmt.Sprintf("there is no server %q", server))
-	case status.Servers[i].Health == api.Down:
-		return nil, fmt.Errorf("%s is down", server)
+func serverNamed(status *api.Status, name string) (api.Server, error) {
+	if i := slices.IndexFunc(status.Servers, func(s api.Server) bool { return s.Name == name }); i >= 0 {
+		return status.Servers[i], nil
 	}
-	return c.askAny(status.Servers[i:i+1], wire.Request{Retire: &r})
+	return api.Server{}, Refusal(fmt.Sprintf("there is no server %q", name))
 }
 
-// EmptyDir waits for the plan's start, has the server move the disk's pieces to its other disks, and returns once the disk
-// may be destroyed. The server goes on without the caller, also after a restart. show sees the bytes that are left.
+func (c *Client) retire(status *api.Status, server string, r wire.Retire) (*wire.Reply, error) {
+	s, err := serverNamed(status, server)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.Health == api.Down:
+		return nil, fmt.Errorf("%s is down", server)
+	}
+	return c.askAny([]api.Server{s}, wire.Request{Retire: &r})
+}
+
+// hasEmptied reports whether a plan has emptied its disk, and fails if it never will.
+func hasEmptied(status *api.Status, plan string) (bool, error) {
+	switch i := slices.IndexFunc(status.Plans, func(p api.Plan) bool { return p.Plan == plan }); {
+	case i < 0:
+		return false, Refusal(fmt.Sprintf("plan %s is too old to be remembered", plan))
+	case status.Plans[i].Cancelled:
+		return false, Refusal(fmt.Sprintf("plan %s was cancelled", plan))
+	default:
+		return status.Plans[i].Complete, nil
+	}
+}
+
+// EmptyDir returns once a plan's disk may be destroyed, and fails if its drain is called off. show sees the bytes that are left.
+// The server goes on without the caller, also after a restart. Before config.DirDrainFormat it begins only when EmptyDir asks.
 //
 // A disk that has failed may be destroyed once its groups have all their copies again.
-func (c *Client) EmptyDir(ctx context.Context, d api.DrainDir, start time.Time, show func(left int64)) error {
+func (c *Client) EmptyDir(ctx context.Context, d api.DrainDir, plan *api.Moved, show func(left int64)) error {
 	holdUp := errors.New("nothing has been moved yet")
+	planned, begun := plan.Disk != nil, false
 	for worked := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, dirPoll) {
 		status, err := c.pollStatus()
-		if err == nil && status.Time.Before(start) {
-			err = fmt.Errorf("the drain starts at %s", start.UTC().Format(time.RFC3339))
+		if err == nil && planned {
+			var emptied bool
+			if emptied, err = hasEmptied(status, plan.Plan); emptied {
+				return nil
+			}
+		}
+		if err == nil && status.Time.Before(plan.Start) {
+			err = fmt.Errorf("the drain starts at %s", plan.Start.UTC().Format(time.RFC3339))
 		}
 		var reply *wire.Reply
 		if err == nil {
-			reply, err = c.retire(status, d.Server, wire.Retire{Dir: d.Dir, Begin: true})
+			reply, err = c.retire(status, d.Server, wire.Retire{Dir: d.Dir, Begin: !planned && !begun})
+			begun = begun || err == nil
 		}
 		if err != nil || reply.Disk != nil && reply.Disk.Problem == "" {
 			worked = c.rt.Elapsed()
@@ -77,13 +144,17 @@ func (c *Client) EmptyDir(ctx context.Context, d api.DrainDir, start time.Time, 
 			return err
 		case err != nil:
 			holdUp = err
-		case reply.Disk == nil:
+		case reply.Disk == nil && !planned:
 			return nil
+		case reply.Disk == nil:
+			holdUp = errors.New("the controller has yet to record that the disk is empty")
 		case reply.Disk.Problem != "":
-			if g := status.Groups; c.rt.Elapsed()-worked >= lossHeardAfter && g.Incomplete+g.Short == 0 {
+			if g := status.Groups; !planned && c.rt.Elapsed()-worked >= lossHeardAfter && g.Incomplete+g.Short == 0 {
 				return nil
 			}
 			holdUp = fmt.Errorf("the disk is out of use, and its groups are being repaired (%s)", strings.Join(status.Causes(), "; "))
+		case !reply.Disk.Retiring && !planned:
+			return errors.New("the drain was called off")
 		case reply.Room < min(reply.Disk.Used, record.MaxBlobSize):
 			holdUp = errors.New("the server's other disks have filled up: run the command again to move slots off it, or with --undo")
 		default:

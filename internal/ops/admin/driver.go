@@ -29,6 +29,9 @@ type Redeploy struct {
 	// Progress, which may be nil, sees every state on the way.
 	Progress func(*api.RedeployState)
 
+	// Machine names where the restarts run. Orphans knows only of those that were begun under the same name.
+	Machine string
+
 	Operator string        // tells a second redeploy where this one runs
 	Batch    int           // the most servers in a batch; 0 for a tenth of them
 	Timeout  time.Duration // the longest wait for a batch to be safe to stop, and for a server to be back
@@ -129,7 +132,7 @@ func summarize(state *api.RedeployState) *Redeployed {
 }
 
 func (d *driver) step(s api.RedeployStep) (*api.RedeployState, error) {
-	s.Driver, s.Operator, s.Batch = d.token, d.Operator, d.Batch
+	s.Driver, s.Operator, s.Machine, s.Batch = d.token, d.Operator, d.Machine, d.Batch
 	return call[api.RedeployState](d.Client, api.CommandRedeploy, s, patience)
 }
 
@@ -211,6 +214,10 @@ func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 			r.quiet, state.Waiting = d.rt.Elapsed(), "the commands of the interrupted redeploy to end"
 		case r.err == nil && t.Back:
 			next.Restarted = append(next.Restarted, t.ID)
+		case r.orphan && t.Machine != "" && t.Machine != d.Machine && !t.Down:
+			// That command may yet stop the server. Beside a second one, it could do so once the routes are back.
+			r.quiet = d.rt.Elapsed()
+			state.Waiting = fmt.Sprintf("the command that was begun on %s to restart %s (if it has ended, resume there, or restart %[2]s yourself)", t.Machine, t.Name)
 		case r.err != nil, r.orphan && d.rt.Elapsed()-r.quiet >= orphanGrace:
 			next.Failed = append(next.Failed, t.ID)
 		}

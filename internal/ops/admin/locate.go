@@ -33,9 +33,10 @@ type Location struct {
 	Unreachable []string `json:"unreachable"`
 	// Copies is the fewest that any of its bytes has on the servers that answered. Coded bytes have none.
 	Copies int `json:"copies"`
-	// Spare is how many more of those servers can be lost, whichever they are, without any of its bytes.
-	// It is -1 if some cannot be had from them now.
-	Spare int `json:"spare"`
+	// Spare is how many more of those servers can be lost, whichever they are, without its record or any of its bytes.
+	// It is -1 if some cannot be had from them now. BytesSpare is the same for the bytes alone.
+	Spare      int `json:"spare"`
+	BytesSpare int `json:"bytes_spare"`
 	// Blobs cover the file, in order. For a deleted file they are those that were found, with no offset or size.
 	Blobs []BlobLocation `json:"blobs"`
 	// ErasedBy is when a deleted file's bytes are due to be on no disk.
@@ -48,11 +49,12 @@ func (l *Location) MarshalJSON() ([]byte, error) {
 	type fields Location
 	shown := struct {
 		*fields
-		Copies *int `json:"copies,omitempty"`
-		Spare  *int `json:"spare,omitempty"`
-	}{(*fields)(l), &l.Copies, &l.Spare}
+		Copies     *int `json:"copies,omitempty"`
+		Spare      *int `json:"spare,omitempty"`
+		BytesSpare *int `json:"bytes_spare,omitempty"`
+	}{(*fields)(l), &l.Copies, &l.Spare, &l.BytesSpare}
 	if l.Deleted {
-		shown.Spare = nil
+		shown.Spare, shown.BytesSpare = nil, nil
 	}
 	if l.Deleted && l.Copies == 0 {
 		shown.Copies = nil
@@ -71,7 +73,7 @@ type BlobLocation struct {
 	// Code, such as "5+4", is given if any Shards were found. Those are in order of number.
 	Code   string          `json:"code,omitempty"`
 	Shards []ShardLocation `json:"shards,omitempty"`
-	// Spare is as in a Location.
+	// Spare is as BytesSpare in a Location.
 	Spare int `json:"-"`
 }
 
@@ -306,9 +308,9 @@ func (l *locator) sumUp(servers []api.Server) {
 		b := &l.Blobs[i]
 		b.countSpare(l.codes[b.Group])
 		if i == 0 {
-			l.Copies, l.Spare = len(b.Copies), b.Spare
+			l.Copies, l.BytesSpare = len(b.Copies), b.Spare
 		}
-		l.Copies, l.Spare = min(l.Copies, len(b.Copies)), min(l.Spare, b.Spare)
+		l.Copies, l.BytesSpare = min(l.Copies, len(b.Copies)), min(l.BytesSpare, b.Spare)
 		for _, server := range b.Copies {
 			holds[server] = true
 		}
@@ -316,6 +318,7 @@ func (l *locator) sumUp(servers []api.Server) {
 			holds[shard.Server] = true
 		}
 	}
+	l.Spare = min(l.BytesSpare, len(l.Record)-1)
 	for _, s := range servers {
 		if holds[s.Name] {
 			l.Bytes = append(l.Bytes, s.Name)

@@ -50,8 +50,9 @@ func (c *Client) Rebalance(r api.Rebalance) (*api.Moved, error) {
 // controller. show, which may be nil, sees the progress on the way.
 func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration, show func(*api.Progress)) (*api.Progress, error) {
 	var causes []string
+	query := api.ProgressQuery{Plan: plan, RollCall: c.token(0)}
 	for began, asked := c.rt.Elapsed(), -causesEvery; ctx.Err() == nil; env.Sleep(c.rt, followPoll) {
-		p, err := call[api.Progress](c, api.CommandProgress, api.ProgressQuery{Plan: plan}, attempt)
+		p, err := call[api.Progress](c, api.CommandProgress, query, attempt)
 		switch {
 		case errors.As(err, new(Refusal)):
 			return nil, err
@@ -60,7 +61,7 @@ func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration,
 		case p.Cancelled:
 			return nil, fmt.Errorf("plan %s was cancelled", plan)
 		default:
-			done := p.RoutesLeft+p.GroupsLeft == 0 && !p.NotesLeft
+			done := p.IsOver()
 			if now := c.rt.Elapsed(); !done && now-asked >= causesEvery {
 				causes, asked = c.causes(), now
 			}

@@ -123,13 +123,16 @@ func (w *watcher) outage() error {
 
 func (c *Console) getOverview(w http.ResponseWriter, _ *http.Request, _ visitor) {
 	overview, err := c.watcher.overview()
-	if err != nil {
-		fail(w, http.StatusBadGateway, c.watcher.outage())
-		return
-	}
 	c.watcher.mu.Lock()
 	members := c.watcher.members
 	c.watcher.mu.Unlock()
+	if err != nil {
+		answer(w, http.StatusBadGateway, struct {
+			Error   string         `json:"error"`
+			Members []admin.Member `json:"members"`
+		}{c.watcher.outage().Error(), members})
+		return
+	}
 	answer(w, http.StatusOK, struct {
 		*api.Overview
 		Members []admin.Member `json:"members"`

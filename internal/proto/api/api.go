@@ -75,6 +75,14 @@ type Moved struct {
 	End    time.Time   `json:"end,omitzero"` // when a loan is handed back
 	// Skipped counts the routes that were asked for by name and left alone, because To already owns them.
 	Skipped int `json:"skipped,omitempty"`
+	// Disk is the one that it empties.
+	Disk *DiskOf `json:"disk,omitempty"`
+}
+
+// DiskOf names one of a server's disks.
+type DiskOf struct {
+	Server config.ServerID `json:"server_id"`
+	Dir    string          `json:"dir"`
 }
 
 // Cancel undoes a plan. Cancelling it again changes nothing and gives the same result.
@@ -101,4 +109,6 @@ type Cancelled struct {
 	// The slots of groups that will not move, and those that go back.
 	SlotsUnplanned  int `json:"slots_unplanned,omitempty"`
 	SlotsHandedBack int `json:"slots_handed_back,omitempty"`
+	// Disk stays in use, since no other plan is to empty it.
+	Disk *DiskOf `json:"disk,omitempty"`
 }

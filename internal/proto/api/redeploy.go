@@ -14,6 +14,7 @@ const CommandRedeploy = "redeploy"
 type RedeployStep struct {
 	Driver   uint64     `json:"driver"`
 	Operator string     `json:"operator"`
+	Machine  string     `json:"machine,omitempty"` // where the driver runs its commands
 	Action   StepAction `json:"action"`
 	Batch    int        `json:"batch,omitempty"` // the most servers in a batch; 0 for the default
 	// Proofs name settled windows of which two owners have shown that they hold all that was written earlier.
@@ -62,6 +63,9 @@ type Turn struct {
 	Build    string          `json:"build"`
 	Stage    config.Stage    `json:"stage"`
 	Back     bool            `json:"back"` // it has booted since it was cleared to stop, and is up
+	Down     bool            `json:"down,omitempty"`
+	// Machine is that of the driver which cleared it to stop, if that is known.
+	Machine string `json:"machine,omitempty"`
 }
 
 // Claim is what must be proven before servers stop: that two owners of a window can do without them.

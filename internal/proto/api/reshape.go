@@ -61,6 +61,8 @@ type Rebalance struct {
 // ProgressQuery asks for a Progress.
 type ProgressQuery struct {
 	Plan string `json:"plan"`
+	// RollCall is that of a StatusQuery. Only a drain uses it.
+	RollCall uint64 `json:"roll_call,omitempty"`
 }
 
 // Progress is what remains of a plan: the routes and groups whose handover is not complete, and their size.
@@ -68,7 +70,9 @@ type Progress struct {
 	Moved
 	RoutesLeft int      `json:"routes_left"`
 	GroupsLeft int      `json:"groups_left"`
-	NotesLeft  bool     `json:"notes_left,omitempty"` // a drained server has yet to give away its notes on replaced blobs
+	NotesLeft  bool     `json:"notes_left,omitempty"`  // a drained server has yet to give away its notes on replaced blobs
+	StraysLeft bool     `json:"strays_left,omitempty"` // or what it brought back from before a salvage or a restore
+	Unheard    bool     `json:"unheard,omitempty"`     // or has yet to answer the roll call
 	BytesLeft  int64    `json:"bytes_left"`
 	Cancelled  bool     `json:"cancelled"`
 	Down       []string `json:"down,omitempty"` // servers that may be holding it up
@@ -78,6 +82,11 @@ type Progress struct {
 	Causes []string `json:"-"`
 }
 
+// IsOver reports whether nothing remains.
+func (p *Progress) IsOver() bool {
+	return p.RoutesLeft+p.GroupsLeft == 0 && !p.NotesLeft && !p.StraysLeft && !p.Unheard
+}
+
 // OwnCauses are those that a Status does not show.
 func (p *Progress) OwnCauses() (phrases []string) {
 	if len(p.Full) > 0 {
@@ -85,6 +94,12 @@ func (p *Progress) OwnCauses() (phrases []string) {
 	}
 	if p.NotesLeft {
 		phrases = append(phrases, "no other server has taken its notes on replaced files yet")
+	}
+	if p.StraysLeft {
+		phrases = append(phrases, "it must run until it has handed over what may be the only copies of files")
+	}
+	if p.Unheard {
+		phrases = append(phrases, "it has not reported since the command began")
 	}
 	return phrases
 }

@@ -36,6 +36,8 @@ type Status struct {
 	Groups   GroupCounts       `json:"groups"`
 	Storage  Storage           `json:"storage"`
 	Awaited  Awaited           `json:"awaited"`
+	// Unanswered is about the query's roll call, if it has one.
+	Unanswered Unanswered `json:"unanswered,omitzero"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
 	// Auditing says that a damaged piece had no other copy, and that the controller has yet to find out whether a file is lost.
@@ -83,12 +85,14 @@ type Server struct {
 	Room        int64         `json:"room_bytes"`         // what is free, less the reserve
 	Full        bool          `json:"full"`               // it takes no new files
 	CatchingUp  bool          `json:"catching_up"`        // it was full, and has yet to fetch all that it missed
+	Lagging     bool          `json:"lagging"`            // it was away or is out of its peers' reach, and may lack what was written meanwhile
+	Unpulled    int           `json:"unpulled_routes"`    // it has restarted, and serves these only once it has pulled them
 	ClockOffset time.Duration `json:"clock_offset_ns"`    // from the cluster's time
 	Old         *OldBytes     `json:"format_1,omitempty"` // nil once it holds nothing in that format
 }
 
-// MissesFiles reports whether a server that runs may lack files of its routes because its disk is or was full.
-func (s *Server) MissesFiles() bool { return s.Health != Down && (s.Full || s.CatchingUp) }
+// MissesFiles reports whether a server that runs may lack files, because it lags or its disk is or was full.
+func (s *Server) MissesFiles() bool { return s.Health != Down && (s.Full || s.CatchingUp || s.Lagging) }
 
 // Plan is one recent plan in a Status.
 type Plan struct {
@@ -225,7 +229,10 @@ func (s *Status) Troubles() (phrases []string) {
 	}
 	add("servers down", func(v Server) bool { return v.Health == Down })
 	add("disks full", func(v Server) bool { return v.MissesFiles() && v.Full })
-	add("catching up after a full disk", func(v Server) bool { return v.MissesFiles() && !v.Full })
+	add("catching up after a full disk", func(v Server) bool { return v.MissesFiles() && !v.Full && v.CatchingUp })
+	add("catching up", func(v Server) bool {
+		return v.Health != Down && !v.Full && !v.CatchingUp && (v.Lagging || v.Unpulled > 0)
+	})
 	add("with a failed disk", func(v Server) bool { return v.Health != Down && v.FailedDisks() > 0 })
 	add("missing pieces", func(v Server) bool { return v.Health != Down && v.MissingPieces > 0 })
 	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })

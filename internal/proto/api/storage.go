@@ -4,17 +4,19 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"baton.example/baton/internal/proto/config"
 )
 
 // Coded is the state in which the cluster is Complete, and no blob is overdue for coding.
 const Coded State = "coded"
 
-// Storage says how the files' bytes are kept. It leaves out files that are small enough to be kept in their records.
+// Storage says how the files' bytes are kept.
 type Storage struct {
 	Code      string `json:"code"`                 // that groups get now, or "none"
 	WhyCopies string `json:"why_copies,omitempty"` // why that is none, although the setting asks for one
 
-	FileBytes   int64 `json:"file_bytes"`   // of all blobs, garbage included
+	FileBytes   int64 `json:"file_bytes"`   // of all blobs, garbage included, and of the records, in which small files are kept
 	CodedBytes  int64 `json:"coded_bytes"`  // the part of those that is coded
 	StoredBytes int64 `json:"stored_bytes"` // of all their copies and shards
 
@@ -23,16 +25,35 @@ type Storage struct {
 	BacklogBytes  int64         `json:"backlog_bytes"`
 	Overdue       time.Duration `json:"overdue_ns"`
 	PausedOverdue time.Duration `json:"paused_overdue_ns"`
-	WideGroups    int           `json:"wide_groups"`
-	NarrowGroups  int           `json:"narrow_groups"` // they have blobs that are due, and no slots for shards yet
-	PausedGroups  int           `json:"paused_groups"` // wide, and on too few servers, hosts or zones to code further blobs
+	// AgeUnknown says that some of it is older than this controller, and may have been overdue for longer.
+	AgeUnknown   bool `json:"age_unknown,omitempty"`
+	WideGroups   int  `json:"wide_groups"`
+	NarrowGroups int  `json:"narrow_groups"` // they have blobs that are due, and no slots for shards yet
+	PausedGroups int  `json:"paused_groups"` // wide, and on too few servers, hosts or zones to code further blobs
 
-	// FailuresTolerated is how many more servers may fail without the loss of any blob. It is -1 if one cannot be read now.
-	// CodedFailuresTolerated is the same for the coded blobs alone, if there are any.
+	// FailuresTolerated is how many more servers may fail without the loss of any file, by its record or by a blob.
+	// It is -1 if one cannot be read now. CodedFailuresTolerated is the same for coded files, if there are any.
 	FailuresTolerated      int  `json:"failures_tolerated"`
 	CodedFailuresTolerated *int `json:"coded_failures_tolerated,omitempty"`
+	// Blobs has the same for the blobs alone. A blob is of no use without its record, which has three copies under any code.
+	Blobs BlobMargins `json:"blobs"`
 
 	Repair Repair `json:"repair"`
+}
+
+// BlobMargins say how many more servers may fail without the loss of any blob, and of any coded one.
+type BlobMargins struct {
+	Any   int  `json:"any"`
+	Coded *int `json:"coded,omitempty"`
+}
+
+// AddRecords takes the size of all records, and the margin of the weakest, into figures that cover the blobs.
+func (s *Storage) AddRecords(bytes int64, margin int) {
+	s.FileBytes, s.StoredBytes = s.FileBytes+bytes, s.StoredBytes+bytes*int64(len(config.Owners{}))
+	s.Blobs = BlobMargins{s.FailuresTolerated, s.CodedFailuresTolerated}
+	if s.CodedFailuresTolerated == nil {
+		s.FailuresTolerated = min(s.FailuresTolerated, margin)
+	}
 }
 
 // Repair is the fetching and rebuilding of pieces, after a failure or for a move. The last two are zero until there is progress.
@@ -44,7 +65,7 @@ type Repair struct {
 
 // CodingHoldUp returns nil if every blob that was due for coding that long ago is coded or gone.
 func (s *Status) CodingHoldUp(ago time.Duration) error {
-	if max(s.Storage.Overdue, s.Storage.PausedOverdue) <= ago {
+	if max(s.Storage.Overdue, s.Storage.PausedOverdue) <= ago && !s.Storage.AgeUnknown {
 		return nil
 	}
 	causes := s.Troubles()

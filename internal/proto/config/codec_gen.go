@@ -3499,6 +3499,116 @@ func (z *Delta) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z DirDrain) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Server"
+	o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	// string "Dir"
+	o = append(o, 0xa3, 0x44, 0x69, 0x72)
+	o = msgp.AppendString(o, z.Dir)
+	// string "Stage"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint8(o, uint8(z.Stage))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DirDrain) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Server":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Server")
+					return
+				}
+				z.Server = ServerID(zb0002)
+			}
+		case "Dir":
+			z.Dir, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dir")
+				return
+			}
+		case "Stage":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stage")
+					return
+				}
+				z.Stage = DirStage(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DirDrain) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 4 + msgp.StringPrefixSize + len(z.Dir) + 6 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DirStage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DirStage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = DirStage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DirStage) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -5316,8 +5426,8 @@ func (z *Owners) Msgsize() (s int) {
 func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -5330,6 +5440,10 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Slots == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -5415,6 +5529,19 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Slots"
 			o = append(o, 0xa5, 0x53, 0x6c, 0x6f, 0x74, 0x73)
 			o = msgp.AppendInt(o, z.Slots)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Disk"
+			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+			if z.Disk == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Disk.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Disk")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -5603,6 +5730,23 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Slots")
 				return
 			}
+		case "Disk":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Disk = nil
+			} else {
+				if z.Disk == nil {
+					z.Disk = new(DirDrain)
+				}
+				bts, err = z.Disk.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disk")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5631,7 +5775,12 @@ func (z *Plan) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 14 + msgp.BoolSize + 6 + msgp.IntSize
+	s += 14 + msgp.BoolSize + 6 + msgp.IntSize + 5
+	if z.Disk == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Disk.Msgsize()
+	}
 	return
 }
 
@@ -8143,12 +8292,16 @@ func (z Token) Msgsize() (s int) {
 func (z *Turn) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Excused == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Machine == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -8168,6 +8321,11 @@ func (z *Turn) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Excused"
 			o = append(o, 0xa7, 0x45, 0x78, 0x63, 0x75, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Excused)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Machine"
+			o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+			o = msgp.AppendString(o, z.Machine)
 		}
 	}
 	return
@@ -8231,6 +8389,12 @@ func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Excused")
 				return
 			}
+		case "Machine":
+			z.Machine, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8245,7 +8409,7 @@ func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Turn) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint32Size + 6 + msgp.Uint8Size + 8 + msgp.Uint64Size + 8 + msgp.BoolSize
+	s = 1 + 7 + msgp.Uint32Size + 6 + msgp.Uint8Size + 8 + msgp.Uint64Size + 8 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Machine)
 	return
 }
 

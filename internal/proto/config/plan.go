@@ -44,7 +44,7 @@ const (
 )
 
 // Plan remembers an operator's order, so that it can be recognized if it is repeated, and undone after it is fixed.
-// Only the controller reads it: servers go by each route's Planned.
+// Servers read only its Disk. For the rest they go by each route's Planned.
 type Plan struct {
 	ID        PlanID
 	Kind      Kind
@@ -65,6 +65,8 @@ type Plan struct {
 	Groups        []GroupHandover `msg:",omitempty"`
 	GroupsPending bool            `msg:",omitempty"` // some of them have yet to begin
 	Slots         int             `msg:",omitempty"` // how many it moves
+
+	Disk *DirDrain `msg:",omitempty"`
 }
 
 // GroupHandover is what a plan does to a row of a group: To[i] takes the slot of From[i].

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -29,7 +30,12 @@ type Turn struct {
 	Stopped Version
 	// Excused says that the server acknowledges no copies while it is resting. Setting it begins an epoch of each of its groups.
 	Excused bool `msg:",omitempty"`
+	// Machine is where the command that stops the boot Stopped was begun. Only a driver there can see whether it still runs.
+	Machine string `msg:",omitempty"`
 }
+
+// MachineFormat is the format from which a Turn has a Machine.
+const MachineFormat format.Level = 4
 
 // Stage is how far a turn has come.
 type Stage uint8
@@ -40,7 +46,7 @@ const (
 	Lent           // its routes are lent out, and it is given no others
 	Stopping       // that, and it may be stopped
 	Restarted
-	Skipped // it owned nothing, and was down or drained
+	Skipped // it was down, and owned nothing or was being replaced
 )
 
 // Resting reports whether the server is to be kept out of new windows.

@@ -7218,8 +7218,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -7241,8 +7241,12 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
+	if z.HasStrays == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -7432,6 +7436,18 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Changed")
 			return
+		}
+		// string "Standing"
+		o = append(o, 0xa8, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+		o, err = z.Standing.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Standing")
+			return
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "HasStrays"
+			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
+			o = msgp.AppendBool(o, z.HasStrays)
 		}
 	}
 	return
@@ -7841,6 +7857,18 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Changed")
 				return
 			}
+		case "Standing":
+			bts, err = z.Standing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Standing")
+				return
+			}
+		case "HasStrays":
+			z.HasStrays, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasStrays")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7855,7 +7883,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
+	s = 3 + 5 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.Progress {
 		s += 1 + z.Progress[za0001].Route.Msgsize() + z.Progress[za0001].Pulled.Msgsize() + z.Progress[za0001].Finished.Msgsize()
 	}
@@ -7887,7 +7915,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0006 := range z.Backups {
 		s += 1 + z.Backups[za0006].Route.Msgsize() + z.Backups[za0006].Finished.Msgsize() + msgp.Int64Size
 	}
-	s += 8 + z.Changed.Msgsize()
+	s += 8 + z.Changed.Msgsize() + 9 + z.Standing.Msgsize() + 10 + msgp.BoolSize
 	return
 }
 
@@ -7895,8 +7923,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Unfit == nil {
 		zb0001Len--
@@ -7909,6 +7937,14 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Releasing == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.RollCall == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Down == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -7946,6 +7982,23 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Releasing"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Releasing)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "RollCall"
+			o = append(o, 0xa8, 0x52, 0x6f, 0x6c, 0x6c, 0x43, 0x61, 0x6c, 0x6c)
+			o = msgp.AppendUint64(o, z.RollCall)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Down"
+			o = append(o, 0xa4, 0x44, 0x6f, 0x77, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Down)))
+			for za0002 := range z.Down {
+				o, err = z.Down[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Down", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -8020,6 +8073,35 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Releasing")
 				return
 			}
+		case "RollCall":
+			z.RollCall, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RollCall")
+				return
+			}
+		case "Down":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Down")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Down) >= int(zb0003) {
+				z.Down = (z.Down)[:zb0003]
+			} else {
+				z.Down = make([]config.ServerID, zb0003)
+			}
+			for za0002 := range z.Down {
+				bts, err = z.Down[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Down", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8038,7 +8120,10 @@ func (z *ReportReply) Msgsize() (s int) {
 	for za0001 := range z.Unfit {
 		s += z.Unfit[za0001].Msgsize()
 	}
-	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize
+	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Down {
+		s += z.Down[za0002].Msgsize()
+	}
 	return
 }
 
@@ -10805,6 +10890,59 @@ func (z Retire) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z RollCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RollCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RollCall) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RouteFinding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -11836,6 +11974,238 @@ func (z *Show) Msgsize() (s int) {
 	s = 1 + 6 + z.Group.Msgsize() + 6 + z.Epoch.Msgsize() + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Lags == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Copying == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Emptied == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Heard"
+		o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Heard.Term)
+		o = msgp.AppendUint64(o, z.Heard.Number)
+		// string "Compared"
+		o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65, 0x64)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Compared.Term)
+		o = msgp.AppendUint64(o, z.Compared.Number)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendBool(o, z.Lags)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Copying"
+			o = append(o, 0xa7, 0x43, 0x6f, 0x70, 0x79, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Copying)))
+			for za0001 := range z.Copying {
+				o, err = z.Copying[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Copying", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Emptied"
+			o = append(o, 0xa7, 0x45, 0x6d, 0x70, 0x74, 0x69, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Emptied)))
+			for za0002 := range z.Emptied {
+				o, err = z.Emptied[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Emptied", za0002)
+					return
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Heard":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard")
+				return
+			}
+			for zb0002 > 0 {
+				z.Heard.Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heard", "Term")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Heard.Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heard", "Number")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		case "Compared":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Compared")
+				return
+			}
+			for zb0003 > 0 {
+				z.Compared.Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Compared", "Term")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Compared.Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Compared", "Number")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		case "Lags":
+			z.Lags, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+		case "Copying":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copying")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Copying) >= int(zb0004) {
+				z.Copying = (z.Copying)[:zb0004]
+			} else {
+				z.Copying = make([]config.RouteID, zb0004)
+			}
+			for za0001 := range z.Copying {
+				bts, err = z.Copying[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Copying", za0001)
+					return
+				}
+			}
+		case "Emptied":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Emptied")
+				return
+			}
+			if zb0005 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Emptied) >= int(zb0005) {
+				z.Emptied = (z.Emptied)[:zb0005]
+			} else {
+				z.Emptied = make([]config.PlanID, zb0005)
+			}
+			for za0002 := range z.Emptied {
+				bts, err = z.Emptied[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Emptied", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Standing) Msgsize() (s int) {
+	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint64Size + 5 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Copying {
+		s += z.Copying[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Emptied {
+		s += z.Emptied[za0002].Msgsize()
 	}
 	return
 }

@@ -57,7 +57,10 @@ type Report struct {
 	// Backups are the routes of which it has records from before it failed the disk check.
 	Backups []Backup `msg:",omitempty"`
 	// Changed is the place in its log after which no record has changed.
-	Changed record.Seq `msg:",omitempty"`
+	Changed  record.Seq `msg:",omitempty"`
+	Standing Standing
+	// HasStrays says that it has pieces of a group that it is no member of.
+	HasStrays bool `msg:",omitempty"`
 }
 
 // Backup describes the records that a rolled-back disk has of a route.
@@ -122,6 +125,9 @@ type ReportReply struct {
 	Roomy bool `msg:",omitempty"`
 	// Releasing says that some server has such garbage, so a write that finds no room should wait.
 	Releasing bool `msg:",omitempty"`
+	// RollCall is the number of the last roll call to this server, and Down are the servers that it need not compare with.
+	RollCall uint64            `msg:",omitempty"`
+	Down     []config.ServerID `msg:",omitempty"`
 }
 
 // BucketAction is a step in the life of a bucket.

@@ -24,7 +24,8 @@ type assignment struct {
 	heard  []config.Voter   // the sources that have been read to the end
 	merged record.Seq       // where our own log stood when merging ended
 	// turn orders the pulls. It is last until the route's fence has risen.
-	turn uint64
+	turn  uint64
+	level level
 }
 
 // onlyTracks reports whether this server reads a source for the cursor alone, and must take nothing from it.
@@ -135,6 +136,10 @@ func (h *Handover) replace(id config.RouteID, old, a *assignment) {
 		h.advance(old, replaced)
 	}
 	if a != nil {
+		a.level.at = h.Runtime.Elapsed()
+		if old != nil {
+			a.level = old.level
+		}
 		h.assignments.Set(id, a)
 		for _, server := range a.sources {
 			s := h.source(server)

@@ -2,6 +2,7 @@ package handover
 
 import (
 	"errors"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -16,6 +17,7 @@ import (
 type page struct {
 	source *source
 	boot   config.Version // of the source, when it showed the digests
+	began  time.Duration
 	// links, spans, request.Routes and verdicts line up. A verdict turns bad when the route's answer must be discarded.
 	links    []*link
 	request  wire.Scan
@@ -32,6 +34,7 @@ func (p *page) overtaken() bool { return !p.request.Pull && p.source.pullWaits.L
 
 // read runs a page. Cursors move only at its end, when all that it brought is synced.
 func (h *Handover) read(p *page) error {
+	p.began = h.Runtime.Elapsed()
 	if err := h.prepare(p); err != nil || len(p.links) == 0 {
 		return err
 	}
@@ -123,7 +126,7 @@ func (h *Handover) conclude(p *page) {
 		h.mu.Lock()
 		switch {
 		case v.Status == wire.OK && l.diskFull:
-			l.readAhead, l.lookedBack = v.Cursor, true
+			l.readAhead, l.lookedBack, a.level.turnedAway = v.Cursor, true, true
 			if v.Done {
 				l.due = h.Runtime.Elapsed() + repairEvery
 			}
@@ -134,6 +137,7 @@ func (h *Handover) conclude(p *page) {
 			l.lookedBack, l.due = true, h.Runtime.Elapsed()
 		case h.hear(a, config.Voter{Server: p.source.id, Since: v.Since}):
 			l.lookedBack, l.due, l.reached = true, env.Forever, v.Cursor.Log
+			a.noteLevel(p.source.id, p.began)
 		default:
 			l.lookedBack, l.due = true, h.Runtime.Elapsed()+retryAfter
 		}

@@ -54,7 +54,11 @@ func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		s.links.Scan(func(_ config.RouteID, l *link) bool {
-			if l.due == env.Forever && (l.reached.Run != wanted.Run || l.reached.Seq < wanted.Seq) && l.assignment.state != pulling {
+			switch {
+			case l.due != env.Forever || l.assignment.state == pulling:
+			case l.reached.Run == wanted.Run && l.reached.Seq >= wanted.Seq:
+				l.assignment.noteLevel(s.id, now)
+			default:
 				l.due = 0
 				p.changing.Store(true)
 				s.wake.Notify()

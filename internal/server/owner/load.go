@@ -51,7 +51,7 @@ func (o *Owner) load(id config.RouteID, period time.Duration, strainEach float64
 	was := h.reported
 	news = was.Route == 0 || differ(float64(load.Files), float64(was.Files), 0.02) || differ(float64(load.Bytes), float64(was.Bytes), 0.02) ||
 		differ(float64(load.Records), float64(was.Records), 0.02) || differ(load.Ops, was.Ops, 0.2) && math.Abs(load.Ops-was.Ops) > noticeableOps ||
-		math.Abs(float64(load.Strain-was.Strain)) > noticeableStrain
+		math.Abs(float64(load.Strain-was.Strain)) > noticeableStrain || load.Ops == 0 && was.Ops > 0
 	if news {
 		h.reported = load
 	}

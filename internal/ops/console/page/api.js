@@ -16,6 +16,6 @@ export async function call(path, body) {
   }).catch(() => { throw new Error('The console does not answer.'); });
   if (response.status === 401 && session.token) session.close();
   const answer = await response.json().catch(() => ({error: `the console answered ${response.status}`}));
-  if (!response.ok) throw Object.assign(new Error(answer.error), {status: response.status});
+  if (!response.ok) throw Object.assign(new Error(answer.error), {status: response.status, answer});
   return answer;
 }

@@ -4,7 +4,7 @@ import {$, fill} from './dom.js';
 import {askToCancel, askToMove, toast} from './orders.js';
 import {Past} from './past.js';
 import {Servers} from './servers.js';
-import {showChanges, showSummary, showVerdict} from './summary.js';
+import {showChanges, showMembers, showSummary, showVerdict} from './summary.js';
 import {Timeline} from './timeline.js';
 
 const pollEvery = 500, drawEvery = 100, lateAfter = 2500;
@@ -40,6 +40,7 @@ async function askForOverview() {
   try {
     return await call('overview');
   } catch (error) {
+    showMembers(error.answer?.members ?? []);
     if (error.status === 502) showProblem('No answer from the controller', error.message);
     else showProblem('No answer from the console', 'Nothing is known of the cluster until the console is back.');
   } finally {

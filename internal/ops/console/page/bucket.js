@@ -30,7 +30,8 @@ function routeItem(route, down) {
 
 function usageText({bytes: size, files, max_bytes: mostBytes, max_files: mostFiles, certainty}) {
   const quota = [mostBytes && bytes(mostBytes), mostFiles && plural(mostFiles, 'file')].filter(Boolean).join(' and ');
-  return `${bytes(size)} in ${plural(files, 'file')}${certainty === 'counted' ? '' : ` (${certainty})`}. ${quota ? `Quota: ${quota}.` : 'No quota.'}`;
+  const held = `${bytes(size)} in ${plural(files, 'file')}${certainty === 'counted' ? '' : ` (${certainty})`}`;
+  return `${certainty === 'unknown' ? 'Its size is not known, since its owners do not answer' : held}. ${quota ? `Quota: ${quota}.` : 'No quota.'}`;
 }
 
 export class Bucket {

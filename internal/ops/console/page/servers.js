@@ -6,7 +6,7 @@ export const fullDisk = 0.85;
 export const failedDisks = s => (s.disks ?? []).filter(d => d.problem).length;
 export const diskShare = s => s.used_bytes / Math.max(1, s.used_bytes + s.free_bytes);
 
-const space = s => s.health !== 'down' && (s.full ? 'full' : s.catching_up && 'catching up');
+const space = s => s.health !== 'down' && (s.full ? 'full' : (s.catching_up || s.lagging || s.unpulled_routes > 0) && 'catching up');
 const health = s => [s.health, space(s), failedDisks(s) && 'disk failed', s.draining && 'draining', s.drained && 'drained'].filter(Boolean).join(', ');
 const tone = s => s.health === 'down' ? 'bad' : health(s) !== 'up' || diskShare(s) > fullDisk ? 'warn' : 'good';
 const whileUp = cell => (s, ...rest) => s.health === 'up' ? cell(s, ...rest) : '–';

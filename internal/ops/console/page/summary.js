@@ -52,7 +52,7 @@ function repairNote({bytes_left: left, bytes_per_second: rate, time_left_ns: tim
   return `${bytes(left)} to repair${rate ? `, at ${bytes(rate)}/s: ${span(time / 1e6)}` : ''}`;
 }
 
-function showMembers(members) {
+export function showMembers(members) {
   const state = m => !m.up ? ['bad', 'down'] : m.problem ? ['warn', m.problem] : ['good', m.controller ? 'controller' : 'up'];
   fill($('#members'), ...members.map(m => el('li', '', el('code', '', m.address), el('span', `dot ${state(m)[0]}`, state(m)[1]))));
 }

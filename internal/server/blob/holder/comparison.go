@@ -1,0 +1,45 @@
+package holder
+
+import (
+	"maps"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+)
+
+// Comparison follows this server's groups until it has every piece that their other members had when the comparison began.
+// It is for one task.
+type Comparison struct {
+	holder *Holder
+	goals  map[*source]uint64
+}
+
+// CompareAll begins a comparison of the groups in which this server has a slot.
+func (h *Holder) CompareAll() *Comparison {
+	c := &Comparison{h, map[*source]uint64{}}
+	h.askAll(nil, c.goals)
+	return c
+}
+
+// IsOver reports whether every member has been read, but for those that are down.
+// A source that has ended is not waited for: a new epoch or a loss has ended it, and the controller waits for those.
+func (c *Comparison) IsOver(down []config.ServerID) bool {
+	c.holder.mu.Lock()
+	defer c.holder.mu.Unlock()
+	maps.DeleteFunc(c.goals, func(s *source, goal uint64) bool { return s.ended || s.read >= goal || slices.Contains(down, s.member) })
+	return len(c.goals) == 0
+}
+
+// HasStrays reports whether this server has pieces of a group that it is no member of. It drops those at once if they are
+// surplus, so any that stay may be the only ones (rule D4).
+func (h *Holder) HasStrays() bool {
+	cfg := h.Peers.Feed.Current()
+	for _, id := range h.Pieces.Groups() {
+		if c := cfg.Group(id); c != nil && !c.HasMember(h.Peers.Self) {
+			if info, err := h.Pieces.Group(id); err == nil && info.Pieces > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
