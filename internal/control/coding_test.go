@@ -92,7 +92,7 @@ func TestTheCodeGoesByTheSettingAndTheServers(t *testing.T) {
 				equal(c, "the code", s.Code, test.code)
 				equal(c, "it says why there is none", s.WhyCopies != "", test.code == "none" && test.setting != config.NoCode)
 				equal(c, "groups with another", len(c.groups(func(g *config.Group) bool { return c.stored[g.ID] > 0 && g.Code.String() != test.code })), 0)
-				equal(c, "failures that the weakest blob can take", s.FailuresTolerated, test.failures)
+				equal(c, "failures that the weakest blob can take", s.Blobs.Any, test.failures)
 				equal(c, "mebibytes of files", (s.FileBytes+mib/2)/mib, c.storedBytes()/mib)
 				code := c.config().Group(1).Code
 				equal(c, "stored for each byte", fmt.Sprintf("%.2f", float64(s.StoredBytes)/float64(s.FileBytes)), fmt.Sprintf("%.2f", float64(code.Width())/float64(max(code.K, 1))))
@@ -164,11 +164,11 @@ func TestTheMarginCountsAHolderThatHasLongLackedPieces(t *testing.T) {
 	for _, code := range []config.CodeChoice{config.NoCode, config.AutoCode} {
 		withCodedGroups(t, 6, code, func(c *cluster) {
 			c.store(gib)
-			equal(c, "failures that a new blob can take", c.storage().FailuresTolerated, 2)
+			equal(c, "failures that a new blob can take", c.storage().Blobs.Any, 2)
 			c.setCapacity(c.usedOn(1), 1)
 			c.store(10 * mib)
 			quiesce()
-			equal(c, "failures that it can take with a holder full", c.storage().FailuresTolerated, 1)
+			equal(c, "failures that it can take with a holder full", c.storage().Blobs.Any, 1)
 			equal(c, "groups are short", c.groupCounts().Short > 0, true)
 		})
 	}
@@ -220,7 +220,7 @@ func TestTheWaitForCodingNamesGroupsThatCannotCode(t *testing.T) {
 func TestACodedClusterDrainsToThreeServersAndGrowsAgain(t *testing.T) {
 	for _, code := range []config.CodeChoice{config.AutoCode, config.ChooseCode(6, 3), config.ChooseCode(4, 3)} {
 		withCodedGroups(t, 12, code, func(c *cluster) {
-			margin := c.storage().FailuresTolerated
+			margin := c.storage().Blobs.Any
 			for id := config.ServerID(12); id > 3; id-- {
 				c.follow(must(c.admin.Drain(api.Drain{Server: name(id)}))(c))
 				equal(c, "its groups", c.memberships(id), 0)
@@ -229,7 +229,7 @@ func TestACodedClusterDrainsToThreeServersAndGrowsAgain(t *testing.T) {
 				}
 			}
 			s := c.storage()
-			equal(c, "failures that the weakest blob can take", s.FailuresTolerated, 1)
+			equal(c, "failures that the weakest blob can take", s.Blobs.Any, 1)
 			equal(c, "wide groups that code nothing further", s.PausedGroups, s.WideGroups)
 			for id := range config.ServerID(9) {
 				c.boot(id+13, true)
@@ -237,7 +237,7 @@ func TestACodedClusterDrainsToThreeServersAndGrowsAgain(t *testing.T) {
 			time.Sleep(3 * time.Minute)
 			c.complete()
 			c.wantSpread()
-			equal(c, "failures that it can take again", c.storage().FailuresTolerated, margin)
+			equal(c, "failures that it can take again", c.storage().Blobs.Any, margin)
 		})
 	}
 }
@@ -250,10 +250,10 @@ func sharesCopies(g *config.Group, a, b config.ServerID) bool {
 func TestTwoDeadServersOfAWideGroupHealWithNoOperator(t *testing.T) {
 	for _, servers := range []int{6, 7, 12, 24} {
 		withCodedGroups(t, servers, config.AutoCode, func(c *cluster) {
-			margin := c.storage().FailuresTolerated
+			margin := c.storage().Blobs.Any
 			equal(c, "they share a group", len(c.withBoth(1, 4)) > 0, true)
 			c.kill(1, 4)
-			equal(c, "failures that the weakest blob can take", c.storage().FailuresTolerated, margin-2)
+			equal(c, "failures that the weakest blob can take", c.storage().Blobs.Any, margin-2)
 			time.Sleep(3 * time.Minute)
 			c.complete()
 			equal(c, "their groups", c.memberships(1)+c.memberships(4), 0)
@@ -321,7 +321,7 @@ func TestAWideGroupNeverCompletesOnMoreLostShardsThanItCanSpare(t *testing.T) {
 			for _, id := range holders {
 				c.loseDisk(id, g.ID)
 			}
-			equal(c, "failures that the weakest blob can take", c.storage().FailuresTolerated, 4-lost)
+			equal(c, "failures that the weakest blob can take", c.storage().Blobs.Any, 4-lost)
 			c.stall(false, holders...)
 			quiesce()
 			equal(c, "groups that wait with too many faults", c.incomplete(), incomplete)

@@ -7,6 +7,19 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
+func TestEveryMarginCountsTheRecords(t *testing.T) {
+	withCodedGroups(t, 12, config.AutoCode, func(c *cluster) {
+		owners := c.route().Last().Owners
+		for down, want := range []int{2, 1, -1} {
+			c.kill(owners[:down]...)
+			s := c.storage()
+			equal(c, "the margin", s.FailuresTolerated, want)
+			equal(c, "that of coded files", *s.CodedFailuresTolerated, want)
+			equal(c, "that of their blobs alone", *s.Blobs.Coded, 4-down)
+		}
+	})
+}
+
 func TestStoredBytesCountSmallFiles(t *testing.T) {
 	withCluster(t, 3, Options{}, func(c *cluster) {
 		c.create(1)

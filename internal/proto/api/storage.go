@@ -51,8 +51,9 @@ type BlobMargins struct {
 func (s *Storage) AddRecords(bytes int64, margin int) {
 	s.FileBytes, s.StoredBytes = s.FileBytes+bytes, s.StoredBytes+bytes*int64(len(config.Owners{}))
 	s.Blobs = BlobMargins{s.FailuresTolerated, s.CodedFailuresTolerated}
-	if s.CodedFailuresTolerated == nil {
-		s.FailuresTolerated = min(s.FailuresTolerated, margin)
+	s.FailuresTolerated = min(s.FailuresTolerated, margin)
+	if coded := s.Blobs.Coded; coded != nil {
+		s.CodedFailuresTolerated = new(min(*coded, margin))
 	}
 }
 
