@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -50,7 +51,7 @@ func (s *Self) Ask(rt env.Runtime, net wire.Network, controls []string) {
 	}
 }
 
-// Check refuses a folder that is known to be another server's or another cluster's. The first folder is that of the records.
+// Check refuses a folder that is known to be another server's or another cluster's. The first two folders are those of the first disk: records, then pieces.
 // It passes one whose label is missing or damaged: the boot goes by what else such a folder holds.
 func (s Self) Check(folders []Folder) error {
 	cluster, witness := s.cluster(folders)
@@ -71,8 +72,8 @@ func (s Self) Check(folders []Folder) error {
 		// The boot proves the records by their config. So they, and all that were labelled with them, outlive a change of the secret.
 		case l.Cluster.IsZero() && (isBornWithID(cluster) || l.Secret != s.Secret && l.Secret != records.Secret):
 			return Stranger(f.Path, "belongs to another cluster")
-		// A label cannot vouch for itself, and opening a folder changes it.
-		case s.Cluster == nil && records.Cluster.IsZero() && l.Secret != s.Secret && l.Secret != records.Secret:
+		// A further disk cannot vouch for itself, and opening it changes it. The first must start: the control plane may be waiting for it.
+		case s.Cluster == nil && records.Cluster.IsZero() && l.Secret != s.Secret && !hasSecret(folders[:min(len(folders), 2)], l.Secret):
 			return Stranger(f.Path, "was labelled under another secret, and no control member has answered to tell whether it is this cluster's")
 		case disks[l.Disk] != "":
 			return fmt.Errorf("%w: %s is a copy of %s: give only the newer of the two", ErrStranger, f.Path, disks[l.Disk])
@@ -80,6 +81,13 @@ func (s Self) Check(folders []Folder) error {
 		disks[l.Disk] = f.Path
 	}
 	return nil
+}
+
+func hasSecret(folders []Folder, secret uint64) bool {
+	return slices.ContainsFunc(folders, func(f Folder) bool {
+		l, labelled := f.Label()
+		return labelled && l.Secret == secret
+	})
 }
 
 // cluster returns the id that every label which has one must have, and who says so.

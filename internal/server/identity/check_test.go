@@ -19,10 +19,11 @@ func TestFoldersThatNothingElseVouchesFor(t *testing.T) {
 		folders []Folder
 		refused bool
 	}{
-		"another secret, empty records and no controller": {nil, []Folder{{}, label(2)}, true},
-		"this secret, empty records and no controller":    {nil, []Folder{{}, label(1)}, false},
-		"another secret, and a controller":                {&ours, []Folder{{}, label(2)}, false},
-		"another secret, and labelled records":            {nil, []Folder{label(3), label(2)}, false},
+		"another secret, empty records and no controller": {nil, []Folder{{}, {}, label(2)}, true},
+		"another secret on the first disk":                {nil, []Folder{{}, label(2)}, false},
+		"this secret, empty records and no controller":    {nil, []Folder{{}, {}, label(1)}, false},
+		"another secret, and a controller":                {&ours, []Folder{{}, {}, label(2)}, false},
+		"another secret, and labelled records":            {nil, []Folder{label(3), {}, label(2)}, false},
 		"an earlier release's pieces in a new cluster":    {&ours, []Folder{{}, old}, true},
 		"an earlier release's name, and no piece":         {&ours, []Folder{{}, unused}, false},
 	} {
