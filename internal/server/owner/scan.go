@@ -104,7 +104,10 @@ func (s *scan) placeCursors(req *wire.Scan, head record.Position) {
 		c := r.Cursor
 		// A whole read that has yet to begin has no use for the log so far.
 		if st.Continues(c.Log) && c.Log.Seq >= trimmed && (!c.Partial || c.Rest != "") {
-			c.Log = record.Position{Run: head.Run, Seq: min(c.Log.Seq, lookBack)}
+			c.Log.Run = head.Run
+			if !c.Partial { // which would only bring it close to the trimmed end
+				c.Log.Seq = min(c.Log.Seq, lookBack)
+			}
 		} else {
 			c = wire.Cursor{Log: head, Partial: true}
 		}
