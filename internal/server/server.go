@@ -151,7 +151,7 @@ func (s *Server) Boot() error {
 	r.objects = object.New(r.coord, r.blobs, layout)
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
-		Displace: r.coord.Displace, Log: s.Log,
+		Displace: r.coord.Displace, MarkBodyLost: r.coord.MarkBodyLost, Log: s.Log,
 	})
 	r.holder, err = holder.Open(holder.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,

@@ -145,6 +145,7 @@ type Record struct {
 	Blobs    []Blob
 
 	// Lost marks a file of which some bytes were found on no server (rule D6). It is for counting, and forbids nothing.
+	// An inline record that is marked has no body.
 	Lost bool
 }
 
@@ -154,7 +155,7 @@ func (r *Record) IsInline() bool {
 }
 
 // LacksInline reports whether this is a copy of an inline record that was read without its body.
-func (r *Record) LacksInline() bool { return r.IsInline() && int64(len(r.Inline)) != r.Size }
+func (r *Record) LacksInline() bool { return r.IsInline() && !r.Lost && int64(len(r.Inline)) != r.Size }
 
 // Entry is all that a server keeps for a key: the highest record and the highest promise.
 type Entry struct {

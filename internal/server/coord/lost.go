@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // MarkLost sets or clears the Lost mark of the file that was first written as origin, if that is still the key's winner.
@@ -22,9 +23,37 @@ func (c *Coordinator) MarkLost(k record.Key, origin record.Version, lost bool, t
 			return errAgain
 		}
 		winner.Version = ballot
-		if winner.Origin == origin {
+		if winner.Origin == origin && !winner.IsInline() {
 			winner.Lost = lost
 		}
 		return o.recommit(winner)
 	})
+}
+
+// MarkBodyLost commits a small file again as lost, with no body, if the version whose body is gone is still the key's winner.
+func (c *Coordinator) MarkBodyLost(k record.Key, version record.Version, timeout time.Duration) error {
+	o := c.newOp(ByID(k)).within(timeout)
+	o.counter, o.opened = version.Counter, version.Window
+	return o.run(func() error {
+		if t, err := o.query(question{}); err != nil || t.winner.Version != version {
+			return err
+		}
+		ballot := o.choose(o.newWriteID(), 0)
+		t, err := o.query(question{intent: wire.Promise, version: ballot})
+		if err == nil && t.passes(ballot) {
+			err = errBelowPromise
+		}
+		if err != nil || t.winner.Version != version {
+			o.withdraw(ballot)
+			return err
+		}
+		t.winner.Version, t.winner.Lost = ballot, true
+		return o.recommit(t.winner)
+	})
+}
+
+// ConfirmedWithBody is Confirmed, and has every owner that it asks read the inline body.
+func (c *Coordinator) ConfirmedWithBody(k record.Key, timeout time.Duration) (record.Record, error) {
+	r := reader{op: c.newOp(ByID(k)).within(timeout), inline: fromAll}
+	return r.resolve()
 }

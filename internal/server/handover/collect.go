@@ -167,6 +167,7 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 			return slices.ContainsFunc(reply.Entries, func(e record.Entry) bool { return e.Key == k && h.isMoot(e) })
 		}), nil
 	}
+	h.suspect(reply.Entries)
 	for slot, v := range reply.Scan.Routes {
 		if v.Status != wire.OK {
 			p.verdicts[places[slot]] = v

@@ -38,9 +38,9 @@ type Options struct {
 	Owner   *owner.Owner
 	Peers   *peers.Peers
 	Changed *Changes
-	// Displace is the coordinator's.
-	Displace func(record.Key, record.Version, time.Duration) error
-	Log      *slog.Logger
+	// Displace and MarkBodyLost are the coordinator's.
+	Displace, MarkBodyLost func(record.Key, record.Version, time.Duration) error
+	Log                    *slog.Logger
 }
 
 // Handover is safe for concurrent use. Its lock is taken before the owner's, never after.
@@ -58,6 +58,7 @@ type Handover struct {
 	// fetching holds the assignments that have merged both other owners, and lack only inline bodies to finish.
 	fetching btree.Map[config.RouteID, *assignment]
 	finisher env.Signal
+	suspects []record.Entry
 }
 
 type start struct {

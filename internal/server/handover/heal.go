@@ -26,6 +26,9 @@ const (
 func (h *Handover) healBodies() {
 	var nextWarning atomic.Int64
 	for pause, every := time.Duration(0), healEvery; h.Tasks.Sleep(pause) && h.Tasks.Tick(every); {
+		env.Each(h.Runtime, h.takeSuspects(), healers, func(e record.Entry) {
+			_, _ = h.concludeLost(&e) // its source shows it again
+		})
 		if h.Owner.Full() {
 			h.behind.Store(true)
 			pause, every = 0, healEvery
@@ -103,15 +106,19 @@ func (h *Handover) healKey(k record.Key) error {
 	return err
 }
 
-// heal replaces a rotten inline body by another server's copy of the same version.
+// heal replaces a rotten inline body by another server's copy of the same value, under whichever version that has it.
 func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.ServerID) error {
 	req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, h.openWindow(r))}, Keys: []record.Key{e.Key}}
 	h.Peers.Rank(holders)
 	for _, id := range holders {
 		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
-		if err == nil && len(reply.Entries) == 1 && reply.Entries[0].Record.Version == e.Record.Version && !reply.Entries[0].Record.LacksInline() {
-			return h.Owner.Heal(reply.Entries[0])
+		if err == nil && len(reply.Entries) == 1 && hasBodyOf(&reply.Entries[0].Record, &e.Record) {
+			e.Record.Inline = reply.Entries[0].Record.Inline
+			return h.Owner.Heal(*e)
 		}
+	}
+	if lost, err := h.concludeLost(e); lost {
+		return err
 	}
 	return h.Displace(e.Key, e.Record.Version, scanTimeout)
 }

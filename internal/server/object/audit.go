@@ -90,8 +90,12 @@ func (a *auditPage) checkAll(bucket record.BucketID, files []coord.Listed) error
 }
 
 func (a *auditPage) check(files []*auditedFile) error {
+	began := a.rt.Elapsed()
 	if err := a.each(files, a.findBlobs); err != nil {
 		return err
+	}
+	if a.census.Read {
+		a.rest(a.rt.Elapsed() - began)
 	}
 	a.count(files)
 	if a.abandoned() {
@@ -134,13 +138,32 @@ func (a *auditPage) findBlobs(f *auditedFile) (err error) {
 			return err
 		}
 	}
-	if f.Record.IsInline() || f.Record.Size == 0 {
+	if f.Record.Size == 0 {
 		return nil
+	}
+	if f.Record.IsInline() {
+		return a.checkInline(f)
 	}
 	f.extents, err = a.extentsOf(&f.Entry, 0, f.Record.Size)
 	if errors.Is(err, errPartGone) {
 		f.extents, f.nowhere = nil, true
 		return nil
+	}
+	return err
+}
+
+// checkInline judges a small file. Its owners give the verdict, once a read has made them look at its body.
+func (a *auditPage) checkInline(f *auditedFile) error {
+	now, err := f.Record, error(nil)
+	if a.census.Read && !now.Lost {
+		now, err = a.Records.ConfirmedWithBody(f.Key, recordTimeout)
+	}
+	switch {
+	case errors.Is(err, coord.ErrUnavailable):
+		f.finding = foundUnreachable
+		return nil
+	case now.Lost && now.Origin == f.Record.Origin:
+		f.finding = foundLost
 	}
 	return err
 }
@@ -182,6 +205,9 @@ func (a *auditPage) findNowhere(files []*auditedFile) error {
 }
 
 func (a *auditPage) judge(f *auditedFile) error {
+	if f.Record.IsInline() {
+		return nil
+	}
 	if f.nowhere {
 		isLost, err := a.concludeLost(&f.Entry)
 		if isLost {

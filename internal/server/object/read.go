@@ -75,6 +75,8 @@ func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (
 	switch {
 	case offset < 0 || length > r.Size-offset:
 		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
+	case r.IsInline() && r.Lost:
+		return nil, ErrLost
 	case r.IsInline():
 		return blob.Bytes(r.Inline[offset : offset+length]), nil
 	}

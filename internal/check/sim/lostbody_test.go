@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
+)
+
+// newSmallFileScript stores a small file, and returns its owners and a function that damages some of their copies.
+func newSmallFileScript(t *testing.T) (_ *script, owners []*node, damage func(...*node)) {
+	s := newScript(t)
+	s.keepInline()
+	s.put()
+	s.wait(aWhile)
+	a, b, c := s.owners()
+	e, err := a.store.Get(s.storedKey(), true)
+	if err != nil || len(e.Record.Inline) < 8 {
+		t.Fatalf("the script needs an inline body, and has %q, %v", e.Record.Inline, err)
+	}
+	s.keys = nil
+	return s, []*node{a, b, c}, func(nodes ...*node) {
+		for _, n := range nodes {
+			n.rotten = true
+			if !n.disk.RotIn(e.Record.Inline) {
+				t.Fatalf("%s lacks the body", n.name)
+			}
+		}
+	}
+}
+
+func (s *script) expectLostAtOnce(within time.Duration) {
+	s.t.Helper()
+	began := s.Elapsed()
+	if err := s.beginWholeRead(func(env.Runtime) {})(); !errors.Is(err, object.ErrLost) || s.Elapsed()-began > within {
+		s.t.Fatalf("after %v the read gave %v", s.Elapsed()-began, err)
+	}
+}
+
+func TestASmallFileWithNoSoundCopyIsNamedAndFailsAtOnce(t *testing.T) {
+	s, owners, damage := newSmallFileScript(t)
+	damage(owners...)
+	var found *api.Audited
+	s.beginAudit(admin.Audit{Read: true}, func(a *api.Audited, err error) {
+		found = a
+		if err != nil {
+			s.Fail(err)
+		}
+	})
+	s.until("the audit", func() bool { return found != nil })
+	if len(found.Lost) != 1 || len(s.audit().Lost) != 1 || s.lostByStatus() != 1 {
+		t.Fatalf("the audit found %+v, and status counts %d", found, s.lostByStatus())
+	}
+	s.expectLostAtOnce(100 * ms)
+}
+
+// Nothing has read the file before its new owners ask for it.
+func TestASmallFileWithNoSoundCopyHoldsUpNoMove(t *testing.T) {
+	s, owners, damage := newSmallFileScript(t)
+	damage(owners...)
+	lift := s.block(scans())
+	s.plan(api.Move{Replace: 3})
+	s.until("fixing the window", func() bool { return len(s.chain().Planned) == 0 })
+	s.wait(aWhile)
+	lift()
+	s.awaitComplete()
+	s.expectLostAtOnce(100 * ms)
+}
+
+func TestASmallFileIsNotCalledLostWhileAnOwnerIsSilent(t *testing.T) {
+	s, owners, damage := newSmallFileScript(t)
+	damage(owners[:2]...)
+	s.kill(owners[2])
+	if err := s.beginWholeRead(func(env.Runtime) {})(); err == nil || errors.Is(err, object.ErrLost) {
+		t.Fatalf("the read gave %v", err)
+	}
+	s.boot(owners[2])
+	s.wait(aWhile)
+	if err := s.beginWholeRead(func(env.Runtime) {})(); err != nil {
+		t.Fatalf("once the last copy is back, the read gives %v", err)
+	}
+}
