@@ -47,7 +47,7 @@ func TestHAProxyTakesTheShippedFile(t *testing.T) {
 }
 
 func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
-	resendsReadsAndNoWrite(t, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
+	resendsReadsAndNoWrite(t, http.StatusInternalServerError, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
 		server := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/-/balancer" {
 				serve(w, r)
@@ -63,7 +63,7 @@ func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
 	})
 }
 
-func TestHAProxyLeavesAFrozenServer(t *testing.T) {
+func TestHAProxyFailsNoCallWhenAServerFreezes(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []storm.Fault{storm.Pause, storm.Cut} {
 		t.Run(string(fault), func(t *testing.T) { stormWithSickServer(t, fault, haproxyConfig) })

@@ -93,13 +93,13 @@ func throughNginx(t *testing.T, method, body string, serve http.HandlerFunc) *ht
 const oddPath = "/bucket//a/../b%2Fc%20d?x-id=a+b"
 
 // resendsReadsAndNoWrite tests a proxy. through sends it one request for oddPath, and returns the answer's status.
-func resendsReadsAndNoWrite(t *testing.T, through func(t *testing.T, method, body string, serve http.HandlerFunc) int) {
+func resendsReadsAndNoWrite(t *testing.T, brokenOff int32, through func(t *testing.T, method, body string, serve http.HandlerFunc) int) {
 	for _, test := range []struct {
 		method, body   string
 		sent, answered int32
 	}{
 		{http.MethodGet, "", 2, 200}, {http.MethodHead, "", 2, 200}, {http.MethodOptions, "", 2, 200},
-		{http.MethodPut, "small", 1, 502}, {http.MethodPut, "", 1, 502}, {http.MethodDelete, "", 1, 502}, {http.MethodPost, "small", 1, 502},
+		{http.MethodPut, "small", 1, brokenOff}, {http.MethodPut, "", 1, brokenOff}, {http.MethodDelete, "", 1, brokenOff}, {http.MethodPost, "small", 1, brokenOff},
 	} {
 		t.Run(test.method+" "+test.body, func(t *testing.T) {
 			var sent atomic.Int32
@@ -120,7 +120,7 @@ func resendsReadsAndNoWrite(t *testing.T, through func(t *testing.T, method, bod
 }
 
 func TestNginxResendsReadsAndNoWrite(t *testing.T) {
-	resendsReadsAndNoWrite(t, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
+	resendsReadsAndNoWrite(t, http.StatusBadGateway, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
 		response := throughNginx(t, method, body, serve)
 		must(t, response.Body.Close())
 		return response.StatusCode
@@ -136,4 +136,14 @@ func TestNginxKeepsETagsStrong(t *testing.T) {
 	if etag := response.Header.Get("ETag"); etag != `"tag"` || response.Uncompressed {
 		t.Errorf("the ETag is %s; compressed: %v", etag, response.Uncompressed)
 	}
+}
+
+func TestNginxPassesTheLargestHeaderOfAnAnswer(t *testing.T) {
+	response := throughNginx(t, http.MethodGet, "", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Disposition", strings.Repeat("x", 41<<10))
+		w.Header().Set("Location", r.Header.Get("X-Forwarded-Proto"))
+	})
+	must(t, response.Body.Close())
+	same(t, "the status", response.StatusCode, http.StatusOK)
+	same(t, "the scheme", response.Header.Get("Location"), "https")
 }

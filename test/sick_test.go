@@ -26,7 +26,11 @@ func stormWithSickServer(t *testing.T, fault storm.Fault, balancer string) {
 		t.Log(figures)
 	}
 	must(t, err)
-	if longest := time.Duration(figures.Span.Max * float64(time.Millisecond)); longest > singleFaultLimit {
+	limit := singleFaultLimit
+	if balancer != "" {
+		limit += o.Outage // it breaks off no request, so those that the server had wait for it
+	}
+	if longest := time.Duration(figures.Span.Max * float64(time.Millisecond)); longest > limit {
 		t.Errorf("a call waited %v", longest)
 	}
 }

@@ -33,7 +33,7 @@ func StartHAProxy(ctx context.Context, file, dir string, endpoints []string) (ur
 	text = regexp.MustCompile(`(?m)^\s*bind .*`).ReplaceAll(text, []byte("bind "+address))
 	text = regexp.MustCompile(`(?m)^\s*server .*`).ReplaceAll(text, nil)
 	for i, endpoint := range endpoints {
-		text = fmt.Appendf(text, "server s%d %s\n", i+1, strings.TrimPrefix(endpoint, "http://"))
+		text = fmt.Appendf(text, "server s%d %s\n", i+1, endpoint[strings.LastIndex(endpoint, "/")+1:])
 	}
 	config := filepath.Join(dir, "haproxy.cfg")
 	log, err := os.Create(filepath.Join(dir, "haproxy.log"))
