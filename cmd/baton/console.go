@@ -9,11 +9,11 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 	"golang.org/x/term"
 
 	"baton.example/baton/internal/ops/console"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/connlimit"
 )
 
 const consoleConnections = 256
@@ -36,6 +36,7 @@ func consoleCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		outliveTheLog()
 		where, stop, err := serveConsole(cmd, cluster, *listen, &tls)
 		if err != nil {
 			return err
@@ -74,10 +75,14 @@ func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tl
 		return "", nil, errors.Join(err, listener.Close())
 	}
 	page := console.New(c.operator, c.secret, log)
+	if active := c.secret.Active(); len(active) > 1 {
+		page.SecretInForce = func() bool { return len(accepting(active[0], cluster.Controls)) > 0 }
+	}
 	watching, stopWatching := context.WithCancel(cmd.Context())
 	go page.Watch(watching)
 	server := page.Server()
-	go func() { _ = server.Serve(tls.secure(netutil.LimitListener(listener, consoleConnections))) }() // it ends with stop
+	limited := connlimit.Listener(server, listener, consoleConnections)
+	go func() { _ = server.Serve(tls.secure(limited)) }() // it ends with stop
 
 	url := scheme + "://" + listener.Addr().String()
 	where = url + " (sign in with a credential's token, or the console_password in cluster.json)"

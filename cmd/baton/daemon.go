@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -34,17 +37,13 @@ func (f *daemonFlags) register(cmd *cobra.Command) {
 
 // start returns the process's log and its monitor, which the caller closes.
 func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error) {
-	var log *slog.Logger
-	out := prompt.NewWriter(os.Stderr)
-	options := &slog.HandlerOptions{Level: f.logLevel}
-	switch f.logFormat {
-	case "text":
-		log = slog.New(slog.NewTextHandler(out, options))
-	case "json":
-		log = slog.New(slog.NewJSONHandler(out, options))
-	default:
+	if f.logFormat != "text" && f.logFormat != "json" {
 		return nil, nil, fmt.Errorf("--log-format must be text or json, not %q", f.logFormat)
 	}
+	outliveTheLog()
+	log := f.logTo(prompt.NewWriter(os.Stderr, func(lines int64) {
+		f.logTo(os.Stderr).Error("the log's reader fell behind, and lines were dropped, perhaps of deletions too", "lines", lines)
+	}))
 	for _, overridden := range f.sources.overridden {
 		log.Warn("the command line overrides a setting", "setting", overridden)
 	}
@@ -70,3 +69,14 @@ func exitWith(log *slog.Logger) func(error) {
 		exitAtOnce()
 	}
 }
+
+func (f *daemonFlags) logTo(out io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	if f.logFormat == "json" {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
+}
+
+// outliveTheLog keeps the process running when the reader of its log exits, or its terminal hangs up.
+func outliveTheLog() { signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP) }

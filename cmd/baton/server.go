@@ -26,6 +26,7 @@ import (
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/nonblock"
 	"baton.example/baton/internal/sys/secret"
@@ -258,7 +259,7 @@ func (f *serverFlags) serveS3(
 			return node.Objects().Records.Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil
 		},
 	})
-	listener = s3.LimitConnections(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
+	listener = connlimit.Listener(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)
 	go func() { failed <- front.Serve(f.tls.secure(s3.Corkable(listener))) }()
 	watch.Ready.Store(true)

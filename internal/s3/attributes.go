@@ -25,9 +25,18 @@ func (q *request) getAttributes() error {
 	if err != nil {
 		return err
 	}
-	file, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key})
+	conditions, err := q.parseReadConditions(ownConditions())
 	if err != nil {
 		return err
+	}
+	file, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key})
+	switch {
+	case err != nil:
+		return err
+	case conditions.failed(&file.Record):
+		return object.ErrPrecondition
+	case conditions.unchanged(&file.Record):
+		return q.respond(http.StatusNotModified)
 	}
 	var result struct {
 		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ GetObjectAttributesResponse"`

@@ -1,24 +1,38 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
-	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/sys/cork"
 )
+
+// maxBacklog is more than a download has in hand when its client falls behind, and more than any document.
+const maxBacklog = 32 << 20
 
 // backlog writes to a socket until a deadline, and to the spool after it. It sits under net/http and TLS, since
 // neither can go on after a write has timed out.
 type backlog struct {
-	q        *request
+	turn     *turn
+	idle     time.Duration
 	socket   net.Conn
 	deadline time.Time
 	spooled  spool.Queue // the bytes that come after those already written to the socket
+
+	// At judgeAt, the client must have taken enough of owed: what the socket held at the last judgement, and was given since.
+	judgeAt time.Time
+	owed    int
+}
+
+func (q *request) newBacklog(socket *cork.Conn) backlog {
+	return backlog{turn: &q.turn, idle: q.limits.idle, socket: socket.Conn, spooled: q.Spool.Queue()}
 }
 
 func (b *backlog) Write(p []byte) (int, error) {
@@ -29,21 +43,17 @@ func (b *backlog) Write(p []byte) (int, error) {
 			return sent, err
 		}
 	}
-	if _, refusal := b.spooled.Write(p[sent:]); refusal == nil {
-		return len(p), nil
+	if b.spooled.Len() < maxBacklog {
+		if _, refusal := b.spooled.Write(p[sent:]); refusal == nil {
+			return len(p), nil
+		}
 	}
 	// With no room on the disk, the bytes have to wait in memory.
 	if err := b.drain(); err != nil {
 		return sent, err
 	}
-	for step := range slices.Chunk(p[sent:], writeStep) {
-		n, err := b.sendBy(time.Now().Add(b.q.limits.idle), step)
-		sent += n
-		if err != nil {
-			return sent, err
-		}
-	}
-	return sent, nil
+	n, err := b.sendPatiently(p[sent:])
+	return sent + n, err
 }
 
 // sendBy writes to the socket until the deadline. It always allows a short wait, since the deadline may have passed while this
@@ -53,28 +63,57 @@ func (b *backlog) sendBy(deadline time.Time, p []byte) (int, error) {
 		deadline = soon
 	}
 	_ = b.socket.SetWriteDeadline(deadline)
-	b.q.turn.awaitClient(unix.POLLOUT)
-	defer b.q.turn.resume()
+	b.turn.awaitClient(unix.POLLOUT)
+	defer b.turn.resume()
 	return b.socket.Write(p)
+}
+
+// sendPatiently writes at the client's pace, and fails once the client has taken too little within the idle timeout.
+//
+// That a write waits shows nothing: the kernel wakes a writer only when a third of a buffer of megabytes is free.
+func (b *backlog) sendPatiently(p []byte) (sent int, _ error) {
+	for sent < len(p) {
+		if !time.Now().Before(b.judgeAt) {
+			unsent, err := unacknowledged(b.socket)
+			// Half, since a receiver acknowledges in large steps.
+			if taken := b.owed - unsent; err != nil || !b.judgeAt.IsZero() && unsent > 0 && taken < writeStep/2 {
+				return sent, cmp.Or(err, os.ErrDeadlineExceeded)
+			}
+			b.owed, b.judgeAt = unsent, time.Now().Add(b.idle)
+		}
+		n, err := b.sendBy(b.judgeAt, p[sent:])
+		sent, b.owed = sent+n, b.owed+n
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return sent, err
+		}
+	}
+	return sent, nil
+}
+
+// unacknowledged returns how many of the bytes that were written to a socket its peer has yet to take.
+func unacknowledged(socket net.Conn) (n int, err error) {
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(fd uintptr) { n, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	return n, cmp.Or(controlErr, err)
 }
 
 // drain sends all that is in the spool, at the client's pace.
 func (b *backlog) drain() error {
+	b.judgeAt = time.Time{} // the time since the last drain was not the client's
 	if b.spooled.Len() == 0 {
 		return nil
 	}
 	buffer := make([]byte, spoolBufferBytes)
 	for b.spooled.Len() > 0 {
-		deadline := time.Now().Add(b.q.limits.idle)
-		for sent := 0; sent < writeStep && b.spooled.Len() > 0; {
-			n, err := b.spooled.Read(buffer)
-			if err != nil {
-				return err
-			}
-			if _, err := b.sendBy(deadline, buffer[:n]); err != nil {
-				return err
-			}
-			sent += n
+		n, err := b.spooled.Read(buffer)
+		if err != nil {
+			return err
+		}
+		if _, err := b.sendPatiently(buffer[:n]); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -87,6 +87,9 @@ func (q *request) dateHeader(name string) (time.Time, error) {
 		return time.Time{}, nil
 	}
 	t, err := http.ParseTime(value)
+	if err != nil {
+		t, err = time.Parse("Mon, 2 Jan 2006 15:04:05 GMT", value) // as Java writes it
+	}
 	if err != nil && strings.HasPrefix(name, "If-") {
 		return time.Time{}, nil // HTTP has a read ignore it
 	} else if err != nil {

@@ -33,6 +33,10 @@ func (f *form) Read(p []byte) (int, error) { return f.from.Read(p) }
 
 func malformedForm(why string) error { return badRequest("MalformedPOSTRequest", "The form "+why+".") }
 
+func errLongFields() error {
+	return badRequest("MaxPostPreDataLengthExceededError", "The fields before a form's file are at most 32 KiB.")
+}
+
 // readForm reads up to the file, if the request is a form. Otherwise it returns nil.
 func (q *request) readForm() (*form, error) {
 	if q.r.Method != http.MethodPost || q.bucket == "" || q.key != "" || len(q.query) > 0 {
@@ -50,7 +54,7 @@ func (q *request) readForm() (*form, error) {
 	for {
 		part, err := parts.NextRawPart()
 		if err == nil && strings.EqualFold(part.FormName(), "file") {
-			f.file, f.from = part, bufio.NewReaderSize(q, 2*freeBytes)
+			f.file, f.from = part, bufio.NewReaderSize(q, freeBytes/2)
 			return f, f.name(q.bucket, part.FileName())
 		}
 		var value []byte
@@ -59,7 +63,7 @@ func (q *request) readForm() (*form, error) {
 		}
 		switch {
 		case err != nil && start.N == 0:
-			return nil, badRequest("MaxPostPreDataLengthExceededError", "The fields before a form's file are at most 32 KiB.")
+			return nil, errLongFields()
 		case err != nil:
 			return nil, malformedForm("is not well formed, or has no field named file")
 		case f.fields.Values(part.FormName()) != nil:
@@ -69,17 +73,21 @@ func (q *request) readForm() (*form, error) {
 	}
 }
 
-// name settles the fields that say where the file goes, so that the policy judges what will be used.
+// name puts the file's name into the fields, so that the policy judges what will be used.
 func (f *form) name(bucket, filename string) error {
 	filename = filename[strings.LastIndexByte(filename, '\\')+1:]
-	key := f.fields.Get("Key")
-	if strings.Count(key, "${filename}")*len(filename) > maxKeyBytes {
-		return checkKey(strings.Repeat("k", maxKeyBytes+1)) // without building it
+	const variable = "${filename}"
+	grown := 0
+	for _, values := range f.fields {
+		if grown += strings.Count(values[0], variable) * len(filename); grown > maxFormBytes {
+			return errLongFields() // without building them
+		}
+		values[0] = strings.ReplaceAll(values[0], variable, filename)
 	}
-	if key = strings.ReplaceAll(key, "${filename}", filename); key == "" {
+	key := f.fields.Get("Key")
+	if key == "" {
 		return invalidArgument("A form needs a field named key before its file.")
 	}
-	f.fields.Set("Key", key)
 	f.fields.Set("Bucket", bucket)
 	return checkKey(key)
 }
@@ -133,7 +141,7 @@ func (q *request) postObject() error {
 
 // receiveFile reads the file to its end, or until it is too large. Its last bytes stay in memory, so a small one needs no disk.
 func (q *request) receiveFile(spooled *spool.Queue) (_ io.Reader, size int64, _ error) {
-	const step = 4 * freeBytes
+	const step = freeBytes
 	file, p := bufio.NewReaderSize(q.form.file, step), q.form.policy
 	for {
 		arrived, err := file.Peek(step)

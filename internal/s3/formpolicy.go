@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -29,10 +30,21 @@ func deniedByPolicy(why string) error {
 	return &apiError{http.StatusForbidden, "AccessDenied", "Invalid according to Policy: " + why + "."}
 }
 
+// laxJSON matches a string, or a comma that ends a list or an object.
+var laxJSON = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|,\s*[\]}]`)
+
+// strictJSON respells what S3 allows in a policy and JSON does not: a trailing comma, and the escapes \$ and \v.
+func strictJSON(text []byte) []byte {
+	escapes := strings.NewReplacer(`\\`, `\\`, `\$`, `$`, `\v`, `\u000b`)
+	return laxJSON.ReplaceAllFunc(text, func(match []byte) []byte {
+		return []byte(escapes.Replace(strings.TrimPrefix(string(match), ",")))
+	})
+}
+
 func parsePolicy(encoded string) (*policy, error) {
 	text, err := base64.StdEncoding.DecodeString(encoded)
 	var document map[string]json.RawMessage // a struct would take the names in any case, which S3 does not
-	if err != nil || json.Unmarshal(text, &document) != nil {
+	if err != nil || json.Unmarshal(strictJSON(text), &document) != nil {
 		return nil, invalidPolicy("is not a JSON object in base64")
 	}
 	p := &policy{most: maxObjectBytes}

@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"mime"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -28,7 +30,7 @@ func (q *request) headersToStore() ([]record.Header, error) {
 		if strings.HasPrefix(name, metadataPrefix) {
 			value := q.header(name)
 			headers = append(headers, record.Header{Name: strings.ToLower(name), Value: value})
-			user += len(name) - len(metadataPrefix) + len(value)
+			user += len(name) - len(metadataPrefix) + decodedLength(value)
 		}
 	}
 	if user > maxMetadataBytes {
@@ -39,6 +41,9 @@ func (q *request) headersToStore() ([]record.Header, error) {
 		value := q.header(name)
 		if name == "Content-Encoding" {
 			value = withoutAWSChunked(value)
+		}
+		if name == "Cache-Control" && value == "no-cache" && q.header("Pragma") == value && q.form == nil && !q.payload.Signs("cache-control") {
+			continue // net/http has made it up from the Pragma
 		}
 		if value != "" {
 			headers = append(headers, record.Header{Name: name, Value: value})
@@ -87,8 +92,27 @@ func (q *request) overrides() ([]record.Header, error) {
 // setStored sets a file's stored headers on the response, but for its checksum.
 func (q *request) setStored(headers []record.Header) {
 	for _, h := range headers {
-		if !isChecksum(h) {
+		if strings.HasPrefix(h.Name, "x-amz-meta-") {
+			q.set(h.Name, inASCII(h.Value))
+		} else if !isChecksum(h) {
 			q.set(h.Name, h.Value)
 		}
 	}
+}
+
+// inASCII encodes a value of metadata by RFC 2047 if it needs that, as S3 does. Clients garble or refuse other bytes in a header.
+func inASCII(value string) string {
+	if utf8.ValidString(value) {
+		return mime.BEncoding.Encode("UTF-8", value)
+	}
+	return mime.BEncoding.Encode("ISO-8859-1", value)
+}
+
+// decodedLength undoes inASCII, so that metadata which a client has read counts no more when it sends that back.
+func decodedLength(value string) int {
+	// As UTF-8, the decoder leaves the bytes as they are.
+	if text, err := new(mime.WordDecoder).DecodeHeader(strings.ReplaceAll(value, "=?ISO-8859-1?", "=?UTF-8?")); err == nil {
+		return len(text)
+	}
+	return len(value)
 }

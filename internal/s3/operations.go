@@ -51,7 +51,7 @@ func operations() []operation {
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return append(absentSettings(), []operation{
 		{onKey, http.MethodGet, uploadIDParam, needsWrite, (*request).listParts, []string{"max-parts", "part-number-marker"}, nil},
-		{onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes, nil, []string{attributesHeader, maxPartsHeader, partMarkerHeader}},
+		{onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes, nil, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
 		{onKey, http.MethodPut, "acl", needsWrite, (*request).putACL, nil, digests},
 		{onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart, partNumber, slices.Concat(digests, reservation)},
 		{onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},

@@ -46,7 +46,7 @@ func (q *request) sendBody(body blob.Stream, length int64, memory *share) (int64
 		return n, errors.Join(err, http.NewResponseController(q.w).Flush(), socket.Uncork())
 	}
 	o := &outflow{q: q, socket: socket, memory: memory, left: length}
-	o.backlog = backlog{q: q, socket: socket.Conn, spooled: q.Spool.Queue()}
+	o.backlog = q.newBacklog(socket)
 	defer o.backlog.spooled.Reset()
 	socket.CorkInto(&o.backlog)
 	n, err := body.SendTo(o)

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"math"
 	"strconv"
 	"strings"
@@ -28,7 +29,8 @@ func parseOffset(digits string, absent int64) (int64, bool) {
 		return absent, true
 	}
 	n, err := strconv.ParseUint(digits, 10, 63)
-	return int64(n), err == nil
+	// A number that is too large comes back as the largest, which lies past the end of every file too.
+	return int64(n), err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(digits, "0123456789") == ""
 }
 
 // within returns the part of a file of the given size that the range covers. The length is 0 if there is none.

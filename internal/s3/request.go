@@ -13,6 +13,14 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/sys/connlimit"
+)
+
+const (
+	// strangersBodyWait lets a refused client that is quick with its body keep its connection.
+	strangersBodyWait = time.Second
+	// maxHeaderNames is more than the metadata of any file can have. net/http takes 100 bytes for each, however short.
+	maxHeaderNames = 1200
 )
 
 // request is one request being served.
@@ -32,6 +40,7 @@ type request struct {
 	trace  trace
 	ticket admission.Ticket
 	turn   turn
+	answer *backlog // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool
 	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck
@@ -52,6 +61,11 @@ type request struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
+	if len(r.Header) > maxHeaderNames {
+		http.Error(w, "431 Request Header Fields Too Large", http.StatusRequestHeaderFieldsTooLarge)
+		_ = q.conn.SetReadDeadline(time.Now())
+		return
+	}
 	if q.probe() {
 		return
 	}
@@ -65,11 +79,17 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// This also covers what net/http does by itself: sending 100 Continue, and draining a refused body.
 		_ = q.conn.SetDeadline(time.Now().Add(h.limits.idle))
 	}
-	if err := q.serve(); err != nil && q.stillSending() {
+	err := q.serve()
+	if q.access == nil && r.ContentLength != 0 {
+		// A stranger's request must not hold memory while net/http waits for the rest of its body.
+		_ = q.conn.SetReadDeadline(time.Now().Add(strangersBodyWait))
+	}
+	if err != nil && q.stillSending() {
 		q.failAndLinger(err)
 	} else if err != nil {
 		q.fail(err)
 	}
+	q.sendSpooledAnswer()
 }
 
 // serve returns an error only if the response has not begun, so that the error can still be sent.
@@ -96,6 +116,7 @@ func (q *request) serve() (err error) {
 	if err := q.authenticate(); err != nil {
 		return err
 	}
+	connlimit.Keep(q.r)
 	if err := q.refuseAmbiguousHost(); err != nil {
 		return err
 	}
@@ -164,7 +185,7 @@ func (q *request) respondWith(status int, contentType string, body []byte) error
 	q.set("Content-Type", contentType)
 	q.set("Content-Length", strconv.Itoa(len(body)))
 	_ = q.respond(status)
-	_, _ = q.Write(body) // if the client has gone, there is nobody to tell
+	q.writeAnswer(body)
 	return nil
 }
 

@@ -16,7 +16,7 @@ const (
 )
 
 // decodeXML verifies a whole body and then decodes it into a struct. An empty body leaves the struct as it is.
-// maxTags bounds its elements and its depth, and so the memory that decoding it takes.
+// maxTags bounds its elements, its depth and its namespaces, and so the memory that decoding it takes.
 func decodeXML(b *body, maxTags int, into any) error {
 	text, err := b.Next(b.size)
 	if err != nil {
@@ -26,13 +26,23 @@ func decodeXML(b *body, maxTags int, into any) error {
 	if _, err := b.finish(); err != nil || len(text) == 0 {
 		return err
 	}
-	if bytes.Count(text, []byte("<")) > maxTags {
-		return badRequest("MalformedXML", "The XML has too many elements.")
+	if bytes.Count(text, []byte("<")) > maxTags || bytes.Count(text, []byte("xmlns")) > maxTags || hasCrowdedTag(text) {
+		return badRequest("MalformedXML", "The XML has too many elements or attributes.")
 	}
 	if err := xml.Unmarshal(text, into); err != nil {
 		return badRequest("MalformedXML", "The XML cannot be read: "+err.Error()+".")
 	}
 	return nil
+}
+
+// hasCrowdedTag reports whether a tag may have far more attributes than a key has bytes. A tag holds no "<" but its first.
+func hasCrowdedTag(text []byte) bool {
+	for tag := range bytes.SplitSeq(text, []byte("<")) {
+		if bytes.Count(tag, []byte("=")) > 2*maxKeyBytes {
+			return true
+		}
+	}
+	return false
 }
 
 func xmlTime(t time.Time) string { return t.UTC().Truncate(time.Second).Format(xmlTimeFormat) }

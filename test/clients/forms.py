@@ -34,6 +34,11 @@ for size, headers, status in ((4097, once, 403), (4096, {}, 403), (4096, once, 2
     answer = browser.request("PUT", url, body=bytes(size), headers=headers)
     assert answer.status == status, (size, headers, answer.data)
 
+# By default boto3 would leave both out of the URL, so such a URL can only read.
+answer = browser.request("PUT", s3.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "logo.png", "IfNoneMatch": "*"}), body=b"new")
+assert answer.status == 400 and b"s3v4" in answer.data, answer.data
+assert browser.request("GET", s3.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "logo.png"})).data == bytes(4096)
+
 # boto3 checks what it reads against the checksum that comes with it.
 for algorithm in s3.meta.service_model.shape_for("ChecksumAlgorithm").enum:
     if algorithm != "MD5":  # which it cannot compute

@@ -16,6 +16,7 @@ import (
 
 // Unless it is told otherwise, boto3 presigns with Signature Version 2. That version leaves most parameters unsigned,
 // so whoever holds a URL could add them. Here a URL with any such parameter is refused.
+// So is one that writes, since the length and conditions that its signer asked for are not in the URL at all.
 
 const (
 	legacyKeyParam       = "AWSAccessKeyId"
@@ -39,6 +40,9 @@ func (k *Keyring) VerifyLegacyURL(r *http.Request, query Query, hostBucket strin
 		return nil, &Error{"AccessDenied", "Request has expired."}
 	case query.Get(legacyKeyParam) != k.credentials.AccessKey:
 		return nil, UnknownKey()
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		return nil, &Error{"InvalidRequest", "A URL of Signature Version 2 can only read, because it cannot sign a length or a condition. Please use " +
+			algorithm + `: in boto3, Config(signature_version="s3v4").`}
 	}
 	amz, signed := map[string][]string{}, Query{}
 	for name, values := range r.Header {
@@ -56,7 +60,7 @@ func (k *Keyring) VerifyLegacyURL(r *http.Request, query Query, hostBucket strin
 			if !slices.Contains(amz[name], p.Value) {
 				amz[name] = append(amz[name], p.Value)
 			}
-		case strings.HasPrefix(p.Name, "response-"), slices.Contains([]string{"partNumber", "uploadId", "uploads", "versionId"}, p.Name):
+		case slices.Contains(legacySigned(), p.Name) && !hidesParam(p.Value):
 			signed = append(signed, p)
 		default:
 			return nil, &Error{"InvalidRequest", "Signature Version 2 does not cover the parameter " + p.Name + ". Please use " + algorithm + "."}
@@ -82,6 +86,19 @@ func (k *Keyring) VerifyLegacyURL(r *http.Request, query Query, hostBucket strin
 		return nil, mismatch()
 	}
 	return rest, nil
+}
+
+// legacySigned returns the parameters that the signature covers.
+func legacySigned() []string {
+	return []string{
+		"partNumber", "uploadId", "uploads", "versionId", "response-cache-control", "response-content-disposition",
+		"response-content-encoding", "response-content-language", "response-content-type", "response-expires",
+	}
+}
+
+// hidesParam reports whether a value is signed just as two parameters are. The signed text does not escape its separators.
+func hidesParam(value string) bool {
+	return slices.ContainsFunc(legacySigned(), func(name string) bool { return strings.Contains(value, "&"+name+"=") })
 }
 
 func appendLegacyQuery(b []byte, params Query) []byte {

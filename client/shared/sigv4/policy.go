@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -47,7 +48,7 @@ func (k *Keyring) VerifyForm(fields http.Header) (Payload, error) {
 		return Payload{}, &Error{"InvalidArgument", "A form needs a valid x-amz-date, and the x-amz-algorithm " + algorithm + "."}
 	}
 	_, scope := splitCredential(fields.Get(credentialParam))
-	region, ok := regionOf(scope, stamp)
+	region, ok := regionOf(strings.TrimSuffix(scope, "/"), stamp)
 	if !ok {
 		return Payload{}, &Error{"InvalidArgument", wrongScope(stamp)}
 	}

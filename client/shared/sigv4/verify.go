@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/mail"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,10 +60,18 @@ type Payload struct {
 	// Chunked means that the body must be read through NewChunkReader.
 	Chunked bool
 
-	trailer  bool
-	key      *dayKey // nil unless chunks are signed
-	stamp    string
-	previous signature // each chunk's signature covers the one before it, starting from the request's
+	signedHeaders string
+	trailer       bool
+	key           *dayKey // nil unless chunks are signed
+	stamp         string
+	previous      signature // each chunk's signature covers the one before it, starting from the request's
+}
+
+// Signs reports whether the signature covers a header, whose name is in lower case.
+func (p Payload) Signs(header string) bool { return lists(p.signedHeaders, header) }
+
+func lists(signedHeaders, header string) bool {
+	return slices.Contains(strings.Split(signedHeaders, ";"), header)
 }
 
 // claim is a signature as the request states it.
@@ -147,7 +156,7 @@ func (k *Keyring) Verify(r *http.Request, query Query, now time.Time) (Payload, 
 		}
 		p.Hashed = true
 	}
-	p.Region = region
+	p.Region, p.signedHeaders = region, c.signedHeaders
 	return p, nil
 }
 
@@ -256,6 +265,9 @@ func (c *claim) checkCoverage(h http.Header) error {
 	}
 	if !host || unsigned != 0 {
 		return &Error{"AccessDenied", "The host and every x-amz-* header must be signed."}
+	}
+	if h["If-Range"] != nil && lists(c.signedHeaders, "range") && !lists(c.signedHeaders, "if-range") {
+		return &Error{"AccessDenied", "If-Range can cancel the signed Range, so it must be signed too."}
 	}
 	return nil
 }

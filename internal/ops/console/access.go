@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/connlimit"
 )
 
 // visitor is whoever has shown a token. Their client gives orders in their name.
@@ -35,7 +36,7 @@ func (c *Console) identify(w http.ResponseWriter, r *http.Request, token string)
 		if !ok {
 			fail(w, http.StatusUnauthorized, errors.New("sign in first, or send a credential's token"))
 		}
-		return visitor{c.operator.As(api.Root + " (" + name + ", console)"), config.Operate}, ok
+		return visitor{c.operator.As(api.Root + " (" + name + ", console)"), config.Operate}, ok && c.secretHolds(w)
 	}
 	credential, err := c.operator.CheckCredential(token)
 	switch {
@@ -50,6 +51,16 @@ func (c *Console) identify(w http.ResponseWriter, r *http.Request, token string)
 	return visitor{}, false
 }
 
+// secretHolds reports whether the secret from which the console derives its password and new keys is still the cluster's.
+// If it returns false, it has answered.
+func (c *Console) secretHolds(w http.ResponseWriter) bool {
+	holds := c.SecretInForce == nil || c.SecretInForce()
+	if !holds {
+		fail(w, http.StatusServiceUnavailable, errors.New("no control member accepts this console's older secret: restart it with the present secret file"))
+	}
+	return holds
+}
+
 // allow admits those who have at least a role.
 func (c *Console) allow(role config.Role, next call) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -61,6 +72,7 @@ func (c *Console) allow(role config.Role, next call) http.HandlerFunc {
 			fail(w, http.StatusForbidden, err)
 			return
 		}
+		connlimit.Keep(r)
 		next(w, r, v)
 	}
 }

@@ -30,6 +30,9 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 
 // Console serves the page for one cluster.
 type Console struct {
+	// SecretInForce is set during a rotation. It asks whether the cluster still accepts the older secret.
+	SecretInForce func() bool
+
 	operator *admin.Client
 	secret   secret.Secret
 	sessions *sessions

@@ -94,7 +94,7 @@ func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusUnauthorized, errors.New("that is neither a credential's token nor this cluster's console_password"))
 	case name == "" || utf8.RuneCountInString(name) > maxName:
 		fail(w, http.StatusBadRequest, errors.New("give a name of 1 to 64 characters, for the record of changes"))
-	default:
+	case c.secretHolds(w):
 		answer(w, http.StatusOK, c.sessions.open(name))
 	}
 }

@@ -21,9 +21,14 @@ func (c *Console) serveTeams(mux *http.ServeMux) {
 		keys, err := v.Keys(api.KeysQuery{Name: r.URL.Query().Get("name"), Bucket: r.URL.Query().Get("bucket")})
 		relay(w, keys, err)
 	}))
-	mux.Handle("POST /api/v1/keys", c.allow(config.ManageTeams, taking(func(_ *http.Request, v visitor, order api.CreateKey) (*admin.NewKey, error) {
+	createKey := taking(func(_ *http.Request, v visitor, order api.CreateKey) (*admin.NewKey, error) {
 		return admin.Teams{Client: v.Client, Secret: c.secret}.CreateKey(order)
-	})))
+	})
+	mux.Handle("POST /api/v1/keys", c.allow(config.ManageTeams, func(w http.ResponseWriter, r *http.Request, v visitor) {
+		if c.secretHolds(w) {
+			createKey(w, r, v)
+		}
+	}))
 	mux.Handle("DELETE /api/v1/keys/{key}", c.allow(config.ManageTeams, func(w http.ResponseWriter, r *http.Request, v visitor) {
 		revoked, err := v.RevokeKey(r.PathValue("key"))
 		relay(w, revoked, err)

@@ -13,7 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
+
+	"baton.example/baton/internal/sys/connlimit"
 )
 
 const (
@@ -83,7 +84,8 @@ func (m *Monitor) ready() bool {
 func (m *Monitor) Listen(address string) error {
 	listener, err := net.Listen("tcp", address)
 	if err == nil {
-		go func() { _ = m.server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+		limited := connlimit.Listener(m.server, listener, maxConnections)
+		go func() { _ = m.server.Serve(limited) }()
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	patience = 20 * time.Millisecond
-	// mostWaiting is how many lines are kept while the destination is stuck. Later ones are lost.
+	// mostWaiting is how many lines are kept while the destination is stuck. Later ones are only counted.
 	mostWaiting = 4096
 )
 
@@ -22,7 +22,8 @@ var ErrDropped = errors.New("the log is stuck, and the line was dropped")
 type Writer struct {
 	lines chan line
 	// behind is set from when a line has taken too long until none is left.
-	behind atomic.Bool
+	behind  atomic.Bool
+	dropped atomic.Int64
 }
 
 type line struct {
@@ -30,13 +31,17 @@ type line struct {
 	written chan struct{}
 }
 
-// NewWriter returns a Writer that lasts as long as the process.
-func NewWriter(to io.Writer) *Writer {
+// NewWriter returns a Writer that lasts as long as the process. Once it has caught up, it tells gap how many lines it has dropped.
+// gap must write to the destination itself.
+func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 	w := &Writer{lines: make(chan line, mostWaiting)}
 	go func() {
 		for l := range w.lines {
 			_, _ = to.Write(l.text) // there is nowhere to report it
 			if len(w.lines) == 0 {
+				if n := w.dropped.Swap(0); n > 0 {
+					gap(n)
+				}
 				w.behind.Store(false)
 			}
 			close(l.written)
@@ -50,6 +55,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 	select {
 	case w.lines <- l:
 	default:
+		w.dropped.Add(1)
 		return 0, ErrDropped
 	}
 	if !behind {

@@ -19,10 +19,10 @@ func (g *gated) Write(p []byte) (int, error) {
 	return g.got.Write(p)
 }
 
-func TestAStuckLogCostsOneWaitAndKeepsItsFirstLines(t *testing.T) {
+func TestAStuckLogCostsOneWaitAndCountsTheLinesThatItDrops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		to := &gated{open: make(chan struct{})}
-		w, began := NewWriter(to), time.Now()
+		w, began := NewWriter(to, func(lines int64) { fmt.Fprintln(to, "dropped", lines) }), time.Now()
 		defer close(w.lines)
 		var want bytes.Buffer
 		for i := range mostWaiting + 1 {
@@ -36,6 +36,7 @@ func TestAStuckLogCostsOneWaitAndKeepsItsFirstLines(t *testing.T) {
 		}
 		close(to.open)
 		synctest.Wait()
+		fmt.Fprintln(&want, "dropped", 1)
 		fmt.Fprintln(&want, "there at once")
 		fmt.Fprintln(w, "there at once")
 		if to.got.String() != want.String() {

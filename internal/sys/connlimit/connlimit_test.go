@@ -1,4 +1,4 @@
-package s3
+package connlimit
 
 import (
 	"bufio"
@@ -15,7 +15,7 @@ import (
 
 func serveLimited(t *testing.T, limit int, handler http.HandlerFunc) *httptest.Server {
 	server := httptest.NewUnstartedServer(handler)
-	server.Listener = LimitConnections(server.Config, server.Listener, limit)
+	server.Listener = Listener(server.Config, server.Listener, limit)
 	server.Start()
 	server.Client().Timeout = time.Minute
 	t.Cleanup(server.Close)
@@ -36,7 +36,8 @@ func TestSurplusClientsTakeTurnsAndNoRequestIsCut(t *testing.T) {
 	t.Parallel()
 	const limit = 3
 	var serving atomic.Int32
-	server := serveLimited(t, limit, func(http.ResponseWriter, *http.Request) {
+	server := serveLimited(t, limit, func(_ http.ResponseWriter, r *http.Request) {
+		Keep(r)
 		if n := serving.Add(1); n > limit {
 			t.Errorf("%d connections are being served", n)
 		}
@@ -85,5 +86,31 @@ func TestAFullServerMakesRoom(t *testing.T) {
 	dial()
 	if err := getAndDiscard(server); err != nil {
 		t.Errorf("behind idle connections: %v", err)
+	}
+}
+
+func TestStrangersWhoSendNoBodyLockNobodyOut(t *testing.T) {
+	t.Parallel()
+	const limit = 2
+	begun := make(chan struct{}, limit)
+	server := serveLimited(t, limit, func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			begun <- struct{}{}
+			_, _ = io.Copy(io.Discard, r.Body)
+		}
+	})
+	for range limit {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if _, err := io.WriteString(conn, "PUT / HTTP/1.1\r\nHost: s1\r\nContent-Length: 9\r\n\r\n"); err != nil {
+			t.Fatal(err)
+		}
+		<-begun
+	}
+	if err := getAndDiscard(server); err != nil {
+		t.Error(err)
 	}
 }

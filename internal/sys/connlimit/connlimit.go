@@ -1,6 +1,8 @@
-package s3
+// Package connlimit bounds the connections of an HTTP server, so that those of strangers and idle ones lock nobody out.
+package connlimit
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -18,14 +20,22 @@ const (
 	evictEvery   = 100 * time.Millisecond
 )
 
-// LimitConnections returns a listener for server that keeps at most limit connections open, and never over 16,384.
+// Listener returns a listener for server that keeps at most limit connections open, and never over 16,384.
 // Further clients wait in the kernel's backlog, which takes no descriptors. So that they do not wait long, a full server
-// closes its idle connections, and each busy one after its next response. l must be a TCP listener.
-func LimitConnections(server *http.Server, l net.Listener, limit int) net.Listener {
+// closes each connection that is idle or whose request nobody has vouched for with Keep, and the others after their next response.
+// l must be a TCP listener.
+func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
 	c := &connections{limit: int64(limit)}
 	handler := server.Handler
 	server.ConnState = c.track
+	inner := server.ConnContext
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if inner != nil {
+			ctx = inner(ctx, conn)
+		}
+		return context.WithValue(ctx, keeperKey{}, func() { c.idleSince.Delete(conn) })
+	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c.full() {
 			w.Header().Set("Connection", "close")
@@ -36,11 +46,20 @@ func LimitConnections(server *http.Server, l net.Listener, limit int) net.Listen
 	return &limitedListener{Listener: netutil.LimitListener(sockets, limit), sockets: sockets}
 }
 
+type keeperKey struct{}
+
+// Keep protects a request's connection until its response has been sent. It is for requests whose caller is known.
+func Keep(r *http.Request) {
+	if keep, limited := r.Context().Value(keeperKey{}).(func()); limited {
+		keep()
+	}
+}
+
 // connections follows the state of a server's connections.
 type connections struct {
 	limit     int64
 	open      atomic.Int64
-	idleSince sync.Map // net.Conn to time.Time, for those that have not sent a whole request header
+	idleSince sync.Map // net.Conn to time.Time, for those that have no request which is kept
 	evicting  atomic.Bool
 }
 
@@ -52,10 +71,8 @@ func (c *connections) track(conn net.Conn, state http.ConnState) {
 		c.idleSince.Store(conn, time.Now())
 		c.open.Add(1)
 		c.evictSoonIfFull()
-	case http.StateIdle:
+	case http.StateIdle, http.StateActive:
 		c.idleSince.Store(conn, time.Now())
-	case http.StateActive:
-		c.idleSince.Delete(conn)
 	case http.StateClosed, http.StateHijacked:
 		c.idleSince.Delete(conn)
 		c.open.Add(-1)

@@ -1,0 +1,95 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/s3/admission"
+)
+
+// leavingGate admits everything, and tells of each operation that has ended.
+type leavingGate chan struct{}
+
+func (leavingGate) Enter(context.Context, *admission.Ticket, string) bool { return true }
+func (leavingGate) Yield(*admission.Ticket)                               {}
+func (g leavingGate) Leave(*admission.Ticket)                             { g <- struct{}{} }
+
+// An operation holds its body's share of the budget, and its answer, until it ends.
+func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {
+	ended := make(leavingGate, 1)
+	f := start(t, func(f *fixture) { f.limits.gate = ended })
+	var document strings.Builder
+	for i := range maxPageKeys { // the answer escapes each ">", which makes it larger than a socket's buffers
+		fmt.Fprintf(&document, "<Object><Key>%d%s</Key></Object>", i, strings.Repeat(">", 1000))
+	}
+	slow := f.open(f.signed(http.MethodPost, "/files?delete", "<Delete>"+document.String()+"</Delete>"), 0)
+	select {
+	case <-ended:
+	case <-time.After(25 * time.Second):
+		t.Fatal("the operation is waiting for its client")
+	}
+	if got := slow.reply(); strings.Count(got.body, "<Deleted>") != maxPageKeys {
+		t.Errorf("the answer has status %d and %d bytes", got.status, len(got.body))
+	}
+}
+
+func TestAStrangersBodyIsNotWaitedFor(t *testing.T) {
+	f := start(t, func(f *fixture) { f.limits.idle = time.Hour })
+	for lines, want := range map[int]string{0: "403", 2 * maxHeaderNames: "431"} {
+		r := f.signed(http.MethodPut, "/files/k", "0123456789")
+		r.Header.Del("Authorization")
+		for i := range lines {
+			r.Header.Set(fmt.Sprint("A", i), "")
+		}
+		stranger := f.open(r, 10)
+		f.must(stranger.SetReadDeadline(time.Now().Add(time.Minute)))
+		if got, err := io.ReadAll(stranger); err != nil || !strings.HasPrefix(string(got), "HTTP/1.1 "+want) {
+			t.Errorf("with %d more lines: %.20q, %v", lines, got, err)
+		}
+	}
+}
+
+// lateWaker is a socket whose peer reads step bytes only after a write has timed out.
+type lateWaker struct {
+	*net.TCPConn
+	peer net.Conn
+	step int64
+}
+
+func (w lateWaker) Write(p []byte) (int, error) {
+	n, err := w.TCPConn.Write(p)
+	if err != nil {
+		_, _ = io.CopyN(io.Discard, w.peer, w.step)
+	}
+	return n, err
+}
+
+func TestAClientIsJudgedByWhatItHasTaken(t *testing.T) {
+	for step, keepsUp := range map[int64]bool{writeStep: true, 0: false} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		socket, dialErr := net.Dial("tcp", listener.Addr().String())
+		peer, acceptErr := listener.Accept()
+		if dialErr != nil || acceptErr != nil {
+			t.Fatal(dialErr, acceptErr)
+		}
+		defer socket.Close()
+		defer peer.Close()
+		if err := peer.(*net.TCPConn).SetReadBuffer(64 << 10); err != nil {
+			t.Fatal(err)
+		}
+		b := backlog{turn: new(turn), idle: 200 * time.Millisecond, socket: lateWaker{socket.(*net.TCPConn), peer, step}}
+		if n, err := b.sendPatiently(make([]byte, 8<<20)); (err == nil) != keepsUp {
+			t.Errorf("with %d bytes taken in each span, %d were sent, and the error is %v", step, n, err)
+		}
+	}
+}

@@ -1,0 +1,9 @@
+# A steady slow download was cut (K133)
+
+**Found by** a tester (a model). Clients that read 12 to 18 KiB/s were cut after 60 s.
+
+**Cause.** The server judged a client by whether the socket took more bytes. The kernel wakes a writer only when a third of its 4 MiB is free.
+
+**Fix.** It asks the kernel how many bytes the client has acknowledged. Behind a proxy it sees the proxy's pace, which has the same steps, so a client below about 40 KiB/s can still be cut there.
+
+**Test.** `TestAClientIsJudgedByWhatItHasTaken`.
