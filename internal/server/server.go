@@ -227,11 +227,10 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	if req.To != 0 && req.To != r.peers.Self {
 		return wire.Fail(errors.New("another server now has this address"))
 	}
-	if err := checkFormat(s.follower.feed.Current(), req.From.Server, req.From.Boot); err != nil {
-		return wire.Fail(err)
-	}
 	r.peers.Observe(req.From)
-	reply := s.unlessDeposed(func() *wire.Reply { return r.dispatch(req) })
+	reply := s.unlessDeposed(func() *wire.Reply {
+		return unlessOlder(r.peers, req.From, func() *wire.Reply { return r.dispatch(req) })
+	})
 	reply.From = r.peers.Sender()
 	return reply
 }

@@ -11694,8 +11694,8 @@ func (z *ScanVerdict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sender) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Server.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Server")
@@ -11718,6 +11718,11 @@ func (z *Sender) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Throttle))
 	o = msgp.AppendBool(o, z.Unheard)
+	o, err = z.Format.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Format")
+		return
+	}
 	return
 }
 
@@ -11782,6 +11787,14 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Format.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11796,7 +11809,7 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sender) Msgsize() (s int) {
-	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize() + msgp.Uint8Size + msgp.BoolSize + z.Format.Msgsize()
 	return
 }
 

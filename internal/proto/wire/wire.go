@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
@@ -51,6 +52,8 @@ type Sender struct {
 	Throttle pace.Throttle
 	// Unheard says that the controller did not answer its last report.
 	Unheard bool
+	// Format is the cluster's, as far as it knows. The records that it sends may have the fields of that format.
+	Format format.Level
 }
 
 // Request has exactly one of its pointers set.

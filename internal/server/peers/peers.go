@@ -12,6 +12,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -46,7 +47,8 @@ type Peers struct {
 	Options
 
 	queries, fetches hedge
-	opened           atomic.Int64 // a config.Time
+	heardFormat      atomic.Uint32 // a format.Level
+	opened           atomic.Int64  // a config.Time
 	fleet            atomic.Pointer[wire.Fleet]
 	unheardUntil     atomic.Int64 // a time.Duration
 
@@ -89,6 +91,7 @@ func (p *Peers) peer(id config.ServerID) *peer {
 func (p *Peers) Sender() wire.Sender {
 	return wire.Sender{
 		Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Throttle: p.Pacer.Throttle(), Unheard: p.isUnheard(),
+		Format: p.Format(),
 	}
 }
 
@@ -98,6 +101,7 @@ func (p *Peers) Observe(from wire.Sender) {
 		return
 	}
 	p.mu.Lock()
+	p.heardFormat.Store(max(p.heardFormat.Load(), uint32(from.Format)))
 	k := p.peer(from.Server)
 	if cmp.Or(cmp.Compare(from.Boot, k.furthest.Boot), cmp.Compare(from.Log.Seq, k.furthest.Log.Seq)) > 0 {
 		k.furthest = from
@@ -106,6 +110,11 @@ func (p *Peers) Observe(from wire.Sender) {
 	if from.Config > p.Newest.Current().Version {
 		p.Behind(from.Config, from.Server)
 	}
+}
+
+// Format returns the highest format that any record here may have: a message can come before the config that allows it.
+func (p *Peers) Format() format.Level {
+	return max(p.Newest.Current().Format, format.Level(p.heardFormat.Load()))
 }
 
 // Furthest returns the latest boot and log position seen from a server, or zero.
