@@ -1,7 +1,7 @@
 version: "2"
 run:
   # Every build tag, so that the suites which only CI runs are linted too.
-  build-tags: [awscli, browser, prometheus, faults, mutants]
+  build-tags: [awscli, browser, prometheus, faults, known, mutants]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, durationcheck, errorlint, gochecknoinits, misspell, nilnesserr, revive, unconvert, unparam, usestdlibvars, wastedassign]

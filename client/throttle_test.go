@@ -42,7 +42,8 @@ func TestAThrottleHoldsOnlyTheBucketThatWasShed(t *testing.T) {
 	if !th.holds("flooded") || th.holds("quiet") || th.holds("other") {
 		t.Errorf("it holds %q", *th.bucket.Load())
 	}
-	if th.observeOf("other", int64(2*throttleFor), true); !th.holds("other") {
+	th.observeOf("other", int64(2*throttleFor), true)
+	if !th.holds("other") {
 		t.Error("an idle throttle is not handed on")
 	}
 }

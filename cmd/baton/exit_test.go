@@ -40,7 +40,8 @@ func TestAnExitClosesPortsThatOutliveIt(t *testing.T) {
 		defer f.Close()
 		child.ExtraFiles = append(child.ExtraFiles, f)
 	}
-	if err := child.Run(); child.ProcessState.ExitCode() != 1 {
+	err = child.Run()
+	if child.ProcessState.ExitCode() != 1 {
 		t.Fatalf("the child ended with %v", err)
 	}
 	if _, err := net.Dial("tcp", listener.Addr().String()); !errors.Is(err, syscall.ECONNREFUSED) {

@@ -424,7 +424,7 @@ func TestAnUpgradedClusterHasNoCodeButOneThatIsChosenAndOnlyFromFormat3(t *testi
 				c.call(upgraded)
 			}
 			quiesce()
-			equal(c, "the format", c.config().Format, 3)
+			equal(c, "the format", c.config().Format, format.Newest)
 			equal(c, "the code", c.storage().Code, want)
 		})
 	}
@@ -447,7 +447,7 @@ func TestACodeChosenInFormat2OutlastsAFailedWriteAsTheFormatRises(t *testing.T) 
 				c.call(upgraded)
 			}
 			time.Sleep(time.Minute)
-			equal(c, "the format", c.config().Format, 3)
+			equal(c, "the format", c.config().Format, format.Newest)
 			if got := c.config().Settings.Code; got != config.AutoCode {
 				c.Errorf("after the faults %v the code is %v", faults, got)
 			}

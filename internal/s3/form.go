@@ -79,7 +79,8 @@ func (f *form) name(bucket, filename string) error {
 	const variable = "${filename}"
 	grown := 0
 	for _, values := range f.fields {
-		if grown += strings.Count(values[0], variable) * len(filename); grown > maxFormBytes {
+		grown += strings.Count(values[0], variable) * len(filename)
+		if grown > maxFormBytes {
 			return errLongFields() // without building them
 		}
 		values[0] = strings.ReplaceAll(values[0], variable, filename)

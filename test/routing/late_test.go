@@ -41,7 +41,8 @@ func TestAWriteThatTakesNoReservationIsDated(t *testing.T) {
 		front.ServeHTTP(w, r)
 	})
 	_, err := c.sdk.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("other")})
-	if c.must(err); !dated.Load() {
+	c.must(err)
+	if !dated.Load() {
 		t.Error("it came with no date")
 	}
 }

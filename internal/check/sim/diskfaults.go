@@ -132,7 +132,8 @@ func (s *sim) replaceBay(n *node, b *bay, how Mark) {
 func (s *sim) followFaults(before *config.Config, d *config.Delta) {
 	for _, m := range d.GiveUpMembers {
 		s.reach(memberGivenUp)
-		if g := s.config.Group(m.Group); !slices.Contains(d.SalvageGroups, m.Group) && len(d.GiveUp) == 0 && len(d.Boots) == 0 {
+		g := s.config.Group(m.Group)
+		if !slices.Contains(d.SalvageGroups, m.Group) && len(d.GiveUp) == 0 && len(d.Boots) == 0 {
 			s.checkGivingUp(g)
 		}
 		s.didWithout(before, m.Group, m.Server)

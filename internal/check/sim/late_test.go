@@ -100,7 +100,9 @@ func TestAWriteThatWasHeldUpPastAForgottenDeleteBringsNoFileBack(t *testing.T) {
 	s.plan(api.Move{})
 	s.awaitComplete()
 	a, b, c := s.owners()
-	s.until("forgetting", func() bool { return s.shows(a).Version.IsZero() && s.shows(b).Version.IsZero() && s.shows(c).Version.IsZero() })
+	s.until("forgetting", func() bool {
+		return s.shows(a).Version.IsZero() && s.shows(b).Version.IsZero() && s.shows(c).Version.IsZero()
+	})
 	heal()
 	resume()
 	s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })

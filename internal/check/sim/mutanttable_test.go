@@ -124,7 +124,7 @@ func multipartMutants() []mutant {
 		{"abort-ignores-the-claim", safety, usual, one("server/object/multipart.go", `return state.Meta.ETag != ""`, "return false")},
 		{"complete-outlives-its-upload", safety, usual, one("server/object/complete.go", "return m.stillHolds(held)", "return nil")},
 		{"tidy-ignores-the-manifest", safety, usual, one("server/object/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
-		{"tidy-before-the-upload-ends", safety, usual, one("server/object/tidy.go", "if state.Live {", "if false {")},
+		{"tidy-before-the-upload-ends", safety, usual, one("server/object/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
 		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
 		{"uploads-never-tidied", liveness, usual, one("server/reclaim/records.go", "if needed || w.done {", "if needed || true {")},
 	}

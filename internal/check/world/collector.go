@@ -21,14 +21,16 @@ var collector struct { //nolint:gochecknoglobals // the collector is global
 func pauseCollector() (resume func()) {
 	collector.Lock()
 	defer collector.Unlock()
-	if collector.pauses++; collector.pauses == 1 {
+	collector.pauses++
+	if collector.pauses == 1 {
 		collector.limit = debug.SetMemoryLimit(math.MaxInt64)
 		collector.percent = debug.SetGCPercent(-1) // waits for a cycle that is under way
 	}
 	return func() {
 		collector.Lock()
 		defer collector.Unlock()
-		if collector.pauses--; collector.pauses == 0 {
+		collector.pauses--
+		if collector.pauses == 0 {
 			debug.SetGCPercent(collector.percent)
 			debug.SetMemoryLimit(collector.limit)
 		}

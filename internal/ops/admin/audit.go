@@ -142,7 +142,9 @@ func (r *auditRun) decidedPage(server string, q wire.Audit) (*wire.AuditPage, er
 	for try, gained := 1, r.rt.Elapsed(); err == nil && len(page.Unreachable) > 0; {
 		if page.Returning && r.rt.Elapsed()-gained < repairStall {
 			env.Sleep(r.rt, time.Second)
-		} else if try++; try > pageTries || !r.awaitRepair() {
+		} else if try < pageTries && r.awaitRepair() {
+			try++
+		} else {
 			break
 		}
 		earlier := page

@@ -117,7 +117,8 @@ func (m *Mirror) count(ctx context.Context, file api.File, o outcome, err error)
 	switch {
 	case err != nil && ctx.Err() != nil: // the run fails as a whole
 	case err != nil:
-		if m.result.Failed = append(m.result.Failed, Failure{file, err.Error()}); len(m.result.Failed) >= mostFailures {
+		m.result.Failed = append(m.result.Failed, Failure{file, err.Error()})
+		if len(m.result.Failed) >= mostFailures {
 			m.stop(fmt.Errorf("stopped after %d failures", mostFailures))
 		}
 	case o == copied:

@@ -185,7 +185,8 @@ func (q *Queue) grow() error {
 	if err != nil {
 		return err
 	}
-	if q.slots = append(q.slots, slot); len(q.slots) == 1 {
+	q.slots = append(q.slots, slot)
+	if len(q.slots) == 1 {
 		q.spool.filling.Add(1)
 	}
 	return nil
@@ -211,7 +212,8 @@ func (q *Queue) Read(p []byte) (int, error) {
 		}
 		n = copy(p, block[within:])
 	}
-	if q.head += int64(n); q.Len() == 0 {
+	q.head += int64(n)
+	if q.Len() == 0 {
 		q.Reset()
 	}
 	return n, nil

@@ -196,7 +196,8 @@ func (w *writer) plainQuery() (*findings, error) {
 	if err == nil && (w.cameLater(t.counter()) || w.Since != nil) {
 		w.next, err = runRound, errAgain // a later write may be under way, and must not be hidden
 	}
-	if w.placedIn = 0; err == nil {
+	w.placedIn = 0
+	if err == nil {
 		w.placedIn = w.key.Bucket
 	}
 	return t, err

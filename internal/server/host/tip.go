@@ -98,7 +98,8 @@ func (t *Tip) Close() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	file := t.file
-	if t.file = nil; file == nil {
+	t.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

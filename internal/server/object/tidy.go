@@ -32,7 +32,8 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 		return err
 	}
 	if state.Live && claimed(&state) && m.settles() {
-		if state.Live, err = m.settleIfDue(claimOf(&state)); state.Live {
+		state.Live, err = m.settleIfDue(claimOf(&state))
+		if state.Live {
 			return err
 		}
 	}

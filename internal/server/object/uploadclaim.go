@@ -103,7 +103,8 @@ func (m *multipart) takeClaim(found claim, req *Completion, value record.Version
 	}
 	w.Abandoned, w.Above = req.Abandoned, value
 	var err error
-	if held.origin, err = m.swap(found.origin, m.gated(w)); !joins {
+	held.origin, err = m.swap(found.origin, m.gated(w))
+	if !joins {
 		held.first = held.origin
 	}
 	return held, lookAgain(err)
@@ -139,7 +140,8 @@ func (m *multipart) giveBack(held claim, inDoubt bool) (ended bool) {
 	}
 	_ = m.untilSteady(func() error {
 		state, err := m.state()
-		if ended = errors.Is(err, ErrNoSuchUpload); err != nil {
+		ended = errors.Is(err, ErrNoSuchUpload)
+		if err != nil {
 			return err
 		}
 		if now := claimOf(&state); now.first == held.first && m.settles() {

@@ -105,7 +105,8 @@ func TestAServerListensForThoseThatTheControllerDoesNotHear(t *testing.T) {
 		if heard := l.TakeHeard(); !slices.Equal(heard, l.unheard) {
 			t.Errorf("it has heard %v", heard)
 		}
-		if l.HearFleet(nil); !l.Sender().Unheard {
+		l.HearFleet(nil)
+		if !l.Sender().Unheard {
 			t.Error("it does not say that its report went unanswered")
 		}
 	})

@@ -96,7 +96,8 @@ func (s *Store) assemble(id record.GroupID, disks []*volume, tidied *Ticket) *gr
 	})
 	row, _ := newest.row(id)
 	g := &group{id: id, value: row.Value, version: row.Layout.Version}
-	if g.parts, g.awaited = row.Layout.resolve(id, newest, disks); len(g.awaited) > 0 {
+	g.parts, g.awaited = row.Layout.resolve(id, newest, disks)
+	if len(g.awaited) > 0 {
 		g.missing = fmt.Errorf("%w: a part of the group was on a disk that is missing, or has gone back", ErrDiskFailed)
 	}
 

@@ -73,7 +73,8 @@ func (h *Holder) shedSurplus() {
 		if h.surplusKinds(cfg, id) == 0 {
 			continue
 		}
-		if kept[id] = h.shedder.kept[id]; h.Runtime.Elapsed() >= kept[id].until {
+		kept[id] = h.shedder.kept[id]
+		if h.Runtime.Elapsed() >= kept[id].until {
 			due = append(due, id)
 		}
 	}
@@ -118,7 +119,8 @@ func (h *Holder) shedGroup(id record.GroupID) {
 	for kind := range h.surplusKinds(cfg, id).All() {
 		s.why = cmp.Or(s.shed(kind), s.why)
 	}
-	if now := h.Runtime.Elapsed(); s.why != nil {
+	now := h.Runtime.Elapsed()
+	if s.why != nil {
 		h.Log.Debug("surplus pieces stay for now", "group", id, "error", s.why)
 		s.until = now + max(shedAgainAfter, shedShare*(now-began))
 	}
