@@ -38,6 +38,9 @@ func TestAnUploadOutlastsHandoversSplitsAndFloors(t *testing.T) {
 	heirs := c.serversBut(old...)
 	must(t, c.user(heirs[0]).sendPart(up, parts[1]))
 	c.restart(old...)
+	for _, name := range old {
+		c.prints("drain "+name+" --undo", "takes routes again")
+	}
 	_, err = c.operator.Split(api.Split{Bucket: bucket, Order: api.Order{In: 2 * time.Second}})
 	must(t, err)
 	c.awaitComplete()

@@ -74,6 +74,8 @@ func TestOperatorCommandsUnderLoad(t *testing.T) {
 		t.Errorf("%d routes are short of copies without the drained server", s.Routes.Short)
 	}
 	c.restart("s1")
+	c.prints("status", "up, drained")
+	c.prints("drain s1 --undo", "takes routes again")
 	if moved := scripted[api.Moved](c, "rebalance --in 1s --wait"); moved.Routes == 0 || moved.Bytes == 0 {
 		t.Errorf("the new s1 was given nothing: %+v", moved)
 	}

@@ -29,7 +29,7 @@ func (d *Draft) PlanMove(plan *config.Plan, m *api.Move) error {
 	}
 	replace := max(m.Replace, 1)
 	if need, have := len(config.Owners{})+replace, len(d.Placement().Servers); have < need {
-		return fmt.Errorf("replacing %d of a route's owners needs %d servers, and the cluster has %d", replace, need, have)
+		return fmt.Errorf("replacing %d of a route's owners needs %d servers, and the cluster has %d that are not drained", replace, need, have)
 	}
 	plan.Kind, plan.Skipped = config.Move, skipped
 	if m.For > 0 {
