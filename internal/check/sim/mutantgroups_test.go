@@ -45,7 +45,7 @@ func groupMutants() []scriptedMutant {
 		{"past-slots-forgotten", "proto/config", "TestAWideGroupRemembersWhoHeldWhichSlot", "past slots are forgotten",
 			one("proto/config/wide.go", "if past.Server == id {", "if past.Server == id && slots == 0 {")},
 		{"batch-takes-the-last-spare", "control", "TestARedeployLeavesASpareShardAndRebuildsNothing", "take the last spare",
-			one("proto/config/wide.go", "slots.Count() < g.Code.M", "slots.Count() <= g.Code.M")},
+			one("proto/config/wide.go", "(slots | slotsOf(id)).Count() > g.Code.M", "slots.Count() > g.Code.M")},
 		{"one-server-takes-the-last-spare", "control", "TestARedeployWaitsRatherThanTakeTheLastSpareShard", "with two shards",
 			one("control/redeploy/excuse.go", "g.ShardBytes > 0 &&", "false &&")},
 		{"shards-crowd-a-zone", "control", "TestACodedClusterDrainsToThreeServersAndGrowsAgain", "more shards than rows",

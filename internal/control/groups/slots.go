@@ -31,16 +31,18 @@ const (
 type slotMover struct {
 	*survey
 	drained, dead []bool
-	moving        []int     // how many of its groups are changing hands
-	lacking       []float64 // the bytes that it has yet to fetch
-	noSuccessor   groupSet  // those with a slot that no server can take
-	spreading     bool      // some group is being spread, or waits for its turn
+	resting       []config.ServerID // a redeploy's batch
+	moving        []int             // how many of its groups are changing hands
+	lacking       []float64         // the bytes that it has yet to fetch
+	noSuccessor   groupSet          // those with a slot that no server can take
+	spreading     bool              // some group is being spread, or waits for its turn
 	layout        *place.Layout
 }
 
 func (d *survey) newSlotMover() *slotMover {
 	m := &slotMover{survey: d, noSuccessor: groupSet{}, moving: make([]int, len(d.Health)), lacking: make([]float64, len(d.Health))}
 	m.drained, m.dead = d.Departures()
+	m.resting = d.AllResting()
 	for _, g := range d.groups {
 		if g.IsComplete() {
 			continue
@@ -208,8 +210,25 @@ func (m *slotMover) separate(g Group) {
 	}
 }
 
+// mayMove lets a group of a redeploy's batch begin its repair at once, and no move that the batch would only have to wait for.
 func (m *slotMover) mayMove(g Group, servers []config.ServerID, limit int) bool {
+	if g.Bytes > smallGroup && slices.ContainsFunc(m.resting, g.HasMember) {
+		if limit == MaxRepairMoves {
+			return true
+		}
+		if m.readiesItself(g) {
+			return false
+		}
+	}
 	return g.Bytes <= smallGroup || !slices.ContainsFunc(servers, func(id config.ServerID) bool { return m.moving[id] >= limit })
+}
+
+// readiesItself reports whether a group will come to spare the batch with no move. Otherwise a move may be what the batch needs.
+func (m *slotMover) readiesItself(g Group) bool {
+	isStuck := func(id config.ServerID) bool {
+		return !slices.Contains(m.resting, id) && (m.Health[id] != place.Up || g.HasLostDisk(id) || m.space[id].MayRefuse() && g.On(id).Missing > 0)
+	}
+	return g.CanSpare(m.resting, g.SlotsOf) && !slices.ContainsFunc(g.Holders, isStuck)
 }
 
 // handOver moves a group, and counts the move against its new holders.

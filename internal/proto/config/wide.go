@@ -138,12 +138,14 @@ func (c *Config) Codes(g *Group) bool {
 }
 
 // CanSpare reports whether the group would survive one more fault while these servers are stopped, given the slots of each.
+// That fault may be of the member with the most slots.
 func (g *Group) CanSpare(servers []ServerID, slotsOf func(ServerID) Slots) bool {
 	var slots Slots
 	for _, id := range servers {
 		slots |= slotsOf(id)
 	}
-	return (slots&CopySlots).Count() <= 1 && (!g.IsWide() || slots.Count() < g.Code.M)
+	return (slots&CopySlots).Count() <= 1 &&
+		(!g.IsWide() || !slices.ContainsFunc(g.Members(), func(id ServerID) bool { return (slots | slotsOf(id)).Count() > g.Code.M }))
 }
 
 // Widening gives a group of copies a code, and holders for the slots after the third.
