@@ -122,6 +122,9 @@ func (s *Server) takeFolders(cfg *config.Config) error {
 	if err := s.checkPieces(all[1:], cfg); err != nil {
 		return err
 	}
+	if err := s.checkOldDisks(all, cfg); err != nil {
+		return err
+	}
 	if err := s.label(folders, cfg); err != nil {
 		s.Log.Warn("cannot label a directory yet", "error", err) // a disk that is full must still start
 	}

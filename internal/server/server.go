@@ -221,6 +221,9 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 		return s.follower.newest.Answer(req.Watch)
 	}
 	r := s.running.Load()
+	if r == nil && req.HasPieces != nil {
+		return s.hasPiecesAtStart(req.HasPieces)
+	}
 	if r == nil {
 		return &wire.Reply{Status: wire.NotReady, Problem: "the server is starting"}
 	}

@@ -228,6 +228,24 @@ func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
 	s.expectLabels(s1)
 }
 
+// The two clusters have the same groups and eras, so only the other members can tell whose the blobs are.
+func TestAnOldDiskIsTakenOnlyIfAnotherMemberHasItsBlobs(t *testing.T) {
+	s, other := newLabelled(t, 1, 2), newLabelled(t, 2, 2)
+	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("ahead") })
+	for _, n := range s.nodes {
+		s.kill(n)
+		s.asOfFormat2(n, n.name)
+	}
+	mixed := s.copyOf(s.nodes[0])
+	mixed.bays = s.asOfFormat2(s.adopt(other.nodes[0]), "s1").bays
+	s.boot(s.nodes[1])
+	s.boot(s.nodes[2])
+	s.await("the boots of servers that ask each other", time.Minute, func() bool { return s.nodes[1].serving() && s.nodes[2].serving() })
+	s.expectRefusal(mixed, "s1/1/pieces holds pieces of an earlier release that no other server")
+	s.expectTaken(s.nodes[0])
+	s.expectLabels(s.nodes[0])
+}
+
 func TestADamagedLabelIsNoStrangers(t *testing.T) {
 	s := newLabelled(t, 1, format.Newest)
 	n := s.nodes[0]

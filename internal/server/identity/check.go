@@ -108,7 +108,7 @@ func isBornWithID(id config.ClusterID) bool { return !id.IsZero() && !id.Upgrade
 // checkOld goes by the name that format 2 left, which has no checksum. One that is a bit away from this server's
 // is taken for damage, unless the config has such a server.
 func (s Self) checkOld(f Folder, cluster config.ClusterID) error {
-	switch owner := f.oldOwner(); {
+	switch owner := f.OldOwner(); {
 	case owner == "" || f.Unused:
 		return nil
 	case isBornWithID(cluster):

@@ -10,4 +10,4 @@ package identity
 // It checks before each answer and after it. A boot from another address waits while that name still reports.
 //
 // A damaged label is logged and written again. A directory of release 0.1.0 or 0.2.0 is labelled once its name, its config
-// and the blobs that it holds have been checked.
+// and the blobs that it holds have been checked. Another member must have one of the blobs of a further disk.

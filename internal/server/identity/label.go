@@ -73,8 +73,8 @@ func (f Folder) Label() (l Label, ok bool) {
 	return Label{}, false
 }
 
-// oldOwner returns the name that format 2 left, or nothing if the file holds no such thing.
-func (f Folder) oldOwner() string {
+// OldOwner returns the name that format 2 left, or nothing if the file holds no such thing.
+func (f Folder) OldOwner() string {
 	name, whole := strings.CutSuffix(string(f.Content), "\n")
 	if !whole || len(f.Content) >= sector || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return ""
@@ -87,7 +87,7 @@ func (f Folder) IsDamaged() bool {
 	if l, ok := f.Label(); ok {
 		return !bytes.Equal(f.Content, l.encode())
 	}
-	return len(f.Content) > 0 && f.oldOwner() == ""
+	return len(f.Content) > 0 && f.OldOwner() == ""
 }
 
 // Has reports whether writing l would change nothing.

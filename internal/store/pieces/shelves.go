@@ -35,3 +35,21 @@ func (s *Store) Shelves() (shelves []Shelf) {
 	}
 	return shelves
 }
+
+// Sample returns the first pieces of the first groups that have any on the ith disk.
+func (s *Store) Sample(i, groups, piecesEach int) (ids []record.BlobID, _ error) {
+	v := s.volumes[i]
+	for _, g := range v.groupIDs() {
+		page, err := v.list(g, record.BlobID{}, piecesEach)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page {
+			ids = append(ids, e.ID)
+		}
+		if groups -= min(len(page), 1); groups == 0 {
+			break
+		}
+	}
+	return ids, nil
+}
