@@ -263,6 +263,7 @@ func TestACoderUnderAnOldEpochDropsNoCopy(t *testing.T) {
 		r.give(3+i, r.spare(i))
 	}
 	r.within(500*ms, "completing before any shard is stored", func() bool { return r.group().IsComplete() })
+	r.cutOff(r.servers[3:6]...)
 	r.wait(aWhile)
 	r.checkWhole()
 }
@@ -329,11 +330,20 @@ func TestHoldersThatSwapSlotsSwapShards(t *testing.T) {
 // The only shards left are with servers that have other slots now.
 func TestAHolderKeepsTheShardOfAFormerSlotUntilTheEpochIsComplete(t *testing.T) {
 	r := newWideRig(t, 3, 3)
-	r.saveCoded(2)
+	b := r.saveCoded(2)
 	lift := r.block(fetches)
+	r.controlling = false
 	r.move(r.servers[3], r.servers[4], r.servers[5], r.servers[0], r.servers[1], r.servers[2])
 	r.wait(aWhile)
 	lift()
+	r.wait(ample)
+	r.checkWhole()
+	for slot, s := range r.servers[:6] {
+		if !r.kinds(s, b).Has(record.ShardKind(slot)) {
+			t.Fatalf("whole: %s has dropped the shard of its former slot before the epoch is complete", s.name)
+		}
+	}
+	r.controlling = true
 	r.settle()
 }
 
@@ -364,11 +374,11 @@ func TestNoShardIsDroppedOnceItsSlotHasComeBack(t *testing.T) {
 	r.awaitComplete()
 	r.give(4, heir)
 	r.awaitComplete()
-	r.setSyncTime(time.Second, both)
-	r.within(time.Minute, "the first drop", func() bool { return both.holder.Stats().Pieces < 10*smallPage })
+	r.late = func(reply *wire.Reply) bool { return reply.From.Server == heir.id && reply.Shown != nil }
+	r.within(time.Minute, "the heir's word that it has the shards", func() bool { return r.delayed > 0 })
+	r.late = nil
 	r.give(4, both)
-	r.setSyncTime(ms, both)
-	r.awaitComplete()
+	r.settle()
 	r.wait(ample)
 	r.checkWhole()
 }

@@ -17,8 +17,16 @@ func TestACopyThatIsSyncedAfterItsEpochIsNotAcknowledged(t *testing.T) {
 	r.wait(10 * ms)
 	r.move(r.servers[3:6]...)
 	r.within(slowSync/4, "completing during the sync", func() bool { return r.group().IsComplete() })
+	r.cutOff(a, b)
 	r.wait(3 * slowSync)
 	r.finish()
+}
+
+// cutOff keeps servers from handing anything back. Nobody may count on that from one that is no member, and so may be destroyed.
+func (r *rig) cutOff(servers ...*server) {
+	for _, s := range servers {
+		r.block(from(s, everything))
+	}
 }
 
 func TestAMemberThatIsBehindAnswersNoComparison(t *testing.T) {
