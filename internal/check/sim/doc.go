@@ -31,10 +31,9 @@ package sim
 // the states that the rules exist for, so bias.go steers each storm. TestSeeds fails if its batch misses one of the states
 // in reach.go.
 //
-// Only one server at a time may have lost data, while any number may have late disks or be given up. About 3% of seeds,
-// and up to 10% of those that go for disks, end early, at the known limit of a rollback that nobody saw, or of rot that
-// nobody has found. A batch fails if many more do. Once a seed has salvaged a group, no disk is destroyed and files may be
-// called lost, but all must be back at the end.
+// Only one server at a time may have lost data, while any number may have late disks or be given up. Once a seed has
+// salvaged a group, or done without a member beside a rollback or rot that nobody has seen, no disk is destroyed and files
+// may be called lost, but all must be back at the end.
 //
 // # Checks
 //

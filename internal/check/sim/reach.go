@@ -100,9 +100,6 @@ const (
 	rollbackUnseen      Mark = "rollback that nobody saw"
 )
 
-// KnownLimit is reached by a run that ends early, and so escapes the last checks.
-const KnownLimit Mark = "run ended at the known limit"
-
 // Expected returns the marks that a few hundred seeds must reach between them.
 func Expected() []Mark {
 	return []Mark{

@@ -69,9 +69,6 @@ type sim struct {
 	codecs  stripe.Codecs
 }
 
-// errKnownLimit ends a run that has met two faults on one route. It is not a failure.
-var errKnownLimit = errors.New("the controller vouched for a disk whose rollback nobody saw")
-
 // Run simulates one seed. If trace is not nil, every event is written to it.
 func Run(seed uint64, trace io.Writer) Result {
 	return run(seed, trace, drawProfile, func(s *sim) []func() {
@@ -104,11 +101,7 @@ func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases f
 			phase()
 		}
 	}
-	err := s.Err()
-	if errors.Is(err, errKnownLimit) {
-		err = nil
-	}
-	return Result{Err: errors.Join(err, s.checkUploads(), s.checkHistory()), Reached: s.reached, Steps: s.Steps(), Elapsed: s.Elapsed()}
+	return Result{Err: errors.Join(s.Err(), s.checkUploads(), s.checkHistory()), Reached: s.reached, Steps: s.Steps(), Elapsed: s.Elapsed()}
 }
 
 // begin starts the cluster and creates its buckets, with no faults.

@@ -142,9 +142,6 @@ func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, r
 			t.Errorf("no seed reached: %s", mark)
 		}
 	}
-	if early := b.reached[sim.KnownLimit]; early > 3+b.seeds/8 {
-		t.Errorf("%d of %d seeds ended early, so the known limit excuses too much", early, b.seeds)
-	}
 	if left := runtime.NumGoroutine() - goroutines; left > runtime.GOMAXPROCS(0) { // the workers may not quite have gone
 		t.Errorf("%d goroutines are left over", left)
 	}
