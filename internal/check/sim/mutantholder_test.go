@@ -36,8 +36,8 @@ func holderMutants() []scriptedMutant {
 			in("answer.go", "page, err = h.Pieces.Since(id, record.Position{}, limit)",
 				"head, _ := h.Pieces.Head(id)\npage, err = h.Pieces.Since(id, record.Position{Run: head.Run, Seq: min(after.Seq, head.Seq)}, limit)")},
 
-		{"drain-early", dir, "TestAFormerHolderKeepsItsPiecesUntilTheEpochIsComplete", "copies: ",
-			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder(")},
+		{"drain-early", dir, "TestAFormerHolderKeepsItsPiecesUntilTheEpochIsComplete", "copies: ", slices.Concat(
+			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder("), in("group.go", "info.Pieces > 0", "info.Pieces < 0"))},
 		{"drain-late", dir, "TestASlotThatComesBackStartsAfterTheDrop", "copies: ",
 			in("group.go", "h.Pieces.DropGroup(id)", "h.Runtime.Go(func() { h.Tasks.Sleep(3 * time.Second); h.Pieces.DropGroup(id) })")},
 

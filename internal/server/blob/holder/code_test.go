@@ -376,7 +376,7 @@ func TestNoShardIsDroppedOnceItsSlotHasComeBack(t *testing.T) {
 	r.awaitComplete()
 	r.late = func(reply *wire.Reply) bool { return reply.From.Server == heir.id && reply.Shown != nil }
 	r.within(time.Minute, "the heir's word that it has the shards", func() bool { return r.delayed > 0 })
-	r.late = nil
+	r.wait(100 * ms) // until the other holders have answered
 	r.give(4, both)
 	r.settle()
 	r.wait(ample)

@@ -181,6 +181,7 @@ func TestAnOfferedPieceIsNotDroppedOnceItsSlotHasComeBack(t *testing.T) {
 	r.late = func(reply *wire.Reply) bool { return reply.From.Server == last.id && reply.Shown != nil }
 	lift()
 	r.within(aWhile, "the offer", func() bool { return r.delayed > 0 })
+	r.wait(100 * ms) // until the other holders have answered
 	r.move(a)
 	r.finish()
 }

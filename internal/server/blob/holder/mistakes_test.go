@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -113,6 +114,7 @@ func TestTheOnlyCopiesMayBeTwoEpochsBack(t *testing.T) {
 	r.fill(3, a, b, c)
 	lift := r.block(fetches)
 	r.move(r.servers[3:6]...)
+	r.cutOff(a, b, c)
 	r.wait(time.Second)
 	r.move(r.servers[6:9]...)
 	r.wait(aWhile)
@@ -127,6 +129,7 @@ func TestTheOnlyCopyMayBeOnTheMemberThatDoesNotAnswer(t *testing.T) {
 	lift := r.block(to(a, everything))
 	r.replace(b, r.servers[3])
 	r.move(r.servers[4])
+	r.cutOff(a)
 	r.wait(aWhile)
 	lift()
 	r.finish()
@@ -137,6 +140,7 @@ func TestAFailedFetchIsNeverSkipped(t *testing.T) {
 	r.fill(3*smallPage, a, b, c)
 	lift := r.block(fetches)
 	r.move(r.servers[3:6]...)
+	r.cutOff(a, b, c)
 	r.wait(aWhile)
 	lift()
 	r.finish()
@@ -199,10 +203,8 @@ func TestASlotThatComesBackStartsAfterTheDrop(t *testing.T) {
 	r.move(r.servers[3])
 	r.setSyncTime(100*ms, a)
 	r.awaitComplete()
-	r.wait(ms)
+	r.within(time.Minute, "the drop", func() bool { return strings.Contains(a.logged.String(), "dropping a group") })
 	r.move(a)
-	r.awaitComplete()
-	r.wait(aWhile)
 	r.finish()
 }
 
