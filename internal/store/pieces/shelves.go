@@ -47,7 +47,8 @@ func (s *Store) Sample(i, groups, piecesEach int) (ids []record.BlobID, _ error)
 		for _, e := range page {
 			ids = append(ids, e.ID)
 		}
-		if groups -= min(len(page), 1); groups == 0 {
+		groups -= min(len(page), 1)
+		if groups == 0 {
 			break
 		}
 	}
