@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/records"
 )
 
 // In these tests no server is told that a client has gone, as behind a proxy or a partition that hides the close.
@@ -286,5 +287,38 @@ func TestARevokedKeyFinishesNothingOnAServerThatHadNotHeard(t *testing.T) {
 	}
 	if err := s.tryFor(n, caller, func(c *object.Service) error { return c.CreateBucket("other") }); !errors.Is(err, object.ErrRevoked) {
 		t.Errorf("a new bucket: %v", err)
+	}
+}
+
+// Owners forget a tombstone one by one, so it can show again after a query has found nothing.
+func TestAWriteThatWasHeldUpTakesNoOldDeleteForItsReplacement(t *testing.T) {
+	s := newScript(t)
+	s.keepInline()
+	deleted := record.Version{Window: s.chain().Last().Num, Counter: 1}
+	tombstone := record.Record{Version: deleted, Origin: deleted, Stamp: deleted.Window}
+	s.plan(api.Move{})
+	s.wait(15 * time.Second) // so that the move comes before the put gives up
+	n := s.outsider()
+	heal := s.block(queries().from(n))
+	old := s.beginPut(n, false)
+	s.until("a new floor", func() bool { return s.chain().Floor() > deleted.Window })
+	s.wait(time.Second) // for every server to hear of it
+	a, b, c := s.owners()
+	heal()
+	looked := false
+	heal = s.block(func(p *world.Packet) bool {
+		look := queries().from(n)(p) && p.Request.Query.Version.IsZero()
+		looked = looked || look
+		return look
+	})
+	s.until("the old put's look for a replacement", func() bool { return looked })
+	for _, owner := range []*node{a, b, c} {
+		merge := records.Batch{Merge: []record.Entry{{Key: s.storedKey(), Record: tombstone}}}
+		s.do(t, owner, func(*object.Service) error { return owner.store.Submit(merge).Wait() })
+	}
+	heal()
+	s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })
+	if got := s.read(); old.Outcome == history.OK && got != old.Value {
+		t.Errorf("the put was acknowledged, and a read finds %v", got)
 	}
 }

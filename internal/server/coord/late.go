@@ -51,14 +51,24 @@ func (w *writer) cameLater(counter uint64) bool {
 	return late && w.Within(waited, config.Time(counter))
 }
 
+// ceiling returns a version that is no lower than any that was confirmed before a query found a winner. If it found none,
+// some owner may still have a tombstone that the others have forgotten. That is from an earlier window.
+func (w *writer) ceiling(winner *record.Record) *record.Version {
+	if winner.Origin.IsZero() {
+		return new(winner.Version.Max(record.Version{Window: w.window.Num}))
+	}
+	return &winner.Version
+}
+
 // yieldTo returns nil if the write may replace a winner.
 func (w *writer) yieldTo(winner *record.Record) error {
 	if w.cameLater(winner.Origin.Counter) || w.Since != nil && (winner.Origin.Above(*w.before) || w.key.Bucket != w.Since.Bucket) {
 		return ErrLate
 	}
 	// A delete that came later has left no trace, if the floor has passed it and grace is over.
+	// The owners may know of a higher floor than this server, but of none above the window that they have answered for.
 	waited, late := w.waited()
-	if late && w.Value.Live && winner.Origin.IsZero() && waited > w.config.Settings.GracePeriod() && w.Within(waited, w.chain.Windows[0].Start) {
+	if late && w.Value.Live && winner.Origin.IsZero() && waited > w.config.Settings.GracePeriod() && w.Within(waited, w.window.Start) {
 		return ErrLate
 	}
 	return nil

@@ -39,6 +39,8 @@ type phase struct {
 	calls   []call
 	// abort, when set, ends a phase that is held up, so that the request queries again.
 	abort func() bool
+	// linger is the least time that it waits for answers that it would like.
+	linger time.Duration
 }
 
 type call struct {
@@ -159,7 +161,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			p.askIdle(0)
 		}
 		if v == wouldLike && !satisfied {
-			satisfied, wake = true, o.Runtime.Elapsed()+hedge
+			satisfied, wake = true, o.Runtime.Elapsed()+max(hedge, p.linger)
 		}
 		switch {
 		case v == enough, satisfied && p.waiting() == 0:

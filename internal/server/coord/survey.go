@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
+
+// lastOwnerWait is how long a survey waits for the owners beyond a quorum, if it wants them. A page takes longer than a query,
+// and doing without an owner means reading every tombstone.
+const lastOwnerWait = 25 * time.Millisecond
 
 // survey is rule 2 for a run of names, on all of a bucket's routes at once. Each server gets one request for all its routes.
 //
@@ -64,6 +69,7 @@ func (l *lister) survey() (*survey, error) {
 	}
 	p := l.start(servers, eager, func(rank int) wire.Request { return s.request(servers[rank]) })
 	p.abort = func() bool { return l.abandoned() || slices.ContainsFunc(s.routes, (*surveyedRoute).outdated) }
+	p.linger = lastOwnerWait
 	var refusal error
 	err = p.wait(func(id config.ServerID, reply *wire.Reply) verdict {
 		var whole bool

@@ -190,7 +190,7 @@ func (w *writer) plainQuery() (*findings, error) {
 	version, t, err := w.announce(w.id, w.attempt, q)
 	w.originate(version)
 	if err == nil {
-		w.before = cmp.Or(w.before, &t.winner.Version)
+		w.before = cmp.Or(w.before, w.ceiling(&t.winner))
 		err = w.yieldTo(&t.winner)
 	}
 	if err == nil && (w.cameLater(t.counter()) || w.Since != nil) {
