@@ -94,7 +94,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 	defer network.Close()
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {
 		member := control.Start(control.Options{
-			Runtime: rt, Ledger: l, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log),
+			Runtime: rt, Ledger: l, Members: f.Members, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log),
 			Audit: admin.NewClient(rt, network, f.Members).AuditAll,
 		})
 		serving.Store(member)

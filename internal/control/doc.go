@@ -24,9 +24,14 @@ package control
 //
 // # When the members start
 //
-// If a majority have the config and no server contradicts it, they wait for half of the servers to answer. If fewer have
-// it, a server has a newer or different one, or the list of members has changed, they wait for every server, and for
-// every member that does not refuse connections. If nobody has it, they wait for every member and witness.
+// If a majority have the config and no server contradicts it, they wait for half of the servers to answer, or for all but
+// one if their machines have rebooted, since their disks may then be old. If fewer have it, a server has a newer or
+// different one, or the list of members has changed, they wait for every server, and for every member that does not
+// refuse connections. If nobody has it, they wait for every member and witness. Nobody waits for a server that has left.
+//
+// The config names the members, and those that were removed. Those begin nothing without the copy of a present member.
+//
+// The leader gives way if more servers reach another member for 6 s. A member whose disk hangs for 5 s leaves.
 //
 // # The cluster's time
 //

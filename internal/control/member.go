@@ -38,6 +38,8 @@ const (
 type Options struct {
 	Runtime env.Runtime
 	Ledger  Ledger
+	// Members are the addresses of those that keep the ledger, for the config to name.
+	Members []string
 	// Settings are those of a new cluster. Zero means the defaults.
 	Settings config.Settings
 	// Overrides are applied to the cluster's settings whenever this member becomes the controller.
@@ -205,7 +207,7 @@ func (m *Member) lead() error {
 	return nil
 }
 
-// adoptConfig writes what a new controller finds missing: its settings, and a format level.
+// adoptConfig writes what a new controller finds missing: its settings, the list of members, and a format level.
 func (m *Member) adoptConfig() error {
 	var delta config.Delta
 	level := m.Config().Format
@@ -221,7 +223,11 @@ func (m *Member) adoptConfig() error {
 	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)).At(max(level, delta.Format)); wanted != stored {
 		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
 	}
-	if delta.Format == 0 && delta.Settings == nil {
+	members := slices.Sorted(slices.Values(m.opts.Members))
+	if max(level, delta.Format) >= config.ControlsFormat && !slices.Equal(members, m.Config().Controls.Members) {
+		delta.Controls = members
+	}
+	if delta.Format == 0 && delta.Settings == nil && delta.Controls == nil {
 		return nil
 	}
 	return m.write(delta.Encode())

@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -54,6 +55,8 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusForbidden, "AccessDenied", "The access key does not allow this."}
 	case errors.Is(err, object.ErrOverQuota):
 		return &apiError{http.StatusForbidden, "QuotaExceeded", "Nothing was stored, because " + err.Error() + "."}
+	case errors.Is(err, config.ErrTooBulky):
+		return &apiError{http.StatusBadRequest, "InvalidRequest", "Nothing was changed, because " + err.Error() + "."}
 	case errors.Is(err, object.ErrNoSuchKey):
 		return &apiError{http.StatusNotFound, "NoSuchKey", "The key does not exist."}
 	case errors.Is(err, object.ErrLost):

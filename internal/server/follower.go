@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -44,6 +45,8 @@ type follower struct {
 	mu      sync.Mutex
 	wanted  config.Version
 	ahead   config.ServerID // who has the wanted version, or 0 for the control members
+	// invited is set while a watch is out to a member that has announced itself.
+	invited atomic.Bool
 	// absorbing is held by the task that publishes to newest.
 	absorbing sync.Mutex
 }
@@ -126,6 +129,15 @@ func (f *follower) chase() {
 		}
 		_ = f.watch(address, 0, watchTimeout) // whoever is still ahead will be heard from again
 	}
+}
+
+// answer serves another process's watch.
+func (f *follower) answer(w *wire.Watch) *wire.Reply {
+	if w.NewsAt != "" && !f.invited.Swap(true) {
+		_ = f.watch(w.NewsAt, 0, watchTimeout) // it asks again
+		f.invited.Store(false)
+	}
+	return f.newest.Answer(w)
 }
 
 var errNoNews = errors.New("it has nothing that extends this server's config")

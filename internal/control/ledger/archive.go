@@ -12,22 +12,25 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/secret"
+	"baton.example/baton/internal/sys/tip"
 )
 
 // An archive file is a sequence of records, with big-endian numbers:
 //
 //	length of the rest: uint32 | CRC32C of the rest: uint32 | kind | body
 //
-// The first is the header and the second names the members. Deltas and promises follow in the order in which they were made.
+// The first is the header, and the next name the members and the further secrets. Deltas and promises follow in the order in which they were made.
 const (
 	headerRecord  = 'h' // format level: uint8 | cluster: 8 bytes | epoch: uint64 | base: uint64 | snapshot
 	membersRecord = 'm' // addresses, with blanks between
+	secretRecord  = 's' // cluster: 8 bytes
 	deltaRecord   = 'd' // the next delta
 	promiseRecord = 'p' // epoch: uint64
 
@@ -35,14 +38,21 @@ const (
 	headerPrefix = 1 + 8 + 8 + 8
 )
 
-var errDamaged = errors.New("it is damaged")
+// hungAfter is how long a small write may take.
+const hungAfter = 5 * time.Second
+
+var (
+	errDamaged = errors.New("it is damaged")
+	errHangs   = errors.New("its disk hangs")
+)
 
 // clusterID tells one cluster's archive from another's.
 type clusterID [8]byte
 
-// clusterIDs returns the id to write, and then those that the archive may have from before a rotation of the secret.
+// clusterIDs returns the id of each secret in a file. An archive is stamped with all of them, and opens with any one.
+// So it outlasts a rotation, whenever the old secret's line is removed.
 func clusterIDs(s secret.Secret) (ids []clusterID) {
-	for _, one := range append([]secret.Secret{s}, s.All()...) {
+	for _, one := range s.All() {
 		ids = append(ids, clusterID(binary.BigEndian.AppendUint64(nil, one.Digest())))
 	}
 	return ids
@@ -57,10 +67,13 @@ type contents struct {
 
 // archive is all that a member keeps across restarts.
 type archive struct {
-	path    string
-	cluster clusterID
-	synced  atomic.Pointer[contents]
-	failed  func(error) // told of the first write that fails
+	path     string
+	stamps   []clusterID
+	synced   atomic.Pointer[contents]
+	failed   func(error) // told of the first write that fails
+	tip      *tip.File
+	standing atomic.Uint32
+	due      atomic.Pointer[time.Time] // when the write under way should have ended
 
 	mu   sync.Mutex
 	file *os.File
@@ -69,7 +82,7 @@ type archive struct {
 
 // openArchive treats a damaged file as a missing one. The config is then recovered from the other members or the servers.
 func openArchive(path string, ids []clusterID, log *slog.Logger, failed func(error)) (*archive, error) {
-	a := &archive{path: path, cluster: ids[0], failed: failed}
+	a := &archive{path: path, stamps: ids, failed: failed}
 	var c contents
 	b, err := os.ReadFile(path)
 	if err == nil {
@@ -94,12 +107,10 @@ func parseArchive(b []byte, ids ...clusterID) (c contents, err error) {
 			return c, err
 		}
 	}
-	switch {
-	case len(header) < 1+headerPrefix:
+	if len(header) < 1+headerPrefix {
 		return c, errDamaged
-	case !slices.Contains(ids, clusterID(header[2:10])):
-		return c, errors.New("it belongs to a cluster with another secret")
 	}
+	ours := slices.Contains(ids, clusterID(header[2:10]))
 	c.Epoch, c.Base = epoch(binary.BigEndian.Uint64(header[10:])), config.Version(binary.BigEndian.Uint64(header[18:]))
 	c.Snapshot = header[1+headerPrefix:]
 	for len(b) > 0 {
@@ -109,6 +120,8 @@ func parseArchive(b []byte, ids ...clusterID) (c contents, err error) {
 		case !ok && len(rest) == 0: // the last write was cut short
 		case ok && record[0] == membersRecord:
 			c.Members = strings.Fields(string(record[1:]))
+		case ok && record[0] == secretRecord && len(record) == 1+8:
+			ours = ours || slices.Contains(ids, clusterID(record[1:]))
 		case ok && record[0] == deltaRecord:
 			c.Deltas = append(c.Deltas, record[1:])
 		case ok && record[0] == promiseRecord && len(record) == 1+8:
@@ -116,6 +129,9 @@ func parseArchive(b []byte, ids ...clusterID) (c contents, err error) {
 		default:
 			return contents{}, errDamaged
 		}
+	}
+	if !ours {
+		return contents{}, errors.New("it belongs to a cluster with another secret")
 	}
 	return c, nil
 }
@@ -171,6 +187,7 @@ func (a *archive) change(write func(*contents) error) error {
 		return a.err
 	}
 	c := a.contents()
+	defer a.allow(0)()
 	if err := write(&c); err != nil {
 		a.err = fmt.Errorf("writing the config: %w", err)
 		a.failed(a.err)
@@ -178,6 +195,18 @@ func (a *archive) change(write func(*contents) error) error {
 	}
 	a.synced.Store(&c)
 	return nil
+}
+
+// allow gives the write under way the time that a slow disk takes for so many bytes.
+func (a *archive) allow(bytes int) (ended func()) {
+	due := time.Now().Add(hungAfter + time.Duration(bytes>>20)*time.Second)
+	a.due.Store(&due)
+	return func() { a.due.Store(nil) }
+}
+
+func (a *archive) hangs() bool {
+	due := a.due.Load()
+	return due != nil && time.Now().After(*due)
 }
 
 func (a *archive) promise(e epoch) error {
@@ -191,14 +220,22 @@ func (a *archive) promise(e epoch) error {
 func (a *archive) append(deltas [][]byte) error {
 	return a.change(func(c *contents) error {
 		c.Deltas = append(c.Deltas, deltas...)
-		return a.extend(appendDeltas(nil, deltas))
+		err := a.extend(appendDeltas(nil, deltas))
+		if err == nil {
+			a.noteWhole(c)
+		}
+		return err
 	})
 }
 
 func (a *archive) replace(h history) error {
 	return a.change(func(c *contents) error {
 		c.history, c.Deltas = h, slices.Clip(h.Deltas)
-		return a.rewrite(*c)
+		err := a.rewrite(*c)
+		if err == nil {
+			a.noteWhole(c)
+		}
+		return err
 	})
 }
 
@@ -214,6 +251,7 @@ func (a *archive) compact(v config.Version, snapshot []byte) error {
 }
 
 func (a *archive) extend(records []byte) error {
+	defer a.allow(len(records))()
 	if _, err := a.file.Write(records); err != nil {
 		return err
 	}
@@ -221,9 +259,13 @@ func (a *archive) extend(records []byte) error {
 }
 
 func (a *archive) rewrite(c contents) (err error) {
-	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.cluster[:], number(c.Epoch), number(c.Base), c.Snapshot)
+	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.stamps[0][:], number(c.Epoch), number(c.Base), c.Snapshot)
 	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
+	for _, id := range a.stamps[1:] {
+		b = appendRecord(b, secretRecord, id[:])
+	}
 	b = appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
+	defer a.allow(len(b))()
 	if err := durable.WriteFile(a.path, b); err != nil {
 		return err
 	}

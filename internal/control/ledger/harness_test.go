@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ type testServer struct {
 	address string
 	feed    *feed.Feed
 	stop    func()
+	invited atomic.Bool // a member has told it where there is news
 }
 
 func must[T any](v T, err error) T {
@@ -89,7 +91,12 @@ func newPlane(t *testing.T, members int) *plane {
 // runningPlane has every member up, and every server in its config.
 func runningPlane(t *testing.T, members int) *plane {
 	p := newPlane(t, members)
-	for i := range members {
+	p.run()
+	return p
+}
+
+func (p *plane) run() {
+	for i := range p.members {
 		p.start(i)
 	}
 	var d config.Delta
@@ -97,15 +104,19 @@ func runningPlane(t *testing.T, members int) *plane {
 		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Address: s.address})
 	}
 	p.appendDelta(d.Encode())
-	for i := range members {
+	for i := range p.members {
 		p.expectConfig(i)
 	}
-	return p
 }
 
 func (p *plane) startServer(i int) {
 	s := p.servers[i]
-	s.stop = rpc.Serve(must(net.Listen("tcp", s.address)), p.secret.TLS(), func(r *wire.Request) *wire.Reply { return s.feed.Answer(r.Watch) }).Close
+	s.stop = rpc.Serve(must(net.Listen("tcp", s.address)), p.secret.TLS(), func(r *wire.Request) *wire.Reply {
+		if r.Watch.NewsAt != "" {
+			s.invited.Store(true)
+		}
+		return s.feed.Answer(r.Watch)
+	}).Close
 }
 
 func (p *plane) addresses() (list []string) {

@@ -10,6 +10,10 @@ import (
 // epoch numbers the etcd clusters that have carried the config, from 1.
 type epoch uint64
 
+// firstEpochAt returns the least number for an epoch that is founded at a version when archives have been lost. Their promises
+// are lost with them, and an absent member may return with one. This outranks all that were made after an earlier such founding.
+func firstEpochAt(v config.Version) epoch { return epoch(v) * 1_000_000 }
+
 // history is a config as a snapshot and the deltas that follow it. Its slices are only ever appended to.
 type history struct {
 	Epoch    epoch    // in which it was last written; 0 for the history of an empty directory

@@ -17,9 +17,15 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
+	"baton.example/baton/internal/sys/tip"
 )
 
-const pollEvery = 100 * time.Millisecond
+const (
+	pollEvery = 100 * time.Millisecond
+	// relistenFor is how long a version that was claimed before a declaration of losses still counts. It may have been
+	// a lost server's. One that is alive claims it again meanwhile.
+	relistenFor = 5 * time.Second
+)
 
 // member is either waiting, or in a session.
 type member struct {
@@ -39,6 +45,9 @@ type member struct {
 	handler    wire.Handler // nil until the session has a released version and a vote
 	controller string       // another member that led at the last poll
 	heard      config.Version
+	heardOnce  config.Version // before the last declaration
+	declared   time.Time
+	audience   audience
 	lost       []string
 	problem    string
 	cluster    config.ClusterID // of the archive, when the last wait began
@@ -71,15 +80,18 @@ func Run(ctx context.Context, o Options) error {
 
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	reached := tip.Open(o.Dir, o.Log)
+	defer reached.Close()
 	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), o.Log, fail)
 	if err != nil {
 		return err
 	}
 	defer a.close()
+	a.judgeBy(reached)
 	client := rpc.NewClient(o.Secret.TLS())
 	context.AfterFunc(running, client.Close)
 
-	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}}
+	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}, audience: audience{}}
 	statusCommand().route(m.routes, m.status)
 	fetchCommand().route(m.routes, m.fetch)
 	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
@@ -115,6 +127,7 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 	}
 	m.mu.Lock()
 	handler, problem, controller := m.handler, m.problem, m.controller
+	m.audience.hear(req, handler != nil && m.session.Leads())
 	if m.waiting != 0 {
 		m.heard = max(m.heard, req.From.Config)
 		if req.Watch != nil {
@@ -132,17 +145,25 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 	return reply
 }
 
+// status fails while the disk hangs, so that the others count this member as absent.
 func (m *member) status(lost []string) (status, error) {
+	if m.archive.hangs() {
+		return status{}, errHangs
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(lost) > 0 && m.waiting != 0 && !slices.Equal(lost, m.lost) {
 		m.Log.Warn("an operator has declared these lost for good", "lost", lost)
-		m.lost, m.heard = lost, 0
+		m.lost, m.declared, m.heardOnce, m.heard = lost, time.Now(), max(m.heardOnce, m.heard), 0
+	}
+	if time.Since(m.declared) > relistenFor {
+		m.heardOnce = 0
 	}
 	c := m.archive.contents()
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
-		Heard: m.heard, Lost: m.lost, Problem: m.problem, Formats: format.Spoken(), Cluster: m.cluster,
+		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: m.problem, Formats: format.Spoken(), Cluster: m.cluster,
+		Standing: standing(m.archive.standing.Load()), Audience: m.audience.size(),
 	}, nil
 }
 
@@ -197,7 +218,7 @@ func (m *member) enter(waiting nonce, t ticket) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	assert.True(m.session == nil, "a member is in one session at a time")
-	m.session, m.heard, m.lost, m.problem = s, 0, nil, ""
+	m.session, m.heard, m.heardOnce, m.lost, m.problem = s, 0, 0, nil, ""
 	return nil
 }
 

@@ -48,6 +48,8 @@ type status struct {
 	Problem  string // why it is waiting
 	Formats  format.Range
 	Cluster  config.ClusterID // of its archive, when it last began to wait
+	Standing standing         // of its archive
+	Audience int              // how many servers have lately reported to it
 }
 
 // founding invites a waiting member into a new epoch.

@@ -95,7 +95,7 @@ func (m *member) found(present, absent []answer[status]) error {
 			return err
 		}
 	}
-	h, err := (&inquiry{net: m.net, log: m.Log, members: m.Members, witnesses: m.Witnesses, present: present, absent: absent}).confirm(h)
+	h, c, err := (&inquiry{net: m.net, log: m.Log, members: m.Members, witnesses: m.Witnesses, present: present, absent: absent}).confirm(h)
 	if err != nil {
 		return err
 	}
@@ -110,6 +110,12 @@ func (m *member) found(present, absent []answer[status]) error {
 	t := ticket{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h}
 	if err := m.enter(present[0].value.Waiting, t); err != nil {
 		return err
+	}
+	if named := c.Controls.Members; len(named) > 0 && !slices.Equal(named, m.Members) {
+		m.mu.Lock()
+		s := m.session
+		m.mu.Unlock()
+		s.tasks.Go(func() { m.announceList(s, c) })
 	}
 	for _, p := range present[1:] {
 		if _, err := foundCommand().call(m.net, p.address, founding{p.value.Waiting, t}); err != nil {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -20,11 +21,14 @@ const (
 	beyondAll config.Version = math.MaxInt64
 )
 
-// inquiry asks the servers whether a history may begin the next epoch.
+// inquiry asks the servers whether a history may begin the next epoch. How many must answer depends on the members' archives.
 //
-// If a majority of members still have archives and no server contradicts the best one, half of the servers that have not left suffice.
-// Otherwise disks have been lost or rolled back, or the members are new. Then the best copy anywhere is taken, and
-// only hearing from everyone proves that there is no better one.
+//	a majority are whole     half of the servers, if none contradicts the best archive
+//	a majority are there     all but one. Any of them may be old, but it takes two servers to acknowledge a write under a config.
+//	else                     all. Disks have been lost or rolled back, or the members are new. The best copy anywhere is taken,
+//	                         and only hearing from everyone proves that there is no better one.
+//
+// Servers that have left are never waited for.
 type inquiry struct {
 	net                wire.Network
 	log                *slog.Logger
@@ -32,61 +36,79 @@ type inquiry struct {
 	present, absent    []answer[status]
 }
 
-// confirm returns h, or what must take its place, or what the members must wait for.
-func (q *inquiry) confirm(h history) (history, error) {
-	archives, heard := 0, config.Version(0)
+// confirm returns h or what must take its place, with the config at its end, or what the members must wait for.
+func (q *inquiry) confirm(h history) (history, *config.Config, error) {
+	heard, archived := config.Version(0), h.Members
 	for _, p := range q.present {
 		heard = max(heard, p.value.Heard)
-		if p.value.Rank.Epoch > 0 {
-			archives++
-		}
 	}
-	rebuilding := archives < majority(q.members) || !slices.Equal(h.Members, q.members)
-	if err := q.checkDeparted(h.Members); err != nil {
-		return h, err
+	archives := count(q.present, stands(whole)) + count(q.present, stands(inDoubt))
+	rebuilding := archives < majority(q.members) || !slices.Equal(archived, q.members)
+	if err := q.checkDeparted(archived); err != nil {
+		return h, nil, err
 	}
 
 	// A copy taken from a server can name more servers, which may have better copies still.
 	for from := h.version(); ; rebuilding = true {
 		c, hashes, err := h.replay()
 		if err != nil {
-			return h, err
+			return h, nil, err
 		}
 		answered, silent := q.askServers(c)
 		if len(answered) == 0 {
-			return h, fmt.Errorf("no server answers: %s", describe(silent))
+			return h, nil, fmt.Errorf("no server answers: %s", describe(silent))
 		}
 		top := slices.MaxFunc(answered, func(a, b answer[config.Version]) int { return cmp.Compare(a.value, b.value) })
 		covered, err := q.covers(h, hashes, top)
 		if err != nil {
-			return h, err
+			return h, nil, err
 		}
 		if !covered {
 			if h, err = q.download(top); err != nil {
-				return h, err
+				return h, nil, err
 			}
 			if c.Cluster.Differs(h.cluster()) {
-				return h, fmt.Errorf("the server %s has the config of another cluster: give it or the members the right directories, and restart the members", top.address)
+				return h, nil, fmt.Errorf("the server %s has the config of another cluster: give it or the members the right directories, and restart the members", top.address)
 			}
 			continue
 		}
+		if err := q.checkList(c.Controls, archived); err != nil {
+			return h, nil, err
+		}
 		if err := q.enough(c, rebuilding, len(answered), silent); err != nil {
-			return h, err
+			return h, nil, err
 		}
 		if heard > h.version() {
-			return h, fmt.Errorf("a server has config version %d, and the witnesses have only %d: add it to --witnesses", heard, h.version())
+			return h, nil, fmt.Errorf("a server has config version %d, and the witnesses have only %d: add it to --witnesses", heard, h.version())
 		}
 		if rebuilding && h.version() > 0 {
+			h.Epoch = max(h.Epoch, firstEpochAt(h.version()))
 			q.log.Warn("the members were new or had lost config, so every server has been asked for it", "had", from, "config", h.version())
 		}
-		return h, nil
+		return h, c, nil
 	}
+}
+
+// checkList tells a change of the list from former members that have started again with their old flags.
+// A removed member returns only beside the archive of a present one, or once those are declared lost.
+// archived is the list of the best archive.
+func (q *inquiry) checkList(named config.Controls, archived []string) error {
+	i := slices.IndexFunc(q.members, func(m string) bool { return slices.Contains(named.Removed, m) })
+	if i >= 0 && !slices.Equal(archived, named.Members) && len(q.departed(named.Members)) > 0 {
+		return fmt.Errorf("%s has been removed, and the control members are now %s: stop it for good, or declare those lost with `baton control recover`",
+			q.members[i], strings.Join(named.Members, ","))
+	}
+	return q.checkDeparted(named.Members)
+}
+
+// departed returns the members of an earlier list that have no part in the next epoch, and are not declared lost.
+func (q *inquiry) departed(former []string) []string {
+	return slices.DeleteFunc(slices.Clone(former), func(m string) bool { return slices.Contains(q.members, m) || q.lost(m) })
 }
 
 // checkDeparted makes sure that the members of the last epoch who have no part in the next one have stopped.
 func (q *inquiry) checkDeparted(former []string) error {
-	departed := slices.DeleteFunc(slices.Clone(former), func(m string) bool { return slices.Contains(q.members, m) || q.lost(m) })
-	running := slices.DeleteFunc(askAll(departed, func(address string) (status, error) {
+	running := slices.DeleteFunc(askAll(q.departed(former), func(address string) (status, error) {
 		s, err := statusCommand().call(q.net, address, nil)
 		return s, cmp.Or(err, errOtherMembers)
 	}), isStopped)
@@ -97,13 +119,16 @@ func (q *inquiry) checkDeparted(former []string) error {
 }
 
 func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent []answer[config.Version]) error {
-	if !rebuilding {
-		// The config keeps the servers that have left for ever, and in time they outnumber the others.
-		left := leftServers(c)
-		silent = slices.DeleteFunc(silent, func(a answer[config.Version]) bool { return left[a.address] })
-		if len(silent) > answered {
-			return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
-		}
+	// The config keeps the servers that have left for ever, and in time they outnumber the others.
+	left := leftServers(c)
+	silent = slices.DeleteFunc(silent, func(a answer[config.Version]) bool { return left[a.address] })
+	switch {
+	case rebuilding:
+	case len(silent) > answered:
+		return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
+	case len(silent) > 1 && count(q.present, stands(whole)) < majority(q.members):
+		return fmt.Errorf("the members' machines have rebooted, so all servers but one must answer or be declared lost with `baton control recover`; missing: %s", describe(silent))
+	default:
 		return nil
 	}
 	if c.Version == 0 {

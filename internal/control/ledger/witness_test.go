@@ -175,6 +175,7 @@ func TestRolledBackMembersWaitForHalfOfTheServers(t *testing.T) {
 	p.teach(1)
 	p.stop(0, 1, 2)
 	rollBack()
+	p.reboot(0, 1, 2)
 	for _, s := range p.servers[1:] {
 		s.stop()
 	}

@@ -35,6 +35,11 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(b.CORS) == 0 {
+		if err := d.Config.CheckBulk(&d.Delta, config.BulkOf(order.Rules())); err != nil {
+			return nil, err
+		}
+	}
 	result := &api.Imported{}
 	if b.Quota == (config.Quota{}) {
 		if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {

@@ -73,6 +73,9 @@ func (d *Draft) addKey(k config.Key) error {
 	case d.keyWithToken(k.ID.Token) != nil:
 		return fmt.Errorf("another key has the random part of %s", k.ID)
 	}
+	if err := d.Config.CheckBulk(&d.Delta, k.Bulk()); err != nil {
+		return err
+	}
 	d.Delta.CreateKeys = append(d.Delta.CreateKeys, k)
 	return nil
 }

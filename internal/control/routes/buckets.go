@@ -27,8 +27,7 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		return &wire.Reply{Status: wire.Absent}
 	}
 	if req.Action == wire.SetCORS {
-		d.setCORS(config.CORSChange{Bucket: b.ID, Rules: req.CORS}, token)
-		return &wire.Reply{}
+		return d.setCORS(b, req.CORS, token)
 	}
 	routes := OfBucket(d.Config, b)
 	if !d.Timed || slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.Claimed[r.ID]; return claimed }) {
@@ -63,14 +62,21 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 }
 
 // setCORS skips a repeat, which could overwrite newer rules.
-func (d *Draft) setCORS(change config.CORSChange, token config.Token) {
+func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.Token) *wire.Reply {
 	if d.Config.Spent(token) || slices.Contains(d.Delta.Spend, token) {
-		return
+		return &wire.Reply{}
 	}
-	d.Delta.CORS = append(d.Delta.CORS, change)
+	switch err := d.Config.CheckBulk(&d.Delta, config.BulkOf(rules)-config.BulkOf(b.CORS)); {
+	case err != nil && d.Config.Format < 4: // an older server would take Full for success
+		return wire.Fail(err)
+	case err != nil:
+		return &wire.Reply{Status: wire.Full}
+	}
+	d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: rules})
 	if token != 0 {
 		d.Delta.Spend = append(d.Delta.Spend, token)
 	}
+	return &wire.Reply{}
 }
 
 func (d *Draft) createBucket(name string, token config.Token) *wire.Reply {

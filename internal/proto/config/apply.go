@@ -21,10 +21,10 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	e := editor{Config: &Config{
 		Version: c.Version + 1, Hash: sha256.Sum256(append(c.Hash[:len(c.Hash):len(c.Hash)], encoded...)),
 		Format: c.Format, Cluster: c.Cluster, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
-		LastGroup: c.LastGroup, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
+		LastGroup: c.LastGroup, Controls: c.Controls, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, spent: c.spent,
-		revoked: *c.revoked.Copy(), forgotRevoked: c.forgotRevoked,
+		revoked: *c.revoked.Copy(), forgotRevoked: c.forgotRevoked, bulk: c.bulk,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
@@ -41,7 +41,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
 		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Changes, e.noteChange),
-		e.reach(d.Reached))
+		e.reach(d.Reached), e.setControls(d.Controls))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}
@@ -164,7 +164,10 @@ func (e *editor) createBucket(n NewBucket) error {
 
 func (c *Config) addBucket(b *Bucket) {
 	c.names.Set(b.Name, b)
-	c.buckets.Set(b.ID, b)
+	c.bulk += BulkOf(b.CORS)
+	if old, replaced := c.buckets.Set(b.ID, b); replaced {
+		c.bulk -= BulkOf(old.CORS)
+	}
 }
 
 func (e *editor) spend(token Token) error {
@@ -180,6 +183,7 @@ func (e *editor) deleteBucket(id record.BucketID) error {
 		return errors.New("no such bucket")
 	}
 	e.names.Delete(b.Name)
+	e.bulk -= BulkOf(b.CORS)
 	for _, ref := range b.Routes {
 		e.routes.Delete(ref.ID)
 		e.changed = append(e.changed, ref.ID)

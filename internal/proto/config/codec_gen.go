@@ -1147,11 +1147,123 @@ func (z Codec) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Controls) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Members"
+	o = append(o, 0x82, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o = msgp.AppendString(o, z.Members[za0001])
+	}
+	// string "Removed"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
+	for za0002 := range z.Removed {
+		o = msgp.AppendString(o, z.Removed[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Controls) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Members":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Members) >= int(zb0002) {
+				z.Members = (z.Members)[:zb0002]
+			} else {
+				z.Members = make([]string, zb0002)
+			}
+			for za0001 := range z.Members {
+				z.Members[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0001)
+					return
+				}
+			}
+		case "Removed":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Removed) >= int(zb0003) {
+				z.Removed = (z.Removed)[:zb0003]
+			} else {
+				z.Removed = make([]string, zb0003)
+			}
+			for za0002 := range z.Removed {
+				z.Removed[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Controls) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += msgp.StringPrefixSize + len(z.Members[za0001])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Removed {
+		s += msgp.StringPrefixSize + len(z.Removed[za0002])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(42)
-	var zb0001Mask uint64 /* 42 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1312,6 +1424,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Reached == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
+	}
+	if z.Controls == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1857,6 +1973,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Reached", za0038, "Log")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+			// string "Controls"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Controls)))
+			for za0039 := range z.Controls {
+				o = msgp.AppendString(o, z.Controls[za0039])
 			}
 		}
 	}
@@ -3342,6 +3466,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Controls":
+			var zb0074 uint32
+			zb0074, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Controls")
+				return
+			}
+			if zb0074 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Controls) >= int(zb0074) {
+				z.Controls = (z.Controls)[:zb0074]
+			} else {
+				z.Controls = make([]string, zb0074)
+			}
+			for za0039 := range z.Controls {
+				z.Controls[za0039], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controls", za0039)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3494,6 +3641,10 @@ func (z *Delta) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0038 := range z.Reached {
 		s += 1 + msgp.Uint32Size + z.Reached[za0038].Log.Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0039 := range z.Controls {
+		s += msgp.StringPrefixSize + len(z.Controls[za0039])
 	}
 	return
 }
@@ -7470,8 +7621,8 @@ func (z Slots) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -7680,6 +7831,13 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ForgotRevoked"
 			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.ForgotRevoked)
+		}
+		// string "Controls"
+		o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x73)
+		o, err = z.Controls.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Controls")
+			return
 		}
 	}
 	return
@@ -8128,6 +8286,12 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ForgotRevoked")
 				return
 			}
+		case "Controls":
+			bts, err = z.Controls.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Controls")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8200,7 +8364,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize + 9 + z.Controls.Msgsize()
 	return
 }
 

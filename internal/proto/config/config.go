@@ -116,10 +116,12 @@ type Config struct {
 	LastRoute  RouteID
 	LastGroup  record.GroupID
 	// OpenEra is the first era that has not been closed.
-	OpenEra record.Era
+	OpenEra  record.Era
+	Controls Controls
 
 	servers []*Server // in order of id
 	domains map[string]bool
+	bulk    int     // see maxBulk
 	spent   []Token // oldest first
 	names   btree.Map[string, *Bucket]
 	buckets btree.Map[record.BucketID, *Bucket]

@@ -51,6 +51,7 @@ type Delta struct {
 	Redeploy       *Redeploy         `msg:",omitempty"`
 	Changes        []Change          `msg:"Audits,omitempty"` // stored under its first name
 	Reached        []Reach           `msg:",omitempty"`
+	Controls       []string          `msg:",omitempty"` // the new list of control members
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

@@ -50,6 +50,7 @@ type Snapshot struct {
 
 	Revoked       []uint64 `msg:",omitempty"`
 	ForgotRevoked bool     `msg:",omitempty"`
+	Controls      Controls
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -112,7 +113,7 @@ func (c *Config) Encode() []byte {
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
-		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked,
+		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked, c.Controls,
 	})
 }
 
@@ -132,6 +133,7 @@ func Decode(b []byte) (*Config, error) {
 	c := &Config{
 		Version: s.Version, Hash: s.Hash, Format: s.Format, Cluster: s.Cluster, Settings: s.Settings, Redeploy: s.Redeploy, Changes: s.Changes,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan, LastGroup: s.LastGroup, OpenEra: s.OpenEra, spent: s.Spent,
+		Controls: s.Controls,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {
 		return nil, errors.New("config snapshot: too many earlier versions")
@@ -155,6 +157,7 @@ func Decode(b []byte) (*Config, error) {
 	}
 	for _, v := range s.Keys {
 		c.keys.Set(v.ID.Token, v)
+		c.bulk += v.Bulk()
 	}
 	for _, token := range s.Revoked {
 		c.revoked.Insert(token)

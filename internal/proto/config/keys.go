@@ -140,6 +140,7 @@ func (c *Config) KeysFrom(token uint64) iter.Seq[*Key] {
 
 func (e *editor) createKey(k Key) error {
 	_, replaced := e.keys.Set(k.ID.Token, &k)
+	e.bulk += k.Bulk()
 	return cmp.Or(require(!replaced && (k.ID.Born == e.Version || k.Imported), "a key needs a token of its own, and this version"), e.checkKey(&k))
 }
 
@@ -148,7 +149,9 @@ func (e *editor) revokeKey(id KeyID) error {
 	if k != nil && k.Role == NoRole {
 		e.rememberRevoked(id)
 	}
-	e.keys.Delete(id.Token)
+	if old, had := e.keys.Delete(id.Token); had {
+		e.bulk -= old.Bulk()
+	}
 	return require(k != nil, "no such key")
 }
 

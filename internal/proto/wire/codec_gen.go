@@ -8879,24 +8879,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Watch == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "Have"
-				o = append(o, 0x83, 0xa4, 0x48, 0x61, 0x76, 0x65)
-				o, err = z.Watch.Have.MarshalMsg(o)
+				o, err = z.Watch.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Watch", "Have")
+					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				// string "Hash"
-				o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
-				o, err = z.Watch.Hash.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Watch", "Hash")
-					return
-				}
-				// string "Wait"
-				o = append(o, 0xa4, 0x57, 0x61, 0x69, 0x74)
-				o = msgp.AppendDuration(o, z.Watch.Wait)
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
@@ -10270,49 +10257,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(Watch)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Watch.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
-				}
-				if zb0027 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0027 > 0 {
-					zb0027--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Watch")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Have":
-						bts, err = z.Watch.Have.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Watch", "Have")
-							return
-						}
-					case "Hash":
-						bts, err = z.Watch.Hash.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Watch", "Hash")
-							return
-						}
-					case "Wait":
-						z.Watch.Wait, bts, err = msgp.ReadDurationBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Watch", "Wait")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Watch")
-							return
-						}
-					}
 				}
 			}
 		case "Witness":
@@ -10326,18 +10274,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0028 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0028 > 0 {
-					zb0028--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -10370,18 +10318,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0029 > zf88ce922limitMaps {
+				if zb0028 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0029 > 0 {
-					zb0029--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -10454,18 +10402,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0030 > zf88ce922limitMaps {
+				if zb0029 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0030 > 0 {
-					zb0030--
+				for zb0029 > 0 {
+					zb0029--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -10492,18 +10440,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0031 uint32
-				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0031 > zf88ce922limitMaps {
+				if zb0030 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0031 > 0 {
-					zb0031--
+				for zb0030 > 0 {
+					zb0030--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -10774,7 +10722,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Watch == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + z.Watch.Have.Msgsize() + 5 + z.Watch.Hash.Msgsize() + 5 + msgp.DurationSize
+		s += z.Watch.Msgsize()
 	}
 	s += 8
 	if z.Witness == nil {
@@ -12615,24 +12563,42 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Have"
-	o = append(o, 0x83, 0xa4, 0x48, 0x61, 0x76, 0x65)
-	o, err = z.Have.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Have")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.NewsAt == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Hash"
-	o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
-	o, err = z.Hash.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Have"
+		o = append(o, 0xa4, 0x48, 0x61, 0x76, 0x65)
+		o, err = z.Have.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Have")
+			return
+		}
+		// string "Hash"
+		o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+		o, err = z.Hash.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		// string "Wait"
+		o = append(o, 0xa4, 0x57, 0x61, 0x69, 0x74)
+		o = msgp.AppendDuration(o, z.Wait)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "NewsAt"
+			o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x73, 0x41, 0x74)
+			o = msgp.AppendString(o, z.NewsAt)
+		}
 	}
-	// string "Wait"
-	o = append(o, 0xa4, 0x57, 0x61, 0x69, 0x74)
-	o = msgp.AppendDuration(o, z.Wait)
 	return
 }
 
@@ -12676,6 +12642,12 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Wait")
 				return
 			}
+		case "NewsAt":
+			z.NewsAt, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewsAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12690,7 +12662,7 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Watch) Msgsize() (s int) {
-	s = 1 + 5 + z.Have.Msgsize() + 5 + z.Hash.Msgsize() + 5 + msgp.DurationSize
+	s = 1 + 5 + z.Have.Msgsize() + 5 + z.Hash.Msgsize() + 5 + msgp.DurationSize + 7 + msgp.StringPrefixSize + len(z.NewsAt)
 	return
 }
 

@@ -16,6 +16,8 @@ type Watch struct {
 	Have config.Version
 	Hash config.Hash
 	Wait time.Duration
+	// NewsAt is the address of a control member on a new list, which a server watches once before it answers.
+	NewsAt string `msg:",omitempty"`
 }
 
 // WatchReply has the next deltas, or a snapshot if those are no longer kept, or nothing.

@@ -40,7 +40,10 @@ func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
 		}
 		// Absent means that the bucket was deleted, which the config will show.
 		reply, err := s.change(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules})
-		if err != nil || reply.Status != wire.Absent {
+		switch {
+		case err == nil && reply.Status == wire.Full:
+			return config.ErrTooBulky
+		case err != nil, reply.Status != wire.Absent:
 			return err
 		}
 	}

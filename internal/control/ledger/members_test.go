@@ -1,0 +1,219 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/secret"
+	"baton.example/baton/internal/sys/tip"
+)
+
+// nameMembers writes the list of members, as a new controller does.
+func (p *plane) nameMembers() {
+	p.appendDelta((&config.Delta{Controls: slices.Sorted(slices.Values(p.addresses()))}).Encode())
+}
+
+// changedPlane has gone from one list to another, which share only their first member. All members are stopped.
+func changedPlane(t *testing.T) (p *plane, former, present []*testMember) {
+	p = newPlane(t, 5)
+	all := p.members
+	t.Cleanup(func() { p.members = all })
+	former, present = all[:3], []*testMember{all[0], all[3], all[4]}
+	p.members = former
+	p.run()
+	p.nameMembers()
+	p.teach(0, 1, 2, 3)
+	p.stop(0, 1, 2)
+	p.members = present
+	p.start(0, 1, 2)
+	p.nameMembers()
+	p.eventually("inviting the servers to watch the new members", func() error {
+		if slices.ContainsFunc(p.servers, func(s *testServer) bool { return !s.invited.Load() }) {
+			return errors.New("some are not")
+		}
+		return nil
+	})
+	p.teach(0, 1, 2, 3)
+	p.stop(0, 1, 2)
+	return p, former, present
+}
+
+func TestRemovedMembersFoundNothing(t *testing.T) {
+	p, former, present := changedPlane(t)
+	p.members = former
+	p.start(1, 2)
+	p.expectRefusal("has been removed")
+	p.stop(1, 2)
+	p.wipe(1, 2)
+	p.start(1, 2)
+	p.expectRefusal("has been removed")
+
+	p.members = present
+	p.start(0, 1, 2)
+	p.append(1)
+	p.expectConfig(0, 1, 2)
+}
+
+func TestRemovedMembersReturnBesideAPresentOne(t *testing.T) {
+	p, former, _ := changedPlane(t)
+	p.members = former
+	p.start(0, 1, 2)
+	p.append(1)
+	p.expectConfig(0, 1, 2)
+}
+
+func TestAChangeOfMembersDoesNotWaitForAServerThatHasLeft(t *testing.T) {
+	p := runningPlane(t, 5)
+	all := p.members
+	defer func() { p.members = all }()
+	p.appendDelta((&config.Delta{Leave: []config.Leaving{{Server: 4, At: 1}}}).Encode())
+	p.expectConfig(0, 1, 2)
+	p.servers[3].stop()
+	p.stop(0, 1, 2, 3, 4)
+	p.members = all[:3]
+	p.start(0, 1, 2)
+	p.expectConfig(0, 1, 2)
+}
+
+// Half of the servers answer, and confirm the old config.
+func TestRolledBackMembersWaitForTheServersWithTheNewerConfig(t *testing.T) {
+	for reason, rebooted := range map[string]bool{"every server must answer": false, "all servers but one must answer": true} {
+		t.Run(reason, func(t *testing.T) {
+			p := runningPlane(t, 3)
+			p.teach(0, 1, 2, 3)
+			rollBack := p.save(0, 1, 2)
+			p.append(3)
+			p.expectConfig(0, 1, 2)
+			p.teach(2, 3)
+			p.stop(0, 1, 2)
+			rollBack()
+			if rebooted {
+				p.reboot(0, 1, 2)
+			}
+			p.servers[2].stop()
+			p.servers[3].stop()
+			p.start(0, 1, 2)
+			p.expectRefusal(reason)
+			p.startServer(2)
+			p.startServer(3)
+			p.expectConfig(0, 1, 2)
+		})
+	}
+}
+
+func TestRebootedMembersBeginWithoutOneServer(t *testing.T) {
+	p := runningPlane(t, 3)
+	p.stop(0, 1, 2)
+	p.reboot(0, 1, 2)
+	p.servers[3].stop()
+	p.start(0, 1, 2)
+	p.expectConfig(0, 1, 2)
+}
+
+// reboot clears the tips of members that are stopped.
+func (p *plane) reboot(members ...int) {
+	for _, i := range members {
+		reached := tip.Open(p.members[i].dir, slog.New(slog.DiscardHandler))
+		reached.Set(tip.Mark{})
+		must(0, reached.Close())
+	}
+}
+
+func TestALeaderThatNoServerReachesGivesWay(t *testing.T) {
+	p := runningPlane(t, 3)
+	leader := p.leader()
+	heir := p.members[slices.IndexFunc(p.members, func(m *testMember) bool { return m.get() != leader })]
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for l := heir.get(); l == nil || !l.Leads(); l = heir.get() {
+		_, _ = call(p.client, heir.address, &wire.Request{From: wire.Sender{Server: 1}, Report: &wire.Report{}}, time.Second) // it is sent again
+		if !sleep(ctx, pollEvery) {
+			t.Fatal("the only member that a server reaches does not lead")
+		}
+	}
+}
+
+func TestAnArchiveOpensWithTheNewSecretAlone(t *testing.T) {
+	both := must(secret.Generate().Extended())
+	path := filepath.Join(t.TempDir(), "config")
+	for _, s := range []secret.Secret{both.All()[0], both, both.Newest()} {
+		a, err := openArchive(path, clusterIDs(s), slog.New(slog.DiscardHandler), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.close()
+	}
+}
+
+func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
+	p := runningPlane(t, 3)
+	hung := p.leader().(*session)
+	returned := make(chan struct{})
+	mend := sync.OnceFunc(func() { close(returned) })
+	defer mend()
+	go func() { _ = hung.archive.change(func(*contents) error { <-returned; return nil }) }()
+	p.eventually("giving way", func() error {
+		if !errors.Is(context.Cause(hung.ctx), errHangs) {
+			return errors.New("it has not left")
+		}
+		return nil
+	})
+	p.append(2)
+
+	// The other two need no word from it to begin again.
+	others := slices.DeleteFunc([]int{0, 1, 2}, func(i int) bool { return p.members[i].address == hung.self })
+	p.stop(others...)
+	p.start(others...)
+	p.append(1)
+	mend()
+	p.expectConfig(0, 1, 2)
+}
+
+func TestAMemberWithAnOldArchiveJoinsARebuiltEpoch(t *testing.T) {
+	p := runningPlane(t, 3)
+	for range 2 {
+		p.stop(0, 1, 2)
+		p.start(0, 1, 2)
+		p.expectConfig(0, 1, 2)
+	}
+	p.stop(2)
+	p.append(1)
+	p.teach(0, 1, 2, 3)
+	p.stop(0, 1)
+	p.wipe(0, 1)
+	p.start(0, 1)
+	p.append(1)
+	p.teach(0, 1, 2, 3)
+	p.servers[3].stop()
+	p.start(2)
+	p.expectConfig(2, 0, 1)
+	p.append(1)
+}
+
+func TestADeclarationDoesNotSilenceAServerWithANewerConfig(t *testing.T) {
+	p := newPlane(t, 3)
+	p.start(0)
+	p.eventually("claiming a version", func() error {
+		_, err := call(p.client, p.members[0].address, &wire.Request{Watch: &wire.Watch{Have: 7}}, time.Minute)
+		return err
+	})
+	declare := statusCommand()
+	declare.timeout = time.Minute
+	if s := must(declare.call(p.client, p.members[0].address, []string{"s2"})); s.Heard != 7 {
+		t.Fatalf("right after a declaration it has heard of version %d", s.Heard)
+	}
+	p.eventually("forgetting a claim that nobody repeats", func() error {
+		if must(declare.call(p.client, p.members[0].address, []string{"s2"})).Heard != 0 {
+			return errors.New("it still counts")
+		}
+		return nil
+	})
+}
