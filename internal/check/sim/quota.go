@@ -113,6 +113,8 @@ type change struct {
 	// lingers is the size of the file of parts that it replaces. They count until they are freed, just after the write.
 	lingers int64
 	err     error
+	// outwaited is set if it was given its room, but too late to rule out that its key had been deleted and forgotten meanwhile.
+	outwaited bool
 }
 
 // needs returns the room that must be left for the change. A new file needs a byte, even if it is empty.
@@ -150,9 +152,11 @@ func (p *prober) writeRound(changes []*change, through []*node, base config.Quot
 			servers = append(servers, n)
 		}
 		p.waiting++
+		began := p.Elapsed()
 		p.attempt(n, c.call, nil, func(version record.Version, err error) {
 			p.answerWrite(c.call, version, err)
 			c.err = err
+			c.outwaited = errors.Is(err, coord.ErrLate) && c.adds.Files > 0 && p.Elapsed()-began > max(coord.Prompt, p.settings.GracePeriod())
 			p.waiting--
 		})
 	}
@@ -232,7 +236,7 @@ func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, se
 	s.checkSomeoneWon(quota, before, changes, servers)
 	for i, c := range changes {
 		s.reachIf(refusedWhenCalm, errors.Is(c.err, object.ErrOverQuota))
-		if c.err != nil && (fits[i] == len(limits) || !errors.Is(c.err, object.ErrOverQuota)) {
+		if c.err != nil && !c.outwaited && (fits[i] == len(limits) || !errors.Is(c.err, object.ErrOverQuota)) {
 			s.failf(Quota, "%v adds %+v to %+v, under a quota of %+v, and got: %v", writeText{c.call}, c.adds, before, quota, c.err)
 		}
 	}
@@ -247,7 +251,7 @@ func (s *sim) checkSomeoneWon(quota, before config.Quota, changes []*change, ser
 			continue
 		}
 		s.reachIf(lostTheRoom, servers > 1)
-		if !slices.ContainsFunc(changes, func(c *change) bool { return c.err == nil }) {
+		if !slices.ContainsFunc(changes, func(c *change) bool { return c.err == nil || c.outwaited }) {
 			s.failf(Quota, "no write was stored, though %v fits beside %+v under a quota of %+v", writeText{c.call}, before, quota)
 		}
 	}
