@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/rpc"
@@ -85,6 +86,11 @@ func TestRotatingTheSecretUnderLoadFailsNoRequest(t *testing.T) {
 	teamLoad, rootLoad := c.loadAs("team", oldKey), c.loadAs("old-root", oldRoot)
 
 	c.expectRefusal("secret retire", "begin with")
+	// A new file would have no lock, so a redeploy that resumes would not see this command.
+	rotate := admin.RestartShell{
+		Script: "'" + binary + "' secret rotate --cluster '" + c.File + "' 2>&1 | grep -q 'command is running'", LockFile: c.SecretFile,
+	}
+	must(t, rotate.Restart(api.Turn{Address: "s1:1"}))
 	for range 2 {
 		same(t, "processes without the new secret", len(ask[rotation](c, "secret", "rotate").Behind), 7)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/rpc"
@@ -122,6 +123,9 @@ func (r *rotation) show(w io.Writer, behind string) bool {
 }
 
 func (c *connection) replaceSecret(next secret.Secret) error {
+	if (admin.RestartShell{LockFile: c.cluster.SecretFile}).Running() {
+		return errors.New("a redeploy's command is running: let it end, since it holds a lock on the secret file")
+	}
 	c.secret = next
 	return local.ReplaceSecret(c.file, next)
 }

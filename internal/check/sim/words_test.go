@@ -276,11 +276,28 @@ func TestADrainWaitsForWhatASalvagedServerHasBroughtBack(t *testing.T) {
 	s.boot(back)
 	s.awaitOrFail(t, "the boot", back.serving)
 	failsWith(t, s.drainNow(back, 2*aWhile), "only copies")
+	s.kill(back)
+	failsWith(t, s.drainNow(back, 2*aWhile), "only copies")
 	s.net.Meddle = s.meddle
+	s.boot(back)
+	s.awaitOrFail(t, "the second boot", back.serving)
 	succeeds(t, s.drainNow(back, time.Minute))
 	if slices.ContainsFunc(s.membersOf(blob), func(id config.ServerID) bool { return !s.hasPiece(s.node(id), blob) }) {
 		t.Error("the drain has returned, and a holder lacks the blob")
 	}
+}
+
+// A server keeps the pieces of a slot that has left it until it has compared them with the holders'. It dies before that.
+func TestADrainEndsThoughItsServerDiesWithSurplusPieces(t *testing.T) {
+	s := newRestorable(t, 6)
+	blob := s.recordOf(s.node(s.config.Route(1).Last().Owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
+	leaver := s.node(s.membersOf(blob)[0])
+	s.net.Meddle = func(p *world.Packet) {
+		p.Reset = p.From == leaver.name && p.Reply == nil && slices.ContainsFunc(s.nodes, func(n *node) bool { return n.name == p.To })
+	}
+	failsWith(t, s.drainNow(leaver, time.Minute), "only copies")
+	s.kill(leaver)
+	succeeds(t, s.drainNow(leaver, time.Minute))
 }
 
 func TestASlowClockHoldsUpNoDrain(t *testing.T) {

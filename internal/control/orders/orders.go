@@ -3,7 +3,6 @@ package orders
 
 import (
 	"fmt"
-	"slices"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/groups"
@@ -79,8 +78,7 @@ func (d *Draft) Drain(order *api.Drain) (*api.Moved, error) {
 
 // staysAwayAfterSalvage reports whether a salvage has done without a server, which has not started since. Nobody knows what it has.
 func (d *Draft) staysAwayAfterSalvage(s *config.Server) bool {
-	salvaged := s.WrittenOff || slices.ContainsFunc(slices.Collect(d.Config.Groups()), func(g *config.Group) bool { return g.Salvaged })
-	return salvaged && s.Lost == s.Boot && s.Leaves != 0 && d.Health[s.ID] != place.Up && !d.Term.Needs(s.ID)
+	return core.WasSalvaged(d.Config, s) && s.Lost == s.Boot && s.Leaves != 0 && d.Health[s.ID] != place.Up && !d.Term.Needs(s.ID)
 }
 
 // Undrain lets a drained server take routes again. It moves none.

@@ -27,7 +27,7 @@ func (v *View) PlanProgress(c *config.Config, query api.ProgressQuery) (*api.Pro
 		progress.Cancelled = progress.Cancelled || s.Leaves == 0
 		heard, _ := v.Answered(s, v.CallRoll(query.RollCall))
 		progress.Unheard = !heard && core.DescribeHealth(*v.Health.Load(), s.ID) != api.Down
-		progress.NotesLeft, progress.StraysLeft = v.HasNotes(s), v.HasStrays(s)
+		progress.NotesLeft, progress.StraysLeft = v.HasNotes(s), v.HasStrays(c, s)
 		for r := range c.Routes() {
 			if r.Names(plan.Server) || slices.Contains(c.OldHolders(r), plan.Server) {
 				left(r)

@@ -72,7 +72,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
 	for server := range c.Servers() {
-		needed[server.ID] = v.HasNotes(server) || server.Leaves != 0 && v.HasStrays(server)
+		needed[server.ID] = v.HasNotes(server) || server.Leaves != 0 && v.HasStrays(c, server)
 		sound[server.ID] = server.Boot
 		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() {
 			sound[server.ID] = c.Version

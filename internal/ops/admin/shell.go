@@ -16,7 +16,7 @@ import (
 // resumes must not hand routes back while one may still stop its server. Each holds a shared lock to show that it runs.
 type RestartShell struct {
 	Script string
-	// LockFile is only locked, never written. Every operator's machine has the cluster's secret, and nothing replaces it.
+	// LockFile is only locked, never written. Every operator's machine has the cluster's secret. Whoever replaces it asks Running first.
 	LockFile string
 }
 

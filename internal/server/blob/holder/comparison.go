@@ -30,12 +30,12 @@ func (c *Comparison) IsOver(down []config.ServerID) bool {
 	return len(c.goals) == 0
 }
 
-// HasStrays reports whether this server has pieces of a group that it is no member of. It drops those at once if they are
-// surplus, so any that stay may be the only ones (rule D4).
+// HasStrays reports whether this server has pieces of a group that it is no member of, or that has been deleted.
+// It drops each once it has proof that nobody needs it, so any that stay may be the only ones (rule D4).
 func (h *Holder) HasStrays() bool {
 	cfg := h.Peers.Feed.Current()
 	for _, id := range h.Pieces.Groups() {
-		if c := cfg.Group(id); c != nil && !c.HasMember(h.Peers.Self) {
+		if c := cfg.Group(id); c != nil && !c.HasMember(h.Peers.Self) || cfg.GroupDeleted(id) {
 			if info, err := h.Pieces.Group(id); err == nil && info.Pieces > 0 {
 				return true
 			}

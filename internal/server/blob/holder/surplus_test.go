@@ -116,6 +116,9 @@ func TestALivePieceOfADeletedGroupIsKeptAndReported(t *testing.T) {
 	if got := b.holder.Stranded(); !r.has(b, x) || !slices.Equal(got, []wire.GroupCode{{Group: 1}}) {
 		t.Fatalf("copies: it has the blob: %v, and reports %v", r.has(b, x), got)
 	}
+	if !b.holder.HasStrays() {
+		t.Error("a drain would let it go")
+	}
 	r.change(config.Delta{CreateGroups: []config.NewGroup{{Revives: 1, Holders: []config.ServerID{7, 8, 9}}}})
 	r.wait(aWhile)
 	r.checkCopies(config.Copies)
