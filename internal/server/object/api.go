@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"sync/atomic"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -46,7 +45,7 @@ type Service struct {
 	// For copies a Service, so all state is behind pointers.
 	recency *recency
 	meters  *meters
-	tidying *atomic.Int32
+	tidying *tidyQueue
 }
 
 // Layout appends the extents that make up a range of a record's bytes, as blob.AppendExtents does.
@@ -56,7 +55,7 @@ type Layout func(extents []blob.Extent, k record.Key, r *record.Record, offset, 
 func New(records *coord.Coordinator, blobs *blob.Client, layout Layout) *Service {
 	s := &Service{
 		Records: records, rt: records.Runtime, peers: records.Peers, blobs: blobs, layout: layout, holds: blob.NewHolds(records.Peers),
-		recency: new(recency), meters: new(meters), tidying: new(atomic.Int32),
+		recency: new(recency), meters: new(meters), tidying: new(tidyQueue),
 	}
 	s.root = s
 	return s

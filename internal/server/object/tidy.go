@@ -2,6 +2,7 @@ package object
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"baton.example/baton/internal/proto/record"
@@ -10,8 +11,9 @@ import (
 )
 
 const (
-	// maxTidying bounds the uploads that requests have left to be tidied. Package reclaim finds any others.
-	maxTidying = 16
+	// maxUntidied bounds the uploads that requests have left to be tidied, maxTidying at a time. Package reclaim finds any others.
+	maxUntidied = 8192
+	maxTidying  = 16
 	// partDeleters is how many parts of one upload are being deleted at once.
 	partDeleters = 8
 )
@@ -90,14 +92,42 @@ func (m *multipart) settleIfDue(c claim) (live bool, _ error) {
 	return !ended, err
 }
 
+// tidyQueue has the uploads that requests have left to be tidied.
+type tidyQueue struct {
+	mu      sync.Mutex
+	waiting []*multipart
+	workers int
+}
+
 // tidySoon frees an upload's parts without holding up the request that made them garbage.
 func (m *multipart) tidySoon() {
-	if m.tidying.Add(1) > maxTidying {
-		m.tidying.Add(-1)
+	q, root := m.tidying, m.root
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == maxUntidied {
 		return
 	}
-	m.rt.Go(func() {
-		defer m.tidying.Add(-1)
-		_ = m.root.Tidy(m.bucket, m.Upload) // package reclaim tries again
+	q.waiting = append(q.waiting, &multipart{root, m.bucket, m.Upload})
+	if q.workers == maxTidying {
+		return
+	}
+	q.workers++
+	root.rt.Go(func() {
+		for next := q.take(); next != nil; next = q.take() {
+			_ = root.Tidy(next.bucket, next.Upload) // package reclaim tries again
+		}
 	})
+}
+
+// take returns nil if nothing waits, and the worker must then end.
+func (q *tidyQueue) take() *multipart {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 {
+		q.waiting, q.workers = nil, q.workers-1
+		return nil
+	}
+	next := q.waiting[0]
+	q.waiting = q.waiting[1:]
+	return next
 }

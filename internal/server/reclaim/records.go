@@ -52,7 +52,7 @@ func (r *Reclaimer) tidyPass() func() error {
 	ended, rest := r.Owner.NoteClock(), time.Duration(0)
 	return func() error {
 		began, cfg := r.Owner.NoteClock(), r.Feed.Current()
-		if began-ended < max(rest, cfg.Settings.GracePeriod()) {
+		if began-ended < max(rest, min(cfg.Settings.GracePeriod(), r.garbageWait(cfg))) {
 			return nil
 		}
 		var buckets []record.BucketID

@@ -46,14 +46,20 @@ func (r *releaser) pass() error {
 		usual := min(longestRetry, cfg.Settings.RenewalPeriod(), cfg.Settings.FloorLifetime()/triesPerFloor)
 		r.nextRetry = now + env.Jitter(r.Runtime, max(usual, retryShare*(now-began)))
 	}
-	// Holds protect a download once its owners have heard of it. The rest of grace is a margin, for which there must be room.
+	grace := r.garbageWait(cfg)
+	waited, err := r.walk(waited, r.Owner.NoteClock()-grace, r.settle)
+	r.waited.Store(&waited)
+	return err
+}
+
+// garbageWait returns how long replaced bytes stay.
+// Holds protect a download once its owners have heard of it. The rest of grace is a margin, for which there must be room.
+func (r *Reclaimer) garbageWait(cfg *config.Config) time.Duration {
 	grace := wire.HoldHeard
 	if r.Runtime.Elapsed() < time.Duration(r.roomyUntil.Load()) {
 		grace = max(grace, cfg.Settings.GracePeriod())
 	}
-	waited, err := r.walk(waited, r.Owner.NoteClock()-grace, r.settle)
-	r.waited.Store(&waited)
-	return err
+	return grace
 }
 
 // HearRoomy takes the controller's word on whether every disk has room to spare.
