@@ -22,5 +22,6 @@ func (t *controller) advise(health place.Healths) *wire.ReportReply {
 			advice.Releasing = advice.Releasing || b.Usage.Releasing
 		}
 	}
+	advice.Fleet = t.DescribeFleet(health)
 	return advice
 }

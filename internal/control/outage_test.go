@@ -43,6 +43,7 @@ func TestASmallZoneIsWaitedForAndThenGetsTimeToBoot(t *testing.T) {
 		c.kill(zone...)
 		time.Sleep(90 * time.Second)
 		c.wantNothingReplaced("in the outage", zone...)
+		equal(c, "status shows it", must(c.admin.Status())(c).MassOutage, true)
 		c.silence(false, zone[:5]...)
 		time.Sleep(55 * time.Second)
 		c.wantNothingReplaced("while the zone boots", zone...)
@@ -60,5 +61,42 @@ func TestAHostIsWaitedForWhileAnotherServerIsReplaced(t *testing.T) {
 		time.Sleep(70 * time.Second)
 		equal(c, "the other's slots are refilled", c.takeCopied() > 0, true)
 		equal(c, "routes leaving the host", len(c.leavingNow(1)), 0)
+	})
+}
+
+func TestRepairLeavesRoomForWrites(t *testing.T) {
+	withGroups(t, 14, func(c *cluster) {
+		var capacity int64
+		for _, id := range c.serverIDs() {
+			capacity = max(capacity, c.usedOn(id)*5/4)
+		}
+		c.setCapacity(capacity, c.serverIDs()...)
+		c.kill(1, 4)
+		c.watch(3*time.Minute, nil)
+		equal(c, "something was repaired", c.takeCopied() > 0, true)
+		fullest := func() (most int64) {
+			for _, id := range c.serverIDs() {
+				most = max(most, c.usedOn(id))
+			}
+			return most
+		}
+		if fullest() > capacity*9/10 {
+			c.Fatalf("repair has filled a server to %d%%", 100*fullest()/capacity)
+		}
+	})
+}
+
+func TestAServerThatOthersHearIsNotReplaced(t *testing.T) {
+	withGroups(t, 6, func(c *cluster) {
+		slots := c.memberships(1)
+		c.kill(1)
+		for range 120 {
+			c.members[0].heartbeats.Hear(wire.Sender{Server: 2, Boot: c.config().Server(2).Boot}, &wire.Report{Term: 1, Heard: []config.ServerID{1}})
+			time.Sleep(time.Second)
+		}
+		equal(c, "bytes copied", c.takeCopied(), 0)
+		equal(c, "its groups", c.memberships(1), slots)
+		time.Sleep(90 * time.Second)
+		equal(c, "its groups once nobody hears it", c.memberships(1), 0)
 	})
 }

@@ -43,6 +43,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.Standing, report.HasStrays = standing, r.holder.HasStrays()
 		report.Changed = s.Store.Changed()
 		report.OldestEra = r.blobs.OldestEra()
+		report.Heard = r.peers.TakeHeard()
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
 			report.Loads = r.owner.Loads(now-measured, allLoads, s.Busy)
@@ -65,11 +66,13 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			s.askTime(r.peers.Self, unanswered, func() {})
 			unanswered++
 			r.peers.HearUnfit(nil)
+			r.peers.HearFleet(nil)
 			wait()
 			continue
 		}
 		s.clock.Hear(reply.Time, asked)
 		r.peers.HearUnfit(reply.Report.Unfit)
+		r.peers.HearFleet(&reply.Report.Fleet)
 		r.blobs.HearReleasing(reply.Report.Releasing)
 		r.audit.HearAudited(reply.Report.Audited)
 		r.reclaim.HearRoomy(reply.Report.Roomy)

@@ -201,10 +201,9 @@ func TestBusyHoldersAreNotFloodedWithTheSameBlob(t *testing.T) {
 }
 
 // With so long a grace, package reclaim cannot be what frees them.
-func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
-	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}, filesBucket)
-	n, u := s.nodes[0], record.Upload{File: "k"}
-	s.do(t, n, func(c *object.Service) (err error) {
+func putInParts(name string) func(*object.Service) error {
+	return func(c *object.Service) (err error) {
+		u := record.Upload{File: name}
 		if u.ID, err = c.CreateUpload(filesBucket, u.File, nil, nil); err != nil {
 			return err
 		}
@@ -216,9 +215,15 @@ func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
 				return []record.Part{stored[0].Part}, record.Meta{ETag: "whole"}, nil
 			}})
 		return err
-	})
+	}
+}
+
+func TestADeletedFilesPartsAreFreedAtOnce(t *testing.T) {
+	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}, filesBucket)
+	n := s.nodes[0]
+	s.do(t, n, putInParts("k"))
 	s.Run(time.Second)
-	s.do(t, n, putOf(filesBucket, u.File, -1))
+	s.do(t, n, putOf(filesBucket, "k", -1))
 	s.Run(time.Second)
 	if s.keepsStrayPart(n) {
 		t.Error("a part is still live a second after its file was deleted")

@@ -53,6 +53,9 @@ func (r *Heartbeats) Hear(from wire.Sender, report *wire.Report) {
 	if report.Term == 0 {
 		at = r.latest[from.Server].at
 	}
+	for _, id := range report.Heard {
+		r.reprieved[id] = r.rt.Elapsed()
+	}
 	b := Heartbeat{*report, from, at}
 	b.Progress, b.Loads, b.Groups = nil, nil, nil
 	r.latest[from.Server] = b

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -43,6 +44,30 @@ func (s Space) Full() bool { return s.Known && s.Room == 0 }
 
 // Crowded reports whether pieces take four fifths of what they could. Garbage must not fill the rest, which repair and moves need.
 func (s Space) Crowded() bool { return s.Known && s.Room < max(s.used/4, record.MaxBlobSize) }
+
+// KeptForWrites is the part of its space that the controller never fills by its own repairs.
+func KeptForWrites(used, room int64) int64 { return (used + max(room, 0)) / 10 }
+
+// KeptForWrites is that part of the space for pieces.
+func (s Space) KeptForWrites() int64 { return KeptForWrites(s.used, s.Room) }
+
+// ShortOfRoom returns the servers of the zones that have no more than that left. Writers can avoid a full server, but not its zone.
+// space is indexed by server id.
+func ShortOfRoom(c *config.Config, health place.Healths, space []Space) (short []config.ServerID) {
+	counts := func(s *config.Server) bool { return s.Leaves == 0 && health[s.ID] != place.Down && space[s.ID].Known }
+	surplus := map[string]int64{}
+	for s := range c.Servers() {
+		if counts(s) {
+			surplus[s.ZoneKey()] += space[s.ID].Room - space[s.ID].KeptForWrites()
+		}
+	}
+	for s := range c.Servers() {
+		if counts(s) && surplus[s.ZoneKey()] <= 0 {
+			short = append(short, s.ID)
+		}
+	}
+	return short
+}
 
 // Spaces returns each server's space for pieces, by server id.
 func (r *Heartbeats) Spaces(servers int) []Space {

@@ -37,6 +37,7 @@ type slotMover struct {
 	noSuccessor   groupSet          // those with a slot that no server can take
 	spreading     bool              // some group is being spread, or waits for its turn
 	layout        *place.Layout
+	kept          place.Rooms // nil until needed
 }
 
 func (d *survey) newSlotMover() *slotMover {
@@ -167,6 +168,10 @@ func (m *slotMover) evict(g Group, mustGo func(config.ServerID) bool, limit int)
 			continue
 		}
 		item, slot := stripe[i/config.Copies], i%config.Copies
+		item.Need.Leave = nil
+		if !m.drained[id] {
+			item.Need.Leave = m.keptForWrites(g)
+		}
 		layout.TriplePenalty = busierForTriple
 		if i >= config.Copies {
 			layout.TriplePenalty = core.FullerForTriple // three failures in a row of shards lose nothing, so speed counts for more
@@ -201,6 +206,7 @@ func (m *slotMover) separate(g Group) {
 	for before := []config.ServerID(nil); !slices.Equal(before, stripe.Holders()); {
 		before = stripe.Holders()
 		for _, item := range slices.Backward(stripe) { // a slot for shards alone has the least to copy
+			item.Need.Leave = m.keptForWrites(g)
 			m.groupLayout().SeparateZones(item)
 		}
 	}

@@ -83,9 +83,10 @@ func (m *slotMover) widenGroups() {
 		return
 	}
 	var due []Group
+	short := core.ShortOfRoom(m.Config, m.Health, m.space)
 	future := futureHolders(m.Config, core.EndOfTime)
 	for _, g := range m.groups {
-		if !g.IsWide() && m.tracker.heldFor(g, m.Elapsed) > m.Config.Settings.CodingAge()/2 && m.isAtRest(g) && !future.changes(g.Group) {
+		if !g.IsWide() && m.isDueToWiden(g, short) && m.isAtRest(g) && !future.changes(g.Group) {
 			due = append(due, g)
 		}
 	}
@@ -95,10 +96,11 @@ func (m *slotMover) widenGroups() {
 	// Groups are made server by server. In that order, the last servers could be given no shards once the others had too many.
 	rand.New(rand.NewPCG(uint64(m.Config.Version), 0)).Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
 	burden, promised := m.shardsToCome()
+	freed := m.copiesToGo(due)
 	for _, g := range due {
 		shard := float64(g.Bytes) / float64(m.code.K)
 		servers := slices.DeleteFunc(slices.Clone(m.sets.Servers), func(id config.ServerID) bool {
-			return m.Health[id] != place.Up || m.Resting(id) || m.space[id].Known && m.room(id)-promised[id] <= shard
+			return m.Health[id] != place.Up || m.Resting(id) || m.space[id].Known && m.room(id)+freed[id]-promised[id] <= shard
 		})
 		holders := m.sets.Widen(g.CopyHolders(), m.code, servers, func(id config.ServerID) float64 { return burden[id] })
 		if holders == nil {
@@ -113,6 +115,32 @@ func (m *slotMover) widenGroups() {
 			return
 		}
 	}
+}
+
+// isDueToWiden reports whether a group's blobs are halfway to code-after, or take room that a holder's zone is short of.
+func (m *slotMover) isDueToWiden(g Group, short []config.ServerID) bool {
+	held := m.tracker.heldFor(g, m.Elapsed)
+	return held > m.Config.Settings.CodingAge()/2 || held > 0 && slices.ContainsFunc(short, g.HasHolder)
+}
+
+// copiesToGo returns, by server id, the room that coding will give back once some more groups are wide.
+// So servers that are full of copies can be given slots for shards.
+func (m *slotMover) copiesToGo(widening []Group) []float64 {
+	freed := make([]float64, len(m.space))
+	add := func(g Group, code config.Code) {
+		for _, id := range g.CopyHolders() {
+			freed[id] += float64(g.CopyBytes - g.CopyBytes/int64(code.K))
+		}
+	}
+	for _, g := range widening {
+		add(g, m.code)
+	}
+	for _, g := range m.groups {
+		if m.Config.Codes(g.Group) {
+			add(g, g.Code)
+		}
+	}
+	return freed
 }
 
 // isAtRest reports whether a group is healthy, and neither this draft nor a redeploy or a drain is at work on it.

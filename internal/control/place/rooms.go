@@ -17,6 +17,8 @@ func UnlimitedRooms(servers int) Rooms { return slices.Repeat(Rooms{math.Inf(1)}
 type Need struct {
 	Bytes   float64
 	Keepers []config.ServerID // their rooms allow for it already
+	// Leave, unless it is nil, is the room that each server must have left once it has taken the bytes.
+	Leave Rooms
 }
 
 // CostTo returns how much of a server's room the item would take.
@@ -28,7 +30,13 @@ func (c Need) CostTo(id config.ServerID) float64 {
 }
 
 // Fits reports whether a server could take the bytes, and new files after it.
-func (r Rooms) Fits(id config.ServerID, c Need) bool { return r[id] > c.CostTo(id) }
+func (r Rooms) Fits(id config.ServerID, c Need) bool {
+	cost := c.CostTo(id)
+	if cost > 0 && c.Leave != nil {
+		cost += c.Leave[id]
+	}
+	return r[id] > cost
+}
 
 // Lacking returns a server of next, but not of old, that cannot take the bytes, or 0.
 func (r Rooms) Lacking(old, next config.Owners, c Need) config.ServerID {

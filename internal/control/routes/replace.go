@@ -75,6 +75,7 @@ func (d *Draft) replace() {
 		return cmp.Compare(copies(d.Config, p.Route, alive), copies(d.Config, q.Route, alive))
 	})
 	var e *evictor
+	kept := d.keptForWrites()
 	for _, p := range waiting {
 		capped := !retains(p.Route, start, isDrained)
 		if capped && room <= 0 {
@@ -83,10 +84,22 @@ func (d *Draft) replace() {
 		if e == nil {
 			e = d.newEvictor(start, func(id config.ServerID) bool { return dead[id] || drained[id] })
 		}
+		if capped {
+			p.Need.Leave = kept
+		}
 		if e.evict(p) && capped {
 			room--
 		}
 	}
+}
+
+// keptForWrites returns the room for records that replacing a dead server must leave on each of the others.
+func (d *Draft) keptForWrites() place.Rooms {
+	kept := make(place.Rooms, len(d.Health))
+	for id, disk := range d.disks() {
+		kept[id] = float64(core.KeptForWrites(disk.Used, disk.Room()))
+	}
+	return kept
 }
 
 // retains reports whether the route's plans keep any such server past a time to come: as an owner, or by a loan that

@@ -164,19 +164,16 @@ func holdsUpPlan(c *config.Config, p *config.Plan, needed []bool) bool {
 
 // countLeavers marks the servers that are leaving, and drops those that have left: drained, and then switched off.
 func countLeavers(s *api.Status, c *config.Config, needed []bool) {
-	inUse, missing := 0, 0
+	var inUse []config.ServerID
 	for i := range s.Servers {
 		switch server := &s.Servers[i]; {
 		case c.Server(server.ID).Leaves != 0:
 			server.Draining, server.Drained = needed[server.ID], !needed[server.ID]
 		case needed[server.ID]:
-			inUse++
-			if server.Health == api.Down {
-				missing++
-			}
+			inUse = append(inUse, server.ID)
 		}
 	}
-	s.MassOutage = core.InMassOutage(inUse, missing)
+	s.MassOutage = len(core.Outage(c, inUse, func(id config.ServerID) bool { return s.Servers[id-1].Health == api.Down })) > 0
 	s.Servers = slices.DeleteFunc(s.Servers, func(server api.Server) bool { return server.Drained && server.Health != api.Up })
 }
 

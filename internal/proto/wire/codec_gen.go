@@ -7218,8 +7218,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -7244,6 +7244,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.HasStrays == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Heard == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7448,6 +7452,18 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "HasStrays"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendBool(o, z.HasStrays)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Heard"
+			o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
+			for za0007 := range z.Heard {
+				o, err = z.Heard[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Heard", za0007)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -7869,6 +7885,29 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasStrays")
 				return
 			}
+		case "Heard":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard")
+				return
+			}
+			if zb0013 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heard) >= int(zb0013) {
+				z.Heard = (z.Heard)[:zb0013]
+			} else {
+				z.Heard = make([]config.ServerID, zb0013)
+			}
+			for za0007 := range z.Heard {
+				bts, err = z.Heard[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heard", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7915,7 +7954,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0006 := range z.Backups {
 		s += 1 + z.Backups[za0006].Route.Msgsize() + z.Backups[za0006].Finished.Msgsize() + msgp.Int64Size
 	}
-	s += 8 + z.Changed.Msgsize() + 9 + z.Standing.Msgsize() + 10 + msgp.BoolSize
+	s += 8 + z.Changed.Msgsize() + 9 + z.Standing.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	for za0007 := range z.Heard {
+		s += z.Heard[za0007].Msgsize()
+	}
 	return
 }
 
@@ -7923,8 +7965,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Unfit == nil {
 		zb0001Len--
@@ -7999,6 +8041,13 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		// string "Fleet"
+		o = append(o, 0xa5, 0x46, 0x6c, 0x65, 0x65, 0x74)
+		o, err = z.Fleet.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fleet")
+			return
 		}
 	}
 	return
@@ -8102,6 +8151,12 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Fleet":
+			bts, err = z.Fleet.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fleet")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8124,6 +8179,7 @@ func (z *ReportReply) Msgsize() (s int) {
 	for za0002 := range z.Down {
 		s += z.Down[za0002].Msgsize()
 	}
+	s += 6 + z.Fleet.Msgsize()
 	return
 }
 

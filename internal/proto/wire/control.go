@@ -63,6 +63,8 @@ type Report struct {
 	Standing Standing
 	// HasStrays says that it has pieces of a group that it is no member of.
 	HasStrays bool `msg:",omitempty"`
+	// Heard are the servers that have answered it since its last report, and have said that they cannot reach the controller.
+	Heard []config.ServerID `msg:",omitempty"`
 }
 
 // Backup describes the records that a rolled-back disk has of a route.
@@ -130,6 +132,7 @@ type ReportReply struct {
 	// RollCall is the number of the last roll call to this server, and Down are the servers that it need not compare with.
 	RollCall uint64            `msg:",omitempty"`
 	Down     []config.ServerID `msg:",omitempty"`
+	Fleet    Fleet
 }
 
 // BucketAction is a step in the life of a bucket.

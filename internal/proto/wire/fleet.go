@@ -10,7 +10,7 @@ import (
 type Fleet struct {
 	// Down are the servers that it does not hear, but for those that have left.
 	Down []config.ServerID `msg:",omitempty"`
-	// Short are those whose disks are nearly full, so that their copies should be coded without waiting for code-after.
+	// Short are those whose zones are nearly full, so that their copies should be coded without waiting for code-after.
 	Short []config.ServerID `msg:",omitempty"`
 	// Cramped are those whose records are filling the first disk while other disks have room, so that small files should be blobs.
 	Cramped []config.ServerID `msg:",omitempty"`

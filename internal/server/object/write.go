@@ -61,8 +61,7 @@ func (c *content) store() (err error) {
 		}
 	}
 	c.value.Live, c.value.Size = true, req.Size
-	// A file of parts is read from a listing of them, which has no inline bodies.
-	if req.Size == 0 || req.Size <= record.InlineLimit && !record.IsPart(c.key.Name) {
+	if c.keepsInline(c.key, req.Size) {
 		c.value.Inline, err = blob.ReadAll(req.Body, req.Size)
 		if req.Digest != nil {
 			req.Digest.Write(c.value.Inline)

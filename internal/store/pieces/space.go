@@ -72,11 +72,14 @@ type pinnedExtents struct {
 }
 
 // room returns how many more bytes pieces may take. Warm pages count, since a short disk punches them at once.
-func (s *space) room() int64 {
+func (s *space) room() int64 { return s.roomWith(0) }
+
+// roomWith is room with so much of the reserve.
+func (s *space) roomWith(spare int64) int64 {
 	if s.retiring || s.vacated {
 		return 0
 	}
-	room := s.free + (s.warm.pages + s.punching).bytes() - s.reserve
+	room := s.free + (s.warm.pages + s.punching).bytes() - s.reserve + spare
 	if s.doubtUntil != 0 {
 		room = min(room, s.freedSince)
 	}
@@ -86,8 +89,8 @@ func (s *space) room() int64 {
 func (s *space) noteRefusal(now time.Duration) { s.doubtUntil, s.freedSince = now+doubtFor, 0 }
 
 // allocate returns nil if the disk is full, or if its room is all in warm pages that are too scattered.
-func (s *space) allocate(pages page) []extent {
-	if pages.bytes() > s.room() {
+func (s *space) allocate(pages page, spare int64) []extent {
+	if pages.bytes() > s.roomWith(spare) {
 		return nil
 	}
 	if extents := s.warm.take(pages, maxExtents); extents != nil {
@@ -95,7 +98,7 @@ func (s *space) allocate(pages page) []extent {
 		s.hold(extents...)
 		return extents
 	}
-	if s.free+s.punching.bytes()-pages.bytes() < s.reserve {
+	if s.free+s.punching.bytes()-pages.bytes() < s.reserve-spare {
 		return nil
 	}
 	extents := s.cold.take(pages, maxExtents)

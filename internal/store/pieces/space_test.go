@@ -136,8 +136,8 @@ func TestHeavyTailedSizesDoNotFragment(t *testing.T) {
 		for s.hasExcess(used) {
 			punch()
 		}
-		extents := s.allocate(pages)
-		for ; extents == nil; extents = s.allocate(pages) {
+		extents := s.allocate(pages, 0)
+		for ; extents == nil; extents = s.allocate(pages, 0) {
 			punch()
 		}
 		s.letGo(extents...)

@@ -66,6 +66,8 @@ type Piece struct {
 	Key  record.Key
 	Sums record.Sums
 	Data []byte
+	// FreesMore lets Put use a part of the reserve, since the piece will let a larger one be dropped. It is not stored.
+	FreesMore bool
 }
 
 // Info describes a piece.

@@ -47,7 +47,7 @@ func (v *volume) writePiece(c *change) error {
 	h := header{ID: p.ID, Key: p.Key, Size: len(p.Data), Sums: p.Sums}
 	pages := pagesFor(headerRoom(h) + len(p.Data))
 	var err error
-	h.Extents, err = v.allocate(pages)
+	h.Extents, err = v.allocate(pages, p.FreesMore)
 	if h.Extents == nil {
 		c.settled, c.err = true, ErrFull
 		return err
@@ -70,13 +70,17 @@ func (v *volume) writePiece(c *change) error {
 }
 
 // allocate returns nil if the disk is full. Punching scattered pages lets the file system put them to use elsewhere.
-func (v *volume) allocate(pages page) (extents []extent, _ error) {
+func (v *volume) allocate(pages page, freesMore bool) (extents []extent, _ error) {
 	if err := v.refillFor(pages); err != nil {
 		return nil, err
 	}
 	err := v.punchWhile(func() bool {
-		extents = v.space.allocate(pages)
-		return extents == nil && pages.bytes() <= v.space.room()
+		var spare int64
+		if freesMore {
+			spare = v.space.spare()
+		}
+		extents = v.space.allocate(pages, spare)
+		return extents == nil && pages.bytes() <= v.space.roomWith(spare)
 	})
 	return extents, err
 }

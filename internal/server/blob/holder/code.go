@@ -12,7 +12,6 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
@@ -48,6 +47,7 @@ type coder struct {
 	// head and pieces are what the group had when the last pass began.
 	head   record.Position
 	pieces int64
+	intake intake
 
 	running   bool
 	restUntil time.Duration
@@ -59,7 +59,7 @@ func (h *Holder) startCoding(g *group, info *pieces.GroupInfo) {
 	if !g.config.IsWide() || !g.needs.Has(record.Copy) || g.silent || k.running || h.Runtime.Elapsed() < k.restUntil {
 		return
 	}
-	if k.head != info.Head || k.pieces != info.Pieces || !k.oldest.IsZero() && h.isDue(k.oldest) && h.mayCode(g.config) {
+	if k.head != info.Head || k.pieces != info.Pieces || !k.oldest.IsZero() && h.isDue(g.config, k.oldest) && h.mayCode(g.config) {
 		k.head, k.pieces = info.Head, info.Pieces
 		h.runAlone(&k.running, func() { h.codeGroup(g) })
 	}
@@ -68,16 +68,11 @@ func (h *Holder) startCoding(g *group, info *pieces.GroupInfo) {
 // age is never negative, so a clock that has been put back a long way holds nothing up. Coding early is safe.
 func (h *Holder) age(stored time.Time) time.Duration { return h.Runtime.Now().Sub(stored).Abs() }
 
-func (h *Holder) isDue(stored time.Time) bool {
-	return h.age(stored) >= h.Peers.Feed.Current().Settings.CodingAge()
-}
-
 // mayCode reports whether coding is likely to get to its end. Safety does not depend on it.
 func (h *Holder) mayCode(c *config.Group) bool {
 	cfg := h.Peers.Feed.Current()
-	return cfg.Codes(c) && c.IsComplete() && !slices.ContainsFunc(c.Holders, func(id config.ServerID) bool {
-		health := h.Peers.Health(id, peers.Coding)
-		return health.Failing || health.Named || slices.Contains(cfg.Excused(), id)
+	return cfg.Codes(c) && h.isSteady(c) && !slices.ContainsFunc(c.Holders, func(id config.ServerID) bool {
+		return !h.takesShards(cfg, id) || slices.Contains(cfg.Excused(), id)
 	})
 }
 
@@ -123,7 +118,7 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 		if !held.Held() || !codec.Gains(held.Size) {
 			continue
 		}
-		ready := may && h.isDue(held.Stored)
+		ready := may && h.isDue(c, held.Stored)
 		overlooked := len(jobs) == 0 && h.noteFirstInLine(g, id, held.Stored, ready) >= codersLead
 		if !ready || !overlooked && !h.isMineToCode(c, id) {
 			return i, nil
@@ -206,6 +201,11 @@ func (h *Holder) codeAll(c *config.Group, jobs []job) error {
 // codeBlob takes a turn, sends a copy's shards, and returns what the holders' answers show. A blob that has gone is no failure.
 func (h *Holder) codeBlob(c *config.Group, j job) (shown, error) {
 	s, codec := shown{group: c, blob: j.blob}, h.codecs.For(c.Code)
+	end, err := h.awaitShardRoom(c, codec.PieceSize(j.size))
+	defer end()
+	if err != nil {
+		return s, err
+	}
 	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Upkeep, Bytes: int64(codec.Width() * codec.PieceSize(j.size))})()
 	whole, err := h.Pieces.Get(j.blob)
 	if errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt) {
@@ -239,6 +239,9 @@ func (h *Holder) sendShard(c *config.Group, p pieces.Piece) error {
 	if reply != nil && reply.Status == wire.Absent {
 		return errDropped
 	}
+	if reply != nil && reply.Status == wire.Full {
+		h.noteFullHolder()
+	}
 	return err
 }
 
@@ -248,7 +251,7 @@ func (h *Holder) putShard(put *wire.PutShard, data []byte) *wire.Reply {
 		if !put.Shard.IsShard() || !h.hasSlotFor(c, put.Shard) {
 			return errNoSlot
 		}
-		return h.store(pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data})
+		return h.store(pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data, FreesMore: true})
 	}))
 }
 

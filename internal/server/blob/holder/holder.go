@@ -67,6 +67,8 @@ type Holder struct {
 	codecs stripe.Codecs
 
 	fetchedPieces, fetchedBytes, codedBlobs, codedBytes atomic.Int64
+	// carefulUntil is for how long its coding asks the holders for room first. It is a time.Duration.
+	carefulUntil atomic.Int64
 
 	// mu puts dropping a group in one order with the answers that depend on the config.
 	mu sync.Mutex
@@ -76,6 +78,7 @@ type Holder struct {
 	// storing and fetching have a latch for each blob of which a piece is on its way. It opens when the attempt ends.
 	storing, fetching map[record.BlobID]*env.Latch
 	rebuilding        map[record.GroupID]*env.Latch
+	codingCarefully   map[struct{}]*env.Latch
 	// newShards spares the index a look for every other member that shows a shard of the same blob.
 	newShards recent[storedShard]
 	dropped   recentDrops
@@ -95,9 +98,9 @@ func Open(o Options) (*Holder, error) {
 	h := &Holder{
 		Options: o, wake: o.Tasks.NewSignal(),
 		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
-		rebuilding: map[record.GroupID]*env.Latch{},
-		dropped:    recentDrops{limit: int(o.Memory / memoryPerDrop)},
-		newShards:  recent[storedShard]{limit: int(o.Memory / memoryPerDrop / 4)},
+		rebuilding: map[record.GroupID]*env.Latch{}, codingCarefully: map[struct{}]*env.Latch{},
+		dropped:   recentDrops{limit: int(o.Memory / memoryPerDrop)},
+		newShards: recent[storedShard]{limit: int(o.Memory / memoryPerDrop / 4)},
 	}
 	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
 	return h, errors.Join(stripe.SelfTest(), h.loadInventory())
@@ -170,6 +173,8 @@ func (h *Holder) Handle(req *wire.Request) *wire.Reply {
 		return h.show(req.Show)
 	case req.PutShard != nil:
 		return h.putShard(req.PutShard, req.Payload)
+	case req.ShardRoom != nil:
+		return h.shardRoom(req.ShardRoom)
 	case req.Coded != nil:
 		return h.dropCoded(req.Coded)
 	case req.Arrived != nil:

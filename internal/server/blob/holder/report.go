@@ -21,7 +21,7 @@ func (h *Holder) Progress(all bool) (news []wire.GroupProgress) {
 		now, was := h.progress(g), g.reported
 		if all || was.Group == 0 || now.Finished != was.Finished || now.Lost != was.Lost ||
 			differs(now.Pieces, was.Pieces) || differs(now.Bytes, was.Bytes) || differs(now.Missing, was.Missing) ||
-			differs(now.Shards, was.Shards) || g.oldestHasGone(now.OldestCopy) {
+			differs(now.Shards, was.Shards) || differs(now.DueBytes, was.DueBytes) || g.oldestHasGone(now.OldestCopy) {
 			now.Serial = h.reports
 			g.reported, g.reportedOldest = now, g.coder.oldest
 			news = append(news, now)
@@ -56,9 +56,8 @@ func (h *Holder) progress(g *group) wire.GroupProgress {
 	}
 	if !g.coder.oldest.IsZero() {
 		p.OldestCopy = max(h.age(g.coder.oldest), 1)
-		overdue := max(p.OldestCopy-h.applied.Settings.CodingAge(), 0)
-		p.DueBytes = int64(float64(p.Bytes-p.ShardBytes) * float64(overdue) / float64(p.OldestCopy))
 	}
+	p.DueBytes = int64(float64(p.Bytes-p.ShardBytes) * h.dueShare(&g.coder, p.Pieces-p.Shards))
 	return p
 }
 
