@@ -52,6 +52,11 @@ func (w *Window) Quorum() int {
 	return min(left, Quorum)
 }
 
+// IsRestoring reports whether one of the route's windows has lost every owner, so that its records can come only from backups.
+func (r *Route) IsRestoring() bool {
+	return slices.ContainsFunc(r.Windows, func(w Window) bool { return w.Quorum() == 0 })
+}
+
 // Counts reports whether a server that counts since the given version is one of the window's voters (rule 8).
 func (w *Window) Counts(id ServerID, since Version) bool {
 	place := slices.Index(w.Owners[:], id)

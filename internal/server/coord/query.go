@@ -17,6 +17,9 @@ type findings struct {
 	holders []config.Voter // those that showed the winner
 	// proposed is the highest counter that the owners have heard other writes announce.
 	proposed uint64
+	// common is the floor before which the route's owners have had every record, or zero. sawFile is set once any has shown a live one.
+	common  record.WindowNum
+	sawFile bool
 }
 
 // counter returns what a new version must count past. A file from format 1 has a date that is not its counter.
@@ -25,7 +28,7 @@ func (t *findings) counter() uint64 {
 }
 
 func (t *findings) add(voter config.Voter, e *record.Entry) {
-	t.promise = t.promise.Max(e.Promise)
+	t.promise, t.sawFile = t.promise.Max(e.Promise), t.sawFile || e.Record.Live
 	switch order := e.Record.Version.Compare(t.winner.Version); {
 	case order > 0:
 		t.winner, t.holders = e.Record, append(t.holders[:0], voter)
@@ -47,7 +50,13 @@ func (t *findings) passes(ballot record.Version) bool {
 
 // confirmed reports whether the winner may be returned as it stands (rule 4).
 func (t *findings) confirmed(w *config.Window) bool {
-	return !t.contested() && w.Votes(t.holders) >= config.Quorum
+	return !t.contested() && (w.Votes(t.holders) >= config.Quorum || t.forgettable())
+}
+
+// forgettable reports whether the winner is a tombstone that every owner has had, and that some may have forgotten (rule 7).
+// To commit it again would give it a new stamp, and a name that is read often would never be erased.
+func (t *findings) forgettable() bool {
+	return !t.sawFile && !t.winner.Version.IsZero() && t.winner.Stamp < t.common
 }
 
 // consult is rule 2: it hears from two owners of every window from the settled one to the request's own.
@@ -129,6 +138,9 @@ type question struct {
 func (o *op) query(q question) (*findings, error) {
 	under, key, window := o.under(), o.key, o.window
 	t := &findings{holders: make([]config.Voter, 0, 3)}
+	if !o.chain.IsRestoring() {
+		t.common = o.floor
+	}
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)

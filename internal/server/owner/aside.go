@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"slices"
-
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -56,7 +54,7 @@ func (o *Owner) othersHold(v view) bool {
 // keepsTombstones reports whether a route's floor says nothing of what its owners have in common. Backups of different ages
 // are then being merged, or may yet be, and a tombstone in one must reach the owners that have its file from another.
 func (o *Owner) keepsTombstones(v view) bool {
-	return v.aside || v.route != nil && slices.ContainsFunc(v.route.Windows, func(w config.Window) bool { return w.Quorum() == 0 })
+	return v.aside || v.route != nil && v.route.IsRestoring()
 }
 
 func (o *Owner) keepsTombstoneOf(k record.Key) bool {
