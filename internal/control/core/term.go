@@ -58,6 +58,7 @@ type serverState struct {
 	heard     bool          // it registered in this term, which is as good as a report
 	health    place.Health
 	DownSince time.Duration
+	loop      crashLoop
 	Routes    RouteSet      // those that name it in any window, fixed or planned
 	Load      int           // how many routes it will own once every plan has run
 	IsMember  bool          // of any group, as of when the groups were last maintained
@@ -89,6 +90,9 @@ func (t *Term) Observe(next *config.Config, changed []config.RouteID) {
 		if state := &t.Servers[s.ID]; state.boot != s.Boot {
 			// Giving up on a server changes its boot too, but not its log.
 			state.boot, state.Seen, state.heard = s.Boot, now, t.Config.Version != 0 && (old == nil || old.Log != s.Log)
+			if state.heard {
+				state.loop.noteBoot(now)
+			}
 			maps.Copy(t.Dirty, state.Routes)
 		}
 	}
@@ -141,8 +145,15 @@ func (t *Term) CheckHealth() {
 	all := make(place.Healths, len(t.Servers))
 	for s := range t.Config.Servers() {
 		state := &t.Servers[s.ID]
-		switch b, reported := t.Heartbeats.Last(s); {
-		case reported && now-b.at < Silence, state.heard && now-state.Seen < Silence:
+		b, reported := t.Heartbeats.Last(s)
+		reporting := reported && now-b.at < Silence
+		if reporting {
+			state.loop.noteUp(b.at)
+		}
+		switch {
+		case state.loop.isHopeless(t.Config, s):
+			all[s.ID], state.DownSince = place.Down, state.loop.first
+		case reporting, state.heard && now-state.Seen < Silence:
 			all[s.ID] = place.Up
 		case now-t.Began >= Silence:
 			all[s.ID] = place.Down
