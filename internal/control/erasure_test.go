@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -48,5 +49,24 @@ func TestFloorsRiseWhileAMoveIsOverdue(t *testing.T) {
 		c.kill(heirs[:2]...)
 		c.expectFloorsToRise(5 * time.Minute)
 		equal(c, "planned windows", len(c.route().Planned), 1)
+	})
+}
+
+func TestErasingIsLateOnAReplacedServerUntilItIsDrained(t *testing.T) {
+	o := erasing()
+	o.Settings.ReplaceAfter, o.Settings.ReplaceRoutes = time.Minute, 256
+	withCluster(t, 4, o, func(c *cluster) {
+		c.create(1)
+		c.work(true)
+		gone := c.route().Last().Owners[0]
+		name := c.config().Server(gone).Name
+		c.kill(gone)
+		time.Sleep(3 * time.Minute)
+		equal(c, "its routes", c.naming(gone), 0)
+		equal(c, "late before half of erase-within", must(c.admin.Status())(c).Erasing.Late(), false)
+		time.Sleep(2 * time.Minute)
+		equal(c, "late servers", strings.Join(must(c.admin.Status())(c).Erasing.Servers, " "), name)
+		c.follow(must(c.admin.Drain(api.Drain{Server: name}))(c))
+		equal(c, "late after a drain", must(c.admin.Status())(c).Erasing.Late(), false)
 	})
 }

@@ -82,6 +82,13 @@ func (r *Heartbeats) Witness(s *config.Server) *wire.Sender {
 	return nil
 }
 
+// SilentFor returns for how long this term has had no heartbeat from a server, under any boot. Any task may call it.
+func (t *Term) SilentFor(id config.ServerID) time.Duration {
+	t.Heartbeats.mu.Lock()
+	defer t.Heartbeats.mu.Unlock()
+	return t.Rt.Elapsed() - max(t.Heartbeats.latest[id].at, t.Began)
+}
+
 // HasNotes reports whether a server that is being drained has yet to give away its notes on replaced blobs.
 // One that is down is not waited for: the sweep finds those blobs.
 func (t *Term) HasNotes(s *config.Server) bool {

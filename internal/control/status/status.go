@@ -59,7 +59,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(), Lagging: v.Lags(server),
 			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},
 		})
-		if b.Usage.EraseLate && core.DescribeHealth(judged, server.ID) == api.Up {
+		if v.erasesLate(c, server, &b, core.DescribeHealth(judged, server.ID)) {
 			s.Erasing.Servers = append(s.Erasing.Servers, server.Name)
 		}
 		if b.Old != nil {
@@ -149,6 +149,15 @@ func (v *View) Status(c *config.Config) *api.Status {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	return s
+}
+
+// erasesLate reports whether a server may have files past erase-within. One that is down may run on behind a partition,
+// where it hears of no delete, and once it has been replaced no route or note waits for it.
+func (v *View) erasesLate(c *config.Config, s *config.Server, b *core.Heartbeat, health api.Health) bool {
+	if health == api.Down {
+		return s.Leaves == 0 && v.SilentFor(s.ID) > c.Settings.StoreDeadline()
+	}
+	return health == api.Up && b.Usage.EraseLate
 }
 
 // holdsUpPlan reports whether a plan waits for its server to be needed no more, or for a group to be complete.

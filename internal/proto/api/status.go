@@ -243,7 +243,7 @@ func (s *Status) Troubles() (phrases []string) {
 type Erasing struct {
 	// Routes counts those whose floors are too old. They keep deleted names, and their former owners keep records.
 	Routes int `json:"late_routes"`
-	// Servers names those that are up and have not erased in time what they dropped, or that keep a damaged store.
+	// Servers names those that have not erased in time what they dropped, keep a damaged store, or have long been down.
 	Servers []string `json:"late_servers,omitempty"`
 }
 

@@ -18,6 +18,7 @@ const (
 	defaultEraseWithin = 24 * time.Hour
 
 	renewalShares = 8
+	loopShares    = 8
 	graceShares   = 16
 	storeShares   = 2
 )
@@ -32,9 +33,17 @@ func (s Settings) FloorLifetime() time.Duration {
 	return s.EraseDeadline() / renewalShares
 }
 
-// FloorDeadline returns the age past which a floor makes erasing late, since it leaves too little for the steps that follow.
+// LoopDeadline returns the lag past which a loop that deletes parts, tombstones or blobs makes erasing late.
+//
+// Two of these, FloorDeadline and StoreDeadline add up to erase-within, so the whole is not late unless some step is.
+// They are longer only where grace or renew-every is so near its share that a healthy step would be called late.
+func (s Settings) LoopDeadline() time.Duration {
+	return max(s.EraseDeadline()/loopShares, 4*s.GracePeriod())
+}
+
+// FloorDeadline returns the age past which a floor makes erasing late, since it leaves too little for the other steps.
 func (s Settings) FloorDeadline() time.Duration {
-	return s.EraseDeadline() - 2*s.GracePeriod() - s.StoreDeadline()
+	return s.FloorLifetime() + max(s.FloorLifetime(), 2*s.RenewalPeriod())
 }
 
 // RenewalPeriod returns how often a route gets a new window: renew-every, or less if erase-within needs it.

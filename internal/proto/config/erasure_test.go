@@ -1,9 +1,12 @@
 package config
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"baton.example/baton/internal/check/known"
 )
 
 func TestTheStepsOfErasingFitIntoEraseWithin(t *testing.T) {
@@ -26,4 +29,27 @@ func TestAConfigWithoutEraseWithinGetsTheDefault(t *testing.T) {
 	if _, err := ParseOverrides([]string{"erase-within=0s"}); err == nil || !strings.Contains(err.Error(), "between 1s") {
 		t.Errorf("erase-within=0s: got %v", err)
 	}
+}
+
+// unwarned returns how long after a delete the steps of erasing can end, with none of them called late.
+func unwarned(s Settings) time.Duration {
+	return 2*s.LoopDeadline() + s.FloorDeadline() + s.StoreDeadline()
+}
+
+func TestErasingIsLateOnlyIfOneOfItsStepsIs(t *testing.T) {
+	for _, s := range []Settings{DefaultSettings(), {EraseWithin: 32 * time.Minute, Grace: time.Minute, RenewEvery: 2 * time.Minute}} {
+		if unwarned(s) > s.EraseDeadline() {
+			t.Errorf("with erase-within=%s there may be no warning for %s", s.EraseDeadline(), unwarned(s))
+		}
+	}
+}
+
+func TestAShortEraseWithinIsLateOnlyIfOneOfItsStepsIs(t *testing.T) {
+	s := DefaultSettings()
+	s.EraseWithin = time.Hour
+	var broken error
+	if unwarned(s) > s.EraseWithin {
+		broken = fmt.Errorf("with erase-within=%s there may be no warning for %s", s.EraseWithin, unwarned(s))
+	}
+	known.Bug(t, broken)
 }

@@ -29,8 +29,6 @@ const (
 	callTimeout = 2 * time.Second
 	// readers is how many keys or pieces are read at once.
 	readers = 8
-	// loopShare is the part of erase-within by which a loop may lag: its own eighth, and the eighth that is spare.
-	loopShare = 4
 )
 
 // Options are the parts of a booted server that reclaiming needs.
@@ -106,7 +104,7 @@ func (r *Reclaimer) rest(began time.Duration) bool {
 // The record store says the same of notes that are left.
 func (r *Reclaimer) Late() bool {
 	done := time.Duration(min(r.forgotten.Load(), r.tidied.Load(), r.swept.Load()))
-	return r.Owner.NoteClock()-done > r.Feed.Current().Settings.EraseDeadline()/loopShare
+	return r.Owner.NoteClock()-done > r.Feed.Current().Settings.LoopDeadline()
 }
 
 // Stats are totals since the start, but for SweepLag.
