@@ -40,8 +40,8 @@ func codingMutants() []scriptedMutant {
 		{"coded-at-k", dir, "TestCopiesStayUntilEveryHolderHasItsShard", whole, in("shown.go", lacksOwn, lacksOwn+" && len(s.by) < s.group.Code.K")},
 		{"code-narrow", dir, "TestBadCodingRequestsAreRefused", "answered ok", in("code.go", "if !c.IsWide() {", "if c == nil {")},
 		{"show-unsynced-shard", dir, "TestAShardCountsOnlyOnceItIsSynced", "copies: ",
-			in("code.go", "return h.store(pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data})",
-				"h.Runtime.Go(func() { _ = h.store(pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data}) })\nreturn nil")},
+			in("code.go", "return h.store(pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data, FreesMore: true})",
+				"h.Runtime.Go(func() { _ = h.store(pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data, FreesMore: true}) })\nreturn nil")},
 		{"show-old-epoch", dir, "TestACoderUnderAnOldEpochDropsNoCopy", whole, slices.Concat(
 			in("answer.go", "case g.Epoch > epoch:", "case false:"), in("code.go", " || !h.hasSlotFor(c, put.Shard)", ""))},
 		{"wrong-shard-counts", dir, "TestAWrongShardDoesNotCountAndIsReplaced", whole, in("code.go", "return h.Pieces.Discard(p.ID)", "return nil")},
