@@ -49,7 +49,8 @@ func startOldFleet(t *testing.T) oldFleet {
 			t.Cleanup(disk.Unmount)
 			p.Dir = filepath.Join(disk.Path, "baton")
 			p.Command[slices.Index(p.Command, "--dir")+1] = p.Dir
-			switch joined++; {
+			joined++
+			switch {
 			case joined == oldServers:
 				p.Zone, p.Command[slices.Index(p.Command, "--zone")+1] = "z1", "z1"
 			case joined > oldServers:
