@@ -1,6 +1,8 @@
 package control
 
 import (
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +21,46 @@ func TestALoanNeedsRoomForItsRecords(t *testing.T) {
 		c.leaveRoom(150*mib, c.strangers()...)
 		equal(c, "bytes to copy", c.move(loan).Bytes, 300*mib)
 	})
+}
+
+// The zone has two servers, so the second loan's first choice is the first one's lender.
+func TestALenderBorrowsNoRouteThatIsOnItsWayBack(t *testing.T) {
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(1)
+		c.work(true)
+		owners := c.route().Last().Owners
+		lender, borrower := name(owners[0]), name((owners[0]+2)%6+1)
+		c.move(api.Move{From: lender, To: borrower, For: 30 * time.Second})
+		time.Sleep(10 * time.Second)
+		_, err := c.admin.Move(api.Move{From: borrower, To: lender, For: time.Minute})
+		c.refused(err, "another loan")
+		c.move(api.Move{From: borrower, For: time.Minute})
+		c.complete()
+		equal(c, "the owners after both loans", c.route().Last().Owners, owners)
+	})
+}
+
+func TestRandomLoansLeaveARouteWithItsOwners(t *testing.T) {
+	for seed := range uint64(70) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		seconds := func(most int) time.Duration { return time.Duration(1+random.IntN(most)) * time.Second }
+		withCluster(t, 5+random.IntN(5), Options{}, func(c *cluster) {
+			c.create(1)
+			c.work(true)
+			owners := c.route().Last().Owners
+			for range 2 + random.IntN(3) {
+				_, err := c.admin.Move(api.Move{Bucket: "b0", Replace: 1 + random.IntN(2), In: seconds(20), For: 5*time.Second + seconds(30)})
+				if err != nil && !strings.Contains(err.Error(), "another loan") {
+					c.Fatal(err)
+				}
+				time.Sleep(seconds(10))
+			}
+			c.complete()
+			if got := c.route().Last().Owners; got != owners {
+				c.Errorf("seed %d: the owners are %v, not %v", seed, got, owners)
+			}
+		})
+	}
 }
 
 func TestARouteReturnsToItsLenderHoweverItsLoansOverlap(t *testing.T) {

@@ -35,6 +35,19 @@ func NewPlacer(sets *Copysets, Health Healths, seed config.Version) *Placer {
 	}
 }
 
+// Avoiding returns a placer that chooses these servers only as a last resort, as if they were down. It shares p's counts.
+func (p *Placer) Avoiding(servers []config.ServerID) *Placer {
+	if len(servers) == 0 {
+		return p
+	}
+	other := *p
+	other.Health = slices.Clone(p.Health)
+	for _, id := range servers {
+		other.Health[id] = Down
+	}
+	return &other
+}
+
 // cost ranks owners, some of which may be 0 for a slot yet to be filled. Lower is better, field by field.
 type cost struct {
 	tooManyDown int // those that are down, past the number tolerated

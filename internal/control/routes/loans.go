@@ -3,6 +3,7 @@ package routes
 import (
 	"slices"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 )
@@ -45,6 +46,19 @@ func (b *loanBook) handBack(s step, owners config.Owners, mayOwn func(config.Ser
 		s.from, s.Owners = owners, next
 	}
 	return s
+}
+
+// inOtherLoans returns the servers that lend or borrow a route in loans that overlap a new one. They must not borrow it in that:
+// a hand-back to a server that has the route already would be no change, and be lost.
+func inOtherLoans(r *config.Route, loan *config.Plan) (servers []config.ServerID) {
+	old := core.OwnersAt(r, loan.Start)
+	for _, p := range r.Planned {
+		lendsLater := func(lend config.Planned) bool { return lend.Plan == p.Plan && !lend.Back && lend.Start > loan.End }
+		if loan.Start <= p.Start && (p.Loan && p.Start <= loan.End || p.Back && loan.End != 0 && !slices.ContainsFunc(r.Planned, lendsLater)) {
+			servers = append(servers, p.Owners[:]...)
+		}
+	}
+	return slices.DeleteFunc(servers, old.Has)
 }
 
 func (d *Draft) mayOwn(id config.ServerID) bool { return !d.Leaving(id) && d.Health[id] != place.Down }

@@ -37,7 +37,12 @@ func (d *Draft) PlanMove(plan *config.Plan, m *api.Move) error {
 	}
 	for _, r := range routes {
 		p, old, c := d.mover(), core.OwnersAt(r, plan.Start), d.needOf(r)
-		next := p.ForMove(old, replace, from, to, c)
+		taken := inOtherLoans(r, plan)
+		next := p.Avoiding(taken).ForMove(old, replace, from, to, c)
+		if i := slices.IndexFunc(taken, next.Has); i >= 0 {
+			return fmt.Errorf("%s is part of another loan of bucket %q at that time: wait for that one to end, or cancel it",
+				d.Config.Server(taken[i]).Name, d.Config.Bucket(r.Span.Bucket).Name)
+		}
 		if id := p.Room.Lacking(old, next, c); id != 0 {
 			return d.noRoom(r, id, c)
 		}
