@@ -123,17 +123,16 @@ func TestClientsThatRetryAtOnceAreRefusedAtABoundedRate(t *testing.T) {
 	}
 }
 
-// Thousands of clients must wait somewhere. They do so in the queue, where 4,000 take 0.4 s on average.
 func TestRefusalsKeepToTheirBudget(t *testing.T) {
 	for name, load := range map[string]*team{"a pool": {rate: 2 * capacity, pool: 4000}, "retries at once": {clients: 4000}} {
 		load.first, load.buckets = 1, 8
 		m := newModel(load)
 		m.run(10 * second)
 		m.run(10 * second)
-		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || load.delayed > 0 || len(load.waits) < 99*capacity/10 {
-			t.Errorf("%s: %d were served and %d refused, %d of them late", name, len(load.waits), load.refused, load.delayed)
+		if share := float64(load.refused) / float64(len(load.waits)); share < 0.15 || share > 0.21 || len(load.waits) < 99*capacity/10 {
+			t.Errorf("%s: %d were served and %d refused", name, len(load.waits), load.refused)
 		}
-		if load.p99() > second {
+		if load.p99() > 110*time.Millisecond {
 			t.Errorf("%s: the p99 was %v", name, load.p99())
 		}
 	}
@@ -502,18 +501,22 @@ func TestOrdinaryLoadsAreNotHeldBack(t *testing.T) {
 	}
 }
 
+// With the seeds 88 and 446, two of the others' requests in a row are slow by chance.
 func TestAHarmlessSurgeIsNotRefusedWhileItsAllowanceGrows(t *testing.T) {
-	job, rest := &team{first: 1, buckets: 1}, everyone(0.004)
-	m := newModel(job, rest)
-	m.run(3 * second)
-	job.rate = 0.7 * capacity
-	m.run(second / 10)
-	if !m.floods(1) {
-		t.Fatal("it is not suspected")
-	}
-	m.run(10 * second)
-	if job.refused > 0 || len(m.restraint.floods) != 0 {
-		t.Fatalf("%d were refused, and %d buckets are restrained", job.refused, len(m.restraint.floods))
+	for _, seed := range []uint64{*seed, 88, 446} {
+		job, rest := &team{first: 1, buckets: 1}, everyone(0.004)
+		m := newModel(job, rest)
+		m.rng = arrivals(seed)
+		m.run(3 * second)
+		job.rate = 0.7 * capacity
+		m.run(second / 10)
+		if !m.floods(1) {
+			t.Fatalf("seed %d: it is not suspected", seed)
+		}
+		m.run(10 * second)
+		if job.refused > 0 || len(m.restraint.floods) != 0 {
+			t.Fatalf("seed %d: %d were refused, and %d buckets are restrained", seed, job.refused, len(m.restraint.floods))
+		}
 	}
 }
 

@@ -4,13 +4,13 @@ import "time"
 
 const (
 	// A refusal costs about a third of a small request, so refusing all of an overload could leave time for little else.
-	// Past so many a second for each core, requests wait instead, which holds back any client whose connections are bounded.
+	// Past so many a second for each core, refusals come up to refusalDelay late, which holds back any client whose connections are bounded.
 	refusalsPerCore = 500
+	refusalDelay    = 2 * time.Second
 	// A lane whose queue would take urgentWait may refuse urgency times as many. Or the slowest server would gather every connection.
 	urgentWait, urgency = 500 * time.Millisecond, 4
-	// If mostHeld wait even so, waiting holds nobody back. The excess is then refused after all, but up to refusalDelay late.
-	mostHeld     = maxWaiting / 2
-	refusalDelay = 2 * time.Second
+	// On a server so slow that the least queue takes slowWait, up to mostHeld requests wait instead, until it is urgent.
+	slowWait, mostHeld = 100 * time.Millisecond, maxWaiting / 2
 )
 
 // budget bounds the rate of refusals. Each takes gap from it, and it is spent until the time until.
@@ -27,7 +27,7 @@ func (b *budget) cost(l *lane) time.Duration {
 // until the clients relent.
 func (b *budget) holdsBack(l *lane, now time.Duration) bool {
 	spent, overdrawn := b.until+b.cost(l) > now, b.until > now
-	return spent && !overdrawn && len(l.waiting) < mostHeld
+	return spent && !overdrawn && l.served*slowWait.Seconds() < crowded && len(l.waiting) < mostHeld
 }
 
 // spend returns how late a refusal must be.

@@ -19,6 +19,8 @@ const (
 	leastWaits     = 20
 	// Until the floods have done harm, their allowance rises so many times as fast.
 	trialSpeed = 4
+	// One slow request in harmOdds is usual, so mostDoubts of them in a row show no harm yet.
+	mostDoubts = 2
 	// The allowance is a number of requests. Below 1, it is the share of the time for which one may be running.
 	firstAllowance, leastAllowance = 1, 0.2
 	// Once the other buckets have been silent for this long, one more may run with each millisecond.
@@ -64,7 +66,7 @@ type restraint struct {
 	began     time.Duration
 	allowance float64
 	trial     bool // the floods have done no harm yet, so the allowance rises quickly
-	doubted   bool // during the trial, the last of the others' requests was slow
+	doubts    int  // during the trial, so many of the others' last requests were slow
 	// usual is the longest harmless wait. bearable is higher while something else makes the other buckets slow.
 	usual, bearable float64
 	// heard is when a request of another bucket last came or went, and judged when one last went.
@@ -147,12 +149,12 @@ func (r *restraint) judge(b *bucket, now, wait time.Duration) {
 		r.seen++
 	case float64(wait) <= r.bearable && r.trial:
 		r.ease(r.allowance * step * trialSpeed)
-		r.doubted = false
+		r.doubts = 0
 	case float64(wait) <= r.bearable:
 		r.ease(r.allowance * step)
 		r.bearable = max(r.bearable*(1-step), r.usual)
-	case r.trial && !r.doubted: // one slow request in harmOdds is usual
-		r.doubted = true
+	case r.trial && r.doubts < mostDoubts:
+		r.doubts++
 	case r.allowance > leastAllowance:
 		r.trial = r.trial && r.allowance < 2*firstAllowance // this early, the harm is that of the onset
 		r.allowance = max(r.allowance/(1+step*harmOdds), leastAllowance)

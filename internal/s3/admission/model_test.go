@@ -56,8 +56,10 @@ type job struct {
 	due  time.Duration
 }
 
+func arrivals(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 2)) }
+
 func newModel(teams ...*team) *model {
-	m := &model{rng: rand.New(rand.NewPCG(*seed, 2)), speed: 1, jobs: map[*Ticket]*job{}, teams: teams}
+	m := &model{rng: arrivals(*seed), speed: 1, jobs: map[*Ticket]*job{}, teams: teams}
 	m.init(4, func(t *Ticket) {
 		m.decide(m.jobs[t])
 		delete(m.jobs, t)
