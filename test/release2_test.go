@@ -3,7 +3,6 @@
 package test
 
 import (
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -58,12 +57,7 @@ func TestRollingUpgradeFromFormat2(t *testing.T) {
 			keys = append(keys, ask[keyPair](c, "key", "create", "during", "--read", l.hot))
 			c.expectRefusal("secret rotate", "once every process has been upgraded")
 			c.switchTo(binary, order[last])
-			c.eventually(func() error {
-				if level := c.status().Format; level != format.Newest {
-					return fmt.Errorf("the cluster still has format %d", level)
-				}
-				return nil
-			})
+			c.awaitFormat(format.Newest)
 			for _, key := range keys {
 				must(t, c.as(key).user("s2").expect(l.hot, "absent", nil))
 			}

@@ -83,10 +83,10 @@ func (c *cluster) expectFormatToStay(while string) {
 	}
 }
 
-func (c *cluster) awaitNextFormat() {
+func (c *cluster) awaitFormat(want format.Level) {
 	c.t.Helper()
 	c.eventually(func() error {
-		if level := c.status().Format; level != nextFormat {
+		if level := c.status().Format; level != want {
 			return fmt.Errorf("the cluster still has format %d", level)
 		}
 		return nil
@@ -133,7 +133,7 @@ func TestRollingUpgradeToTheNextFormat(t *testing.T) {
 		c.restart("c3")
 		c.expectFormatToStay("an older member runs")
 		c.switchTo(next, "c3")
-		c.awaitNextFormat()
+		c.awaitFormat(nextFormat)
 		l.verify(singleFaultLimit)
 
 		for _, name := range []string{"s1", "c3"} {
@@ -164,7 +164,7 @@ func TestRollingUpgradeToTheNextFormat(t *testing.T) {
 		c.prints("drain s4 --in 0s", "may be destroyed")
 		c.expectFormatToStay("an older server is drained, and still takes requests")
 		c.kill("s4")
-		c.awaitNextFormat()
+		c.awaitFormat(nextFormat)
 		c.expectThisProgramToRefuse("s4")
 		must(t, c.user("s1").expect("files", "a", []byte("a")))
 	})
