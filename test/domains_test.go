@@ -31,9 +31,9 @@ func TestOneServersDomainHoldsOnAll(t *testing.T) {
 	c.eventually(func() error { return u.createBucket("designs") })
 	must(t, u.createBucket("logs"))
 	must(t, u.put("logs", "today", []byte("log")))
-	put := func(want int) error {
+	put := func(host string, want int) error {
 		r := c.signed("s1", http.MethodPut, "logs/today", strings.NewReader("design"))
-		r.Host = "designs.s3.corp.test"
+		r.Host = host
 		r.Header.Del("Authorization")
 		must(t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(r, time.Now()))
 		response, err := http.DefaultTransport.RoundTrip(r)
@@ -44,10 +44,11 @@ func TestOneServersDomainHoldsOnAll(t *testing.T) {
 		}
 		return nil
 	}
-	must(t, put(http.StatusBadRequest))
+	must(t, put("designs.s3.corp.test", http.StatusBadRequest))
+	must(t, put("misspelt.s3.corp.test", http.StatusBadRequest))
 
 	f.start("server", 3, "--name", "s4", "--zone", "z0", "--listen", f.s3(3), "--peer-listen", f.peer(3), "--controls", f.controls(3), "--domain", "S3.corp.test")
-	c.eventually(func() error { return put(http.StatusOK) })
+	c.eventually(func() error { return put("designs.s3.corp.test", http.StatusOK) })
 	must(t, u.expect("designs", "logs/today", []byte("design")))
 	must(t, u.expect("logs", "today", []byte("log")))
 }

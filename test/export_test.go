@@ -115,3 +115,16 @@ func TestAnExportLeavesOutTheKeysThatEndedWithTheirSecret(t *testing.T) {
 	must(t, err)
 	same(t, "imported keys", result.Keys, 1)
 }
+
+func TestAnExportDuringARestoreKeepsTheBackupsTeams(t *testing.T) {
+	share(t)
+	c, file := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json")
+	must(t, c.user("s1").createBucket("designs"))
+	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	same(t, "the first export", c.tries("export --to "+file), "")
+
+	next := c.successor()
+	next.expectRefusal("export --to "+file, "none of its keys")
+	next.prints("import "+file, "1 buckets and 1 keys")
+	same(t, "the export after the import", next.tries("export --to "+file), "")
+}

@@ -15,11 +15,11 @@ import (
 // The main job: 9 servers with 2 s of skew, 5,000 buckets, 22% writes, and uploads that trickle for 10 s. Every route
 // replaces all three owners at one instant; a server is killed at that instant and restarted later; a second move is
 // ordered before the first is complete.
-func TestStorm(t *testing.T) { runStorm(t, 0.25, singleFaultLimit, nil) }
+func TestStorm(t *testing.T) { runStorm(t, 0.25) }
 
 // runStorm runs the main job at a share of the capacity that it measures first.
-func runStorm(t *testing.T, load float64, maxRefusal time.Duration, adjust func(*local.Process)) {
-	c := startCluster(t, local.Options{Servers: 9, Skew: 2 * time.Second, Adjust: adjust})
+func runStorm(t *testing.T, load float64) {
+	c := startCluster(t, local.Options{Servers: 9, Skew: 2 * time.Second})
 	o := storm.Default()
 	o.Client, o.Share, o.Say = bench.Both, load, func(line string) { t.Log(line) }
 	o.Workload.Size, o.Workload.Tail = 12<<10, 1.2 // a fifth of the files are too large to be kept in their records
@@ -31,7 +31,7 @@ func runStorm(t *testing.T, load float64, maxRefusal time.Duration, adjust func(
 	if figures.Moved != 5000 || figures.IncompleteAtSecondMove == 0 || figures.Load.ByKind["trickled"].Count == 0 || figures.History.Versioned == 0 {
 		t.Fatalf("the storm was not as stated: %+v", figures)
 	}
-	if refusal := figures.History.LongestRefusal; refusal.Length > maxRefusal {
+	if refusal := figures.History.LongestRefusal; refusal.Length > singleFaultLimit {
 		t.Fatalf("%+v", refusal)
 	}
 }

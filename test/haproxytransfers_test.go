@@ -58,6 +58,21 @@ func TestHAProxyPassesOnTheCloseOfASmallRequest(t *testing.T) {
 	same(t, "whether the server saw the close", <-closed, true)
 }
 
+func TestHAProxyLetsAnUploadPauseForAsLongAsAServerDoes(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	conn := stubBehindHAProxy(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
+	_, err := fmt.Fprintf(conn, "PUT /files/k HTTP/1.1\r\nHost: any\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size-1))
+	must(t, err)
+	time.Sleep(53 * time.Second)
+	_, err = conn.Write([]byte{0})
+	must(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must(t, err)
+	defer response.Body.Close()
+	same(t, "the status", response.StatusCode, http.StatusOK)
+}
+
 func TestHAProxyEndsAConnectionWhoseBodyWasRefused(t *testing.T) {
 	conn := stubBehindHAProxy(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
 	_, err := io.WriteString(conn, "PUT /files/k HTTP/1.1\r\nHost: any\r\nContent-Length: 100\r\nExpect: 100-continue\r\n\r\n")

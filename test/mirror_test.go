@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -175,4 +176,45 @@ func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
 		must(t, u.expect("designs", key, want))
 	}
 	must(t, u.expect("later", "file", old))
+}
+
+func TestABackupKeepsWhatASalvageHasLost(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 6}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	must(t, c.user("s1").createBucket("designs"))
+	must(t, c.user("s1").put("designs", "lost", []byte("saved")))
+	mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+
+	dead := c.owners("designs")
+	c.kill(dead...)
+	c.eventually(func() error {
+		if problem := c.tries("salvage --accept-data-loss " + strings.Join(dead, " ")); problem != "" {
+			return errors.New(problem)
+		}
+		return nil
+	})
+	survivor := c.serversBut(dead...)[0]
+	from := writeStoreFile(t, filepath.Join(t.TempDir(), "store.json"), keyPair{c.AccessKey, c.SecretKey}, c.Process(survivor).Endpoint)
+	must(t, c.user(survivor).put("designs", "later", []byte("saved")))
+	mirrored(t, from, vault.File, state, "1 copied, 0 unchanged, 0 deleted, not designs/lost", "--delete")
+	must(t, c.user(survivor).delete("designs", "later"))
+	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 1 deleted, not designs/lost", "--delete")
+	must(t, vault.user("s1").expect("designs", "lost", []byte("saved")))
+	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 1 deleted", "--delete", "--accept-loss")
+}
+
+func TestARepeatedRestoreBringsNoDeletedBucketBack(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, v.createBucket("designs"))
+	// A writer that streams ends with an empty part if its data ends on a part's edge.
+	parts, err := v.sendParts("designs", "film", content(1, minPart), nil)
+	must(t, errors.Join(err, v.complete(parts)))
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	same(t, "the copy's ETag", u.describe(t, "designs", "film", nil).Headers.Get("ETag"), v.describe(t, "designs", "film", nil).Headers.Get("ETag"))
+
+	must(t, errors.Join(u.delete("designs", "film"), u.deleteBucket("designs")))
+	mirrored(t, vault.File, c.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
+	same(t, "buckets", c.status().Buckets, 0)
 }

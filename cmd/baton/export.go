@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -15,10 +19,34 @@ func exportCommand() *cobra.Command {
 		Use:     "export",
 		Short:   "Print the buckets' names, quotas and CORS rules, and the access keys",
 		Long:    "The output holds no secret. Its keys work in any cluster that has this one's secret file.",
-		Example: "  baton export > teams.json",
+		Example: "  baton export --to teams.json",
 		Args:    cobra.NoArgs,
 	}
-	return operateOn(cmd, func(c *connection, _ []string) (*api.Export, error) { return c.teams().Export() }, showJSON)
+	to := cmd.Flags().String("to", "", "replace this `FILE`, unless it is the export of a cluster that this one has yet to import")
+	return operateOn(cmd, func(c *connection, _ []string) (*api.Export, error) {
+		export, err := c.teams().Export()
+		if err == nil && *to != "" {
+			err = saveExport(*to, export)
+		}
+		return export, err
+	}, func(w io.Writer, export *api.Export) {
+		if *to == "" {
+			showJSON(w, export)
+		}
+	})
+}
+
+func saveExport(path string, export *api.Export) error {
+	var earlier api.Export
+	if err := typed.ReadJSON(path, &earlier, typed.KnownFields); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("kept a file that is not an export: %w", err)
+	}
+	if !export.Continues(&earlier) {
+		return fmt.Errorf("kept %s, since this cluster has none of its keys or rules: run baton import on it, or remove it", path)
+	}
+	var text bytes.Buffer
+	showJSON(&text, export)
+	return durable.WriteFile(path, text.Bytes())
 }
 
 func importCommand() *cobra.Command {

@@ -117,6 +117,7 @@ func (q *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
+	q.tellSalvages()
 	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
 	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
 	for b := range q.visibleBuckets(cfg, from) {

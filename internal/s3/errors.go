@@ -122,6 +122,9 @@ func (q *request) fail(err error) {
 	} else if final {
 		q.set(extension.FinalHeader, "true")
 	}
+	if e.status == http.StatusNotFound {
+		q.tellSalvages()
+	}
 	if e.code == "AuthorizationHeaderMalformed" {
 		// Clients that guessed another region sign again for this one.
 		document.Region = q.region()

@@ -32,10 +32,15 @@ func parseHost(header string, cfg *config.Config) host {
 }
 
 // refuseAmbiguousHost stops a request that may be meant for BUCKET.DOMAIN under a domain that the cluster lacks.
-// Read in path style, it would reach another bucket. Only buckets that the caller may use count, so a bucket's name
-// neither troubles other teams nor is revealed to them.
+// Read in path style, it would reach another bucket. In an upgraded cluster only buckets that the caller may use count,
+// so a bucket's name neither troubles other teams nor is revealed to them.
 func (q *request) refuseAmbiguousHost() error {
 	name := q.host.unknown
+	if _, domain, dotted := strings.Cut(name, "."); dotted && q.config.KnowsEveryDomain() {
+		return badRequest("InvalidRequest", fmt.Sprintf(
+			"The host %[1]s is under none of the cluster's domains, so the request has two meanings. "+
+				"An operator must restart a server with --domain %[1]s if the path names the bucket, or with --domain %[2]s if the host does.", name, domain))
+	}
 	for i := range min(len(name), maxBucketName+1) {
 		if name[i] != '.' {
 			continue

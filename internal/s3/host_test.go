@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -84,4 +86,16 @@ func TestABucketCannotBeNamedAfterTheUnknownHostThatCreatesIt(t *testing.T) {
 			t.Errorf("%s, with the domain: got %d %s", path, got.status, got.body)
 		}
 	}
+}
+
+func TestAnUpgradedClusterRefusesAMisspeltBucketInTheHost(t *testing.T) {
+	f := start(t)
+	f.backend.RaiseFormat()
+	f.put("today", "kept")
+	var broken error
+	if got := f.via(http.MethodPut, "misspelt.s3.corp.test", "/files/today", "misplaced"); got.status == http.StatusOK {
+		f.holds("today", "misplaced")
+		broken = errors.New("a file of another bucket was overwritten")
+	}
+	known.Bug(t, broken)
 }

@@ -27,6 +27,9 @@ const (
 	SourceSizeHeader = "X-Baton-Source-Size"
 	// FinalHeader marks the refusal of an attempt if no other attempt with its reservation has taken effect either, and none can.
 	FinalHeader = "X-Baton-Final"
+	// SalvagedHeader comes with ListBuckets and with every 404, once a salvage has done without some records. Its value changes with each.
+	// A file that was there under another value may have been lost rather than deleted.
+	SalvagedHeader = "X-Baton-Salvaged"
 	// OverloadHeader marks the 503 of a server that is shedding load.
 	OverloadHeader = "Retry-After"
 	// StatusExpired answers an attempt whose reservation is too old to use. That attempt stored nothing.

@@ -16,6 +16,12 @@ import (
 // tries bounds the transfers of a file that keeps changing, or whose download breaks.
 const tries = 5
 
+var errKept = errors.New("kept")
+
+func kept(why string) error {
+	return fmt.Errorf("%w: %s; restore it, or run once with --accept-loss", errKept, why)
+}
+
 // job mirrors one bucket.
 type job struct {
 	*Mirror
@@ -40,14 +46,27 @@ func (b *job) run(ctx context.Context) error {
 		case !p.from.exists() && b.Delete:
 			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p.key, known) })
 		case !p.from.exists():
-		case known != nil && (b.Restore && known.Restored || known.Source == b.source && known.From == p.from && known.To == p.to):
+		case known != nil && b.Restore && known.Restored:
 			b.count(ctx, file, unchanged, nil)
+		case known != nil && known.Source == b.source && known.From == p.from && known.To == p.to:
+			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
 		case b.Restore:
 			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p) })
+		case known != nil && known.Source == b.source && p.to.exists() && p.from.Modified < known.From.Modified && known.Salvaged != b.salvaged && !b.AcceptLoss:
+			b.count(ctx, file, gone, kept("the source has been salvaged, and has an older version than before"))
 		default:
 			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
 		}
 	})
+}
+
+// noteSurvived notes that a file has outlasted the source's salvages, so that its deletion can be believed.
+func (b *job) noteSurvived(key string, known note) error {
+	if known.Salvaged == b.salvaged {
+		return nil
+	}
+	known.Salvaged = b.salvaged
+	return b.memory.remember(b.place, key, known)
 }
 
 // update makes the destination's file equal to the source's.
@@ -92,7 +111,7 @@ func (b *job) noteEqual(key string, source, written version) error {
 	if source.ripensIn > 0 {
 		source.look = look{}
 	}
-	return b.memory.remember(b.place, key, note{Source: b.source, From: source.look, To: written.look})
+	return b.memory.remember(b.place, key, note{Source: b.source, Salvaged: b.salvaged, From: source.look, To: written.look})
 }
 
 // copy transfers the source's file, which was last seen with this ETag, and reads back what the destination has kept.
@@ -149,13 +168,18 @@ func (b *job) restore(ctx context.Context, p pair) (outcome, error) {
 }
 
 // remove deletes a file that the source has deleted. It keeps one that only an earlier bucket of the name has had,
-// because a store that is being restored lacks files too.
+// because a store that is being restored lacks files too. So does one that has been salvaged.
 func (b *job) remove(ctx context.Context, key string, known *note) (outcome, error) {
-	if known != nil && known.Source != b.source {
-		return gone, errors.New("kept: the source's bucket has been made anew and has never had this file; restore it, or delete it from the destination")
+	guarded := known != nil && !b.AcceptLoss
+	if guarded && known.Source != b.source {
+		return gone, kept("the source's bucket has been made anew and has never had this file")
 	}
-	if present, err := b.From.head(ctx, b.bucket, key); err != nil || present.exists() {
+	present, err := b.From.head(ctx, b.bucket, key)
+	if err != nil || present.exists() {
 		return gone, err
+	}
+	if guarded && known.Salvaged != present.salvaged {
+		return gone, kept("the source has been salvaged since it had this file, and may have lost it")
 	}
 	if _, err := b.To.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.bucket, Key: &key}); err != nil {
 		return gone, fmt.Errorf("deleting: %w", err)

@@ -17,6 +17,8 @@ type memory struct{ db *pebble.DB }
 type note struct {
 	// Source is the birth of the source's bucket when the file was last seen there.
 	Source birth
+	// Salvaged is what the source said of its salvages then.
+	Salvaged salvages `json:",omitempty"`
 	// From and To are the two looks when they were last known to be of equal files. From is zero if that is not sure to last.
 	From, To look
 	// Lineage is shared by the buckets that one source has had together. It is the birth of the first of them to be mirrored.

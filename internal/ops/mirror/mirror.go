@@ -18,6 +18,8 @@ const (
 	bucketsAtOnce = 8
 	// mostFailures ends a run, since each is kept to be named.
 	mostFailures = 100_000
+	// mostKept bounds how many kept files are named. They end no run, since the rest must still be backed up.
+	mostKept = 10_000
 )
 
 // Mirror is one run.
@@ -28,19 +30,22 @@ type Mirror struct {
 	// State is a directory.
 	State string
 	// Delete removes what the source no longer has.
-	Delete bool
+	// Unless AcceptLoss is set, the destination keeps what the source may have lost.
+	Delete, AcceptLoss bool
 	// Restore replaces nothing at the destination, and writes each file once.
 	// Unless AcceptRevival is set, it writes only into buckets that it has created.
 	Restore, AcceptRevival bool
 	// Progress is called after each file, by one goroutine at a time.
 	Progress func(*Result)
 
-	memory memory
-	files  errgroup.Group
-	stop   context.CancelCauseFunc
+	memory   memory
+	salvaged salvages // of the source, as the run began
+	files    errgroup.Group
+	stop     context.CancelCauseFunc
 
 	mu     sync.Mutex
 	result Result
+	kept   int
 }
 
 // Result counts files.
@@ -116,6 +121,11 @@ func (m *Mirror) count(ctx context.Context, file api.File, o outcome, err error)
 	defer m.mu.Unlock()
 	switch {
 	case err != nil && ctx.Err() != nil: // the run fails as a whole
+	case errors.Is(err, errKept):
+		m.kept++
+		if m.kept <= mostKept {
+			m.result.Failed = append(m.result.Failed, Failure{file, err.Error()})
+		}
 	case err != nil:
 		m.result.Failed = append(m.result.Failed, Failure{file, err.Error()})
 		if len(m.result.Failed) >= mostFailures {

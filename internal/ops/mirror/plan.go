@@ -17,11 +17,12 @@ import (
 
 // plan creates the buckets that the destination lacks, and returns a job for each bucket that can be mirrored.
 func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
-	sources, err := m.From.buckets(ctx)
+	sources, salvaged, err := m.From.buckets(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("listing the source's buckets: %w", err)
 	}
-	before, err := m.To.buckets(ctx)
+	m.salvaged = salvaged
+	before, _, err := m.To.buckets(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
 	}
@@ -33,7 +34,7 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 		names = []string{m.Bucket}
 	}
 	names = m.create(ctx, names, before)
-	after, err := m.To.buckets(ctx)
+	after, _, err := m.To.buckets(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
 	}
@@ -76,6 +77,9 @@ func lineageOf(jobs []*job) (lineage birth) {
 // unborn is where a restore notes that it is about to create a bucket, whose birth it cannot know yet.
 func unborn(bucket string) place { return place{bucket, -1} }
 
+// restored is where a restore notes that it has created a bucket of this name.
+func restored(bucket string) place { return place{bucket, -2} }
+
 // create returns the names of the buckets that exist then.
 func (m *Mirror) create(ctx context.Context, names []string, existing map[string]birth) []string {
 	var creating errgroup.Group
@@ -85,11 +89,7 @@ func (m *Mirror) create(ctx context.Context, names []string, existing map[string
 			continue
 		}
 		creating.Go(func() error {
-			err := m.memory.remember(unborn(name), "", note{Restored: m.Restore})
-			if err == nil {
-				err = m.To.createBucket(ctx, name)
-			}
-			if err != nil {
+			if err := m.createBucket(ctx, name); err != nil {
 				names[i] = ""
 				m.count(ctx, api.File{Bucket: name}, gone, fmt.Errorf("creating the bucket: %w", err))
 			}
@@ -98,6 +98,21 @@ func (m *Mirror) create(ctx context.Context, names []string, existing map[string
 	}
 	_ = creating.Wait() // each has its own outcome
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
+
+func (m *Mirror) createBucket(ctx context.Context, name string) error {
+	earlier, err := m.memory.recall(restored(name), "")
+	if err != nil {
+		return err
+	}
+	if earlier != nil && m.Restore && !m.AcceptRevival {
+		return errors.New("this restore has created it before, and it has been deleted since: " +
+			"to bring it back add --accept-revival, and for another cluster give a new --state")
+	}
+	if err := m.memory.remember(unborn(name), "", note{Restored: m.Restore}); err != nil {
+		return err
+	}
+	return m.To.createBucket(ctx, name)
 }
 
 // begin notes the bucket. A restore refuses one that others may have used, since it cannot tell a deleted file from one that is yet to come.
@@ -114,6 +129,11 @@ func (b *job) begin(lineage birth) error {
 	}
 	if want := (note{Source: b.source, Lineage: lineage, Restored: ours}); known == nil || *known != want {
 		if err := b.memory.remember(b.place, "", want); err != nil {
+			return err
+		}
+	}
+	if created != nil && created.Restored {
+		if err := b.memory.remember(restored(b.bucket), "", *created); err != nil {
 			return err
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/aws/smithy-go/logging"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/sys/certs"
 )
@@ -129,19 +130,25 @@ func (c watched) Write(p []byte) (int, error) {
 // birth tells a bucket from an earlier one of its name, in this cluster or in one that it has replaced.
 type birth int64
 
+// salvages is a value of extension.SalvagedHeader.
+type salvages string
+
+func salvagesIn(h http.Header) salvages { return salvages(h.Get(extension.SalvagedHeader)) }
+
 // buckets returns those that the key may see.
-func (s *Store) buckets(ctx context.Context) (map[string]birth, error) {
+func (s *Store) buckets(ctx context.Context) (_ map[string]birth, salvaged salvages, _ error) {
 	births := map[string]birth{}
 	for pages := s3.NewListBucketsPaginator(s, &s3.ListBucketsInput{MaxBuckets: aws.Int32(10_000)}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
+		salvaged = salvagesIn(rawHeaders(page.ResultMetadata))
 		for _, b := range page.Buckets {
 			births[aws.ToString(b.Name)] = birth(aws.ToTime(b.CreationDate).UnixMilli())
 		}
 	}
-	return births, nil
+	return births, salvaged, nil
 }
 
 func (s *Store) createBucket(ctx context.Context, name string) error {

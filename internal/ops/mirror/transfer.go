@@ -50,6 +50,7 @@ type part struct {
 	md5      []byte
 	checksum http.Header
 	file     *os.File
+	numbered bool // the store has said that this is one of several
 }
 
 func (p *part) close() {
@@ -73,7 +74,7 @@ func (t *transfer) run(ctx context.Context, etag string) (string, error) {
 	}
 	defer first.close()
 	// A store that does not know parts by number has sent the whole file.
-	if parts, _ := strconv.Atoi(suffix); number != nil && (first.size < t.source.Size || parts == 1) {
+	if parts, _ := strconv.Atoi(suffix); number != nil && (first.size < t.source.Size || parts == 1 || first.numbered) {
 		return t.putParts(ctx, first, int32(parts))
 	}
 	if number == nil {
@@ -116,7 +117,7 @@ func (t *transfer) fetch(ctx context.Context, etag string, number *int32) (*part
 	if !t.source.exists() {
 		t.source = read
 	}
-	p := &part{size: aws.ToInt64(answer.ContentLength), checksum: http.Header{}}
+	p := &part{size: aws.ToInt64(answer.ContentLength), checksum: http.Header{}, numbered: answer.PartsCount != nil}
 	for name, values := range headers {
 		if strings.HasPrefix(name, "X-Amz-Checksum-") && name != "X-Amz-Checksum-Type" && number == nil {
 			p.checksum[name] = values
@@ -167,7 +168,7 @@ func (t *transfer) putParts(ctx context.Context, first *part, count int32) (etag
 		return "", err
 	}
 	for number := int32(2); number <= count; number++ {
-		next, err := t.fetch(ctx, t.source.ETag, &number)
+		next, err := u.fetchNext(ctx, number)
 		if err != nil {
 			return "", err
 		}
@@ -196,6 +197,14 @@ type upload struct {
 	parts   []types.CompletedPart
 	digests hash.Hash // of the parts' MD5s
 	size    int64
+}
+
+// fetchNext does not ask for an empty last part, of which a store can send no range.
+func (u *upload) fetchNext(ctx context.Context, number int32) (*part, error) {
+	if u.size == u.source.Size {
+		return &part{ReadSeeker: bytes.NewReader(nil), md5: md5.New().Sum(nil)}, nil
+	}
+	return u.fetch(ctx, u.source.ETag, &number)
 }
 
 func (u *upload) send(ctx context.Context, p *part) error {

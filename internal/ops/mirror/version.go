@@ -2,6 +2,8 @@ package mirror
 
 import (
 	"context"
+	"errors"
+	"mime"
 	"net/http"
 	"slices"
 	"strconv"
@@ -17,7 +19,7 @@ import (
 // ripeAge is the age from which no later write can get a file's date. Dates are whole seconds, and a store's clocks may be 2 s apart.
 const ripeAge = 4 * time.Second
 
-// version is a file as a GET or HEAD has shown it. The zero version is that of an absent one.
+// version is a file as a GET or HEAD has shown it. An absent one has the zero look.
 type version struct {
 	look
 	headers http.Header // those that are stored with it, as they came
@@ -25,6 +27,8 @@ type version struct {
 	ripensIn time.Duration
 	// encrypted is set if the store may have made its ETag from other bytes than the file's.
 	encrypted bool
+	// salvaged comes with an absent file.
+	salvaged salvages
 }
 
 func rawHeaders(answer middleware.Metadata) http.Header {
@@ -56,11 +60,23 @@ func versionOf(all http.Header) version {
 // differsFrom names a header that other lacks or has another value for, if there is one.
 func (v version) differsFrom(other version) (name string) {
 	for name, values := range v.headers {
-		if !slices.Equal(values, other.headers[name]) {
+		if !slices.EqualFunc(values, other.headers[name], sameText) {
 			return name
 		}
 	}
 	return ""
+}
+
+// sameText allows for a store that shows a value as it is, where the other encodes it by RFC 2047.
+func sameText(a, b string) bool {
+	decoded := func(value string) string {
+		text, err := new(mime.WordDecoder).DecodeHeader(value)
+		if err != nil {
+			return value
+		}
+		return text
+	}
+	return a == b || decoded(a) == decoded(b)
 }
 
 // equals allows for the Content-Type that a store gives to a file which came with none.
@@ -71,8 +87,8 @@ func (v version) equals(copied version) bool {
 
 func (s *Store) head(ctx context.Context, bucket, key string) (version, error) {
 	answer, err := s.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
-	if statusOf(err) == http.StatusNotFound {
-		return version{}, nil
+	if refusal, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && refusal.HTTPStatusCode() == http.StatusNotFound {
+		return version{salvaged: salvagesIn(refusal.Response.Header)}, nil
 	} else if err != nil {
 		return version{}, err
 	}

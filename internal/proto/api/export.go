@@ -2,6 +2,7 @@ package api
 
 import (
 	"baton.example/baton/internal/proto/config"
+	"slices"
 )
 
 // The commands behind export and import.
@@ -19,6 +20,19 @@ type Export struct {
 	Format  int      `json:"format"`
 	Buckets []Bucket `json:"buckets"`
 	Keys    []Key    `json:"keys"`
+}
+
+// Continues reports whether e has anything of an earlier export's teams. That of a cluster which is still being restored has not.
+func (e *Export) Continues(earlier *Export) bool {
+	if len(earlier.Keys) == 0 {
+		ruled := func(b Bucket) bool { return b.MaxBytes != 0 || b.MaxFiles != 0 || len(b.CORS) > 0 }
+		return !slices.ContainsFunc(earlier.Buckets, ruled) || slices.ContainsFunc(e.Buckets, ruled)
+	}
+	present := map[string]bool{}
+	for _, k := range e.Keys {
+		present[k.AccessKey] = true
+	}
+	return slices.ContainsFunc(earlier.Keys, func(k Key) bool { return present[k.AccessKey] })
 }
 
 // Imported is the result of an import, or of a part of one.

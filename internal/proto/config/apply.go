@@ -24,7 +24,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		LastGroup: c.LastGroup, Controls: c.Controls, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, spent: c.spent,
-		revoked: *c.revoked.Copy(), forgotRevoked: c.forgotRevoked, bulk: c.bulk,
+		revoked: *c.revoked.Copy(), forgotRevoked: c.forgotRevoked, Founded: c.Founded, bulk: c.bulk,
 	}}
 	e.succeed(c)
 	err := cmp.Or(

@@ -7621,8 +7621,8 @@ func (z Slots) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -7837,6 +7837,13 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Controls.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Controls")
+			return
+		}
+		// string "Founded"
+		o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x64)
+		o, err = z.Founded.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Founded")
 			return
 		}
 	}
@@ -8292,6 +8299,12 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Controls")
 				return
 			}
+		case "Founded":
+			bts, err = z.Founded.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Founded")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8364,7 +8377,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize + 9 + z.Controls.Msgsize()
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize + 9 + z.Controls.Msgsize() + 8 + z.Founded.Msgsize()
 	return
 }
 

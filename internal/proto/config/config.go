@@ -131,6 +131,9 @@ type Config struct {
 	keys    btree.Map[uint64, *Key]    // by token
 	earlier btree.Map[Version, uint64] // the short hashes of the versions just before this one
 
+	// Founded is the format in which the cluster began, or 0 if that was before FoundedFormat.
+	Founded format.Level
+
 	revoked       btree.Set[uint64] // the tokens of the access keys that have been revoked
 	forgotRevoked bool              // some may be missing from revoked
 }

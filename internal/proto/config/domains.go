@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+
+	"baton.example/baton/internal/proto/format"
 )
 
 // maxDomains bounds those that one server brings.
@@ -38,6 +40,12 @@ func isHostName(name string) bool {
 // HasDomain reports whether a HostName names the cluster, so that NAME is in path style and BUCKET.NAME names a bucket.
 // The domains are localhost, each server's advertised host, and the Domains of each server that is not leaving.
 func (c *Config) HasDomain(name string) bool { return name == "localhost" || c.domains[name] }
+
+// FoundedFormat is the format from which a config says in which format its cluster began.
+const FoundedFormat format.Level = 4
+
+// KnowsEveryDomain reports whether a name that is under none of the domains can be refused. An older cluster has clients that use such names.
+func (c *Config) KnowsEveryDomain() bool { return c.Founded >= FoundedFormat }
 
 // indexDomains must follow every change of the servers.
 func (c *Config) indexDomains() {

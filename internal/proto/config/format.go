@@ -51,6 +51,7 @@ type Snapshot struct {
 	Revoked       []uint64 `msg:",omitempty"`
 	ForgotRevoked bool     `msg:",omitempty"`
 	Controls      Controls
+	Founded       format.Level `msg:",omitempty"`
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -113,7 +114,7 @@ func (c *Config) Encode() []byte {
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
-		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked, c.Controls,
+		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked, c.Controls, c.Founded,
 	})
 }
 
@@ -162,7 +163,7 @@ func Decode(b []byte) (*Config, error) {
 	for _, token := range s.Revoked {
 		c.revoked.Insert(token)
 	}
-	c.forgotRevoked = s.ForgotRevoked
+	c.forgotRevoked, c.Founded = s.ForgotRevoked, s.Founded
 	if err := c.check(&s); err != nil {
 		return nil, fmt.Errorf("config snapshot: %w", err)
 	}

@@ -25,6 +25,9 @@ func (e *editor) raiseFormat(level format.Level) error {
 	if e.Format < RevokedFormat && level >= RevokedFormat && e.Version > 1 {
 		e.forgotRevoked = true
 	}
+	if e.Version == 1 && level >= FoundedFormat {
+		e.Founded = level
+	}
 	e.Format = level
 	return checkKnown(level)
 }
