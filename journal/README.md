@@ -139,6 +139,113 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Making the paths plain](making-the-paths-plain.md)
 - [Arranging the manual by reader](arranging-the-manual.md)
 
+## Bugs, one by one
+
+A K number is the bug's place in the list of those that testers found in 0.3.0. The testers are models.
+
+- [M holders were away, and one bit had flipped (K1)](m-holders-away-and-a-flipped-bit.md)
+- [A holder was healed for a slot that had left it (K2)](healed-for-a-slot-that-had-left.md)
+- [K3: one fault beside a batch stopped coded files](a-fault-of-two-slots.md)
+- [K4: margins left out the records](margins-without-records.md)
+- [K5: a drained server took files again once it was wiped](a-wiped-drained-server.md)
+- [A small file with three damaged copies (K6)](a-lost-small-file.md)
+- [The documented backup dropped files (K7)](a-backup-that-dropped-files.md)
+- [K9: one zone in several spellings](zones-as-typed.md)
+- [An import revived revoked keys (K10)](an-import-that-revived-keys.md)
+- [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
+- [False alarms of lost and unreachable files (K13)](false-alarms-of-lost-files.md)
+- [K15: the console and status showed what was old or untrue](what-status-showed.md)
+- [Forms that S3 takes were refused (K16)](forms-that-s3-takes.md)
+- [K17 and K125: repair filled the disks in an outage](outages-by-place.md)
+- [K19: a redeploy restarted nothing beside a rebalance, drain or repair](a-redeploy-beside-repair.md)
+- [K20: overwrites on full disks were sent again and again](bodies-sent-to-full-disks.md)
+- [Routes that never had a turn (K21)](routes-that-never-had-a-turn.md)
+- [K23: a disk out of inodes hung its server](out-of-inodes.md)
+- [Large requests killed a console (K24)](a-console-out-of-memory.md)
+- [A late disk's group waited for a dead disk (K26)](a-late-disk-awaited-a-dead-one.md)
+- [A vouch for a disk that went back unseen (K30)](a-vouch-for-a-disk-that-went-back.md)
+- [A disk of pieces went back by under a second (K31)](a-disk-that-went-back-by-under-a-second.md)
+- [A returning holder dropped the last good copy (K32)](the-last-good-copy-was-dropped.md)
+- [A whole read that never ended (K36)](a-whole-read-that-never-ended.md)
+- [An old program that could drop a record's fields (K40)](an-old-program-that-dropped-fields.md)
+- [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
+- [K43: a server that had turned records away counted as a copy](records-turned-away.md)
+- [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)
+- [A stranger's disk of 0.2.0 had its pieces deleted (K48)](a-strangers-disk-of-0.2.0.md)
+- [K49: a late command stopped a server whose routes were back](a-late-restart-command.md)
+- [An older data file of the same size was no fault (K52)](an-older-data-file-of-the-same-size.md)
+- [A flipped bit in the spool (K55)](a-flipped-bit-in-the-spool.md)
+- [K59: a wait believed a process that had ended](a-wait-believed-a-dead-process.md)
+- [K60: an owner that had missed records counted as a copy](records-missed-in-a-pause.md)
+- [K61: a holder that had missed blobs counted as a copy](blobs-missed-in-a-pause.md)
+- [Backups that passed the disk check, and were erased (K62)](backups-that-passed-the-disk-check.md)
+- [Restored servers destroyed the pieces of deleted groups (K63)](backups-of-a-deleted-group.md)
+- [Former members founded a second control plane (K64)](a-second-control-plane.md)
+- [A new server emptied part of another cluster's disk (K65)](a-strangers-disk-was-emptied.md)
+- [One failed read erased a sound piece (K66)](a-failed-read-erased-a-piece.md)
+- [K67: a drain let go of the only copies](draining-a-salvaged-server.md)
+- [Intact files were called lost after a salvage from backups (K69)](intact-files-called-lost-after-a-salvage.md)
+- [Restored copies of 0.1.0 were called lost (K70)](restored-copies-of-0.1.0-called-lost.md)
+- [A journal of records that was cut short (K71)](a-journal-that-was-cut-short.md)
+- [K72: a code was accepted and never applied](a-code-that-saves-nothing.md)
+- [K76: an interrupted drain of a disk showed as complete](an-interrupted-disk-drain.md)
+- [K77: a disk was emptied after its drain had been undone](an-undone-disk-drain.md)
+- [A controller that no server reached never gave way (K78)](a-controller-that-no-server-reached.md)
+- [The sweep took the first blobs of an upload under way (K84)](a-pause-cost-an-upload-its-blobs.md)
+- [A paused owner freed a download of a deleted bucket (K85)](a-paused-owner-freed-a-download.md)
+- [A server with a hung disk sent its holds to former owners (K86)](holds-went-to-former-owners.md)
+- [K87: a hung first disk stopped slow transfers](a-spool-on-a-hung-disk.md)
+- [K88: a server with a hung disk accepted connections and never answered](ports-that-outlive-an-exit.md)
+- [A server that had not booted moved groups to a new disk (K93)](groups-moved-before-the-boot.md)
+- [A restore overwrote new saves (K94)](a-restore-over-new-saves.md)
+- [A daily backup emptied the vault during a restore (K95)](a-backup-during-a-restore.md)
+- [K96: the steps for going back a release lost files](going-back-a-release.md)
+- [An old disk after a restart of everything (K97)](an-old-disk-after-a-full-restart.md)
+- [A server and its copy both counted (K98)](a-server-and-its-copy.md)
+- [K99: settled was said while a restarted server served nothing](settled-before-the-pull.md)
+- [K100: a redeploy handed routes back before their server had caught up](handing-back-too-soon.md)
+- [K101: a redeploy left two owners catching up at once](two-owners-catching-up.md)
+- [An export that import refused (K102)](an-export-that-import-refused.md)
+- [K103: files were coded while the code was shown as none](a-code-that-does-not-fit.md)
+- [Two saves in one second passed for one (K104 and K53)](two-saves-in-one-second.md)
+- [Metadata outside ASCII broke stock clients (K105)](metadata-outside-ascii.md)
+- [Conditions and ranges that were ignored (K106)](conditions-that-were-ignored.md)
+- [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
+- [An unsigned If-Range widened a signed range (K112)](an-unsigned-if-range.md)
+- [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
+- [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
+- [A config within the limits outgrew a frame (K116)](a-config-that-outgrew-a-frame.md)
+- [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
+- [Connections with no key locked a port (K118)](strangers-who-locked-a-port.md)
+- [Slow readers of DeleteObjects stopped uploads (K119)](slow-readers-of-deletions.md)
+- [Short headers took a server past its memory (K120)](headers-that-took-memory.md)
+- [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)
+- [Slow forms passed the memory limit (K122)](slow-forms-and-memory.md)
+- [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)
+- [K126: a loan filled its borrowers](a-loan-needs-room.md)
+- [K127: a borrower kept a route after two loans](overlapping-loans.md)
+- [K128: a slow clock held up a drain](a-slow-clock-and-a-drain.md)
+- [A server died with the reader of its log (K129)](a-server-died-with-its-log.md)
+- [A change of the members waited for a destroyed server (K130)](members-that-waited-for-a-drained-server.md)
+- [K131: a redeploy left out drained servers that run](a-drained-server-in-a-redeploy.md)
+- [One start of 0.2.0 made an empty directory a stranger's (K132)](an-empty-directory-of-0.2.0.md)
+- [A steady slow download was cut (K133)](a-steady-download-was-cut.md)
+- [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
+- [A controller whose disk hung stopped the control plane](a-controller-whose-disk-hung.md)
+- [A daily backup deleted what a salvage had lost](a-backup-after-a-salvage.md)
+- [A daily export wiped the keys out of the backup](an-export-during-a-restore.md)
+- [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
+- [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
+- [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
+- [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
+- [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
+- [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
+- [Disks that turned up after a salvage in mid-upgrade were erased](a-salvage-in-mid-upgrade.md)
+- [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
+- [Kept files stopped the backup](kept-files-stopped-the-backup.md)
+- [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
+- [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
+
 ## Past runs
 
 - [The baseline](baseline.md)
