@@ -26,6 +26,7 @@ var room = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 
 // share lets a test run beside others.
 func share(t *testing.T) {
+	skipUnlessWanted(t)
 	t.Parallel()
 	room <- struct{}{}
 	t.Cleanup(func() { <-room })
@@ -58,6 +59,7 @@ func startCluster(t *testing.T, o local.Options) *cluster {
 // placeCluster gives a cluster its program, its directory and its ports.
 func placeCluster(t *testing.T, o local.Options) local.Options {
 	t.Helper()
+	skipUnlessWanted(t)
 	port, release, err := local.FreePorts(local.PortsFor(o.Servers + 3)) // each zone may get one more
 	must(t, err)
 	t.Cleanup(release)
