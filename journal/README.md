@@ -157,16 +157,20 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K15: the console and status showed what was old or untrue](what-status-showed.md)
 - [Forms that S3 takes were refused (K16)](forms-that-s3-takes.md)
 - [K17 and K125: repair filled the disks in an outage](outages-by-place.md)
+- [K17: repair took the room that writes need](room-for-writes.md)
+- [K18: disks that filled early were never coded](coding-on-full-disks.md)
 - [K19: a redeploy restarted nothing beside a rebalance, drain or repair](a-redeploy-beside-repair.md)
 - [K20: overwrites on full disks were sent again and again](bodies-sent-to-full-disks.md)
 - [Routes that never had a turn (K21)](routes-that-never-had-a-turn.md)
 - [K23: a disk out of inodes hung its server](out-of-inodes.md)
 - [Large requests killed a console (K24)](a-console-out-of-memory.md)
+- [K25: a server that reached few others stayed ready](a-stranded-server.md)
 - [A late disk's group waited for a dead disk (K26)](a-late-disk-awaited-a-dead-one.md)
 - [A vouch for a disk that went back unseen (K30)](a-vouch-for-a-disk-that-went-back.md)
 - [A disk of pieces went back by under a second (K31)](a-disk-that-went-back-by-under-a-second.md)
 - [A returning holder dropped the last good copy (K32)](the-last-good-copy-was-dropped.md)
 - [A whole read that never ended (K36)](a-whole-read-that-never-ended.md)
+- [K39: erasing could be late while status said nothing](erasing-late-in-silence.md)
 - [An old program that could drop a record's fields (K40)](an-old-program-that-dropped-fields.md)
 - [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
 - [K43: a server that had turned records away counted as a copy](records-turned-away.md)
@@ -196,6 +200,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A server with a hung disk sent its holds to former owners (K86)](holds-went-to-former-owners.md)
 - [K87: a hung first disk stopped slow transfers](a-spool-on-a-hung-disk.md)
 - [K88: a server with a hung disk accepted connections and never answered](ports-that-outlive-an-exit.md)
+- [K89: small files filled the first disks](small-files-on-the-first-disk.md)
+- [K90: multipart files that were deleted in bulk kept disks full](parts-deleted-in-bulk.md)
+- [K91: a deleted name was never erased while a client polled it](a-polled-name.md)
 - [A server that had not booted moved groups to a new disk (K93)](groups-moved-before-the-boot.md)
 - [A restore overwrote new saves (K94)](a-restore-over-new-saves.md)
 - [A daily backup emptied the vault during a restore (K95)](a-backup-during-a-restore.md)
@@ -207,7 +214,6 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K101: a redeploy left two owners catching up at once](two-owners-catching-up.md)
 - [An export that import refused (K102)](an-export-that-import-refused.md)
 - [K103: files were coded while the code was shown as none](a-code-that-does-not-fit.md)
-- [Two saves in one second passed for one (K104 and K53)](two-saves-in-one-second.md)
 - [Metadata outside ASCII broke stock clients (K105)](metadata-outside-ascii.md)
 - [Conditions and ranges that were ignored (K106)](conditions-that-were-ignored.md)
 - [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
@@ -222,6 +228,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)
 - [Slow forms passed the memory limit (K122)](slow-forms-and-memory.md)
 - [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)
+- [K124: healthy servers were replaced](a-server-that-others-hear.md)
 - [K126: a loan filled its borrowers](a-loan-needs-room.md)
 - [K127: a borrower kept a route after two loans](overlapping-loans.md)
 - [K128: a slow clock held up a drain](a-slow-clock-and-a-drain.md)
@@ -236,9 +243,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A daily export wiped the keys out of the backup](an-export-during-a-restore.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
-- [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
 - [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
+- [A server in a crash loop was never replaced](a-crash-loop.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Disks that turned up after a salvage in mid-upgrade were erased](a-salvage-in-mid-upgrade.md)
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
