@@ -84,3 +84,56 @@ func TestASmallFileIsNotCalledLostWhileAnOwnerIsSilent(t *testing.T) {
 		t.Fatalf("once the last copy is back, the read gives %v", err)
 	}
 }
+
+// failReadsOfSmallFile has some owners' devices fail to read the body, until mend is called.
+func (s *script) failReadsOfSmallFile(owners ...*node) (mend func()) {
+	e, err := owners[0].store.Get(s.storedKey(), true)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	var mends []func()
+	for _, n := range owners {
+		mends = append(mends, n.disk.FailReadsOf(e.Record.Inline))
+	}
+	return func() {
+		for _, f := range mends {
+			f()
+		}
+	}
+}
+
+func TestASmallFileThatItsOwnersCannotReadForAWhileIsKept(t *testing.T) {
+	for name, rotten := range map[string]int{"three sound copies": 0, "the last sound copy": 2} {
+		t.Run(name, func(t *testing.T) {
+			s, owners, damage := newSmallFileScript(t)
+			mend := s.failReadsOfSmallFile(owners[rotten:]...)
+			damage(owners[:rotten]...)
+			if err := s.beginWholeRead(func(env.Runtime) {})(); err == nil || errors.Is(err, object.ErrLost) {
+				t.Fatalf("while the devices fail, the read gives %v", err)
+			}
+			s.wait(aWhile)
+			mend()
+			s.wait(aWhile)
+			if err := s.beginWholeRead(func(env.Runtime) {})(); err != nil {
+				t.Fatalf("once the devices work, the read gives %v", err)
+			}
+		})
+	}
+}
+
+func TestASmallFileOnBadSectorsIsReadAndReplaced(t *testing.T) {
+	s, owners, _ := newSmallFileScript(t)
+	s.failReadsOfSmallFile(owners[:2]...)
+	if err := s.beginWholeRead(func(env.Runtime) {})(); err != nil {
+		t.Fatalf("with one readable copy, the read gives %v", err)
+	}
+	for _, n := range owners {
+		_, _ = n.store.Get(s.storedKey(), true) // as its scrubber would
+	}
+	s.wait(aWhile)
+	for _, n := range owners {
+		if _, err := n.store.Get(s.storedKey(), true); err != nil {
+			t.Errorf("%s has not replaced its copy: %v", n.name, err)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package handover
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,7 +21,7 @@ const (
 	missingPage    = 256
 )
 
-// healBodies gets back from other owners the inline bodies that have rotted here, or that a full disk had no room for.
+// healBodies gets back from other owners the inline bodies that have rotted here or cannot be read, or that a full disk had no room for.
 func (h *Handover) healBodies() {
 	var nextWarning atomic.Int64
 	for pause, every := time.Duration(0), healEvery; h.Tasks.Sleep(pause) && h.Tasks.Tick(every); {
@@ -34,6 +33,9 @@ func (h *Handover) healBodies() {
 			pause, every = 0, healEvery
 			continue
 		}
+		env.Each(h.Runtime, h.Owner.TakeUnreadable(), healers, func(k record.Key) {
+			_ = h.healKey(k) // a read that fails lists it again
+		})
 		every = quietHealEvery
 		var walking time.Duration
 		var failed atomic.Bool
@@ -100,7 +102,7 @@ func (h *Handover) healKey(k record.Key) error {
 		return owner.ErrFull
 	}
 	e, err := h.Owner.LocalEntry(k, true) // it may have been replaced since it was listed
-	if errors.Is(err, owner.ErrCorrupt) && e.Record.LacksInline() {
+	if owner.LacksOnlyBody(&e, err) {
 		return h.heal(r, &e, h.without(config.OwnersOf(r.Windows)))
 	}
 	return err

@@ -15,11 +15,13 @@ type (
 	Missing = records.Missing
 )
 
-// The store's errors that callers tell apart.
-var (
-	ErrFull    = records.ErrFull
-	ErrCorrupt = records.ErrCorrupt
-)
+// ErrFull is the store's.
+var ErrFull = records.ErrFull
+
+// LacksOnlyBody reports whether a read has given an entry whole but for its body, which is lost or cannot be read now.
+func LacksOnlyBody(e *record.Entry, err error) bool {
+	return records.IsBodyFault(err) && e.Record.LacksInline()
+}
 
 // LocalEntry returns a key's synced entry, with its inline body if that is asked for.
 func (o *Owner) LocalEntry(k record.Key, inline bool) (record.Entry, error) {
@@ -45,6 +47,9 @@ func (o *Owner) MissingFrom(from record.Key, yield func(Missing) bool) error {
 func (o *Owner) MissingIn(b record.BucketID, yield func(Missing) bool) error {
 	return o.Store.MissingIn(b, yield)
 }
+
+// TakeUnreadable returns the keys whose bodies the device has failed to read since the last call.
+func (o *Owner) TakeUnreadable() []record.Key { return o.Store.TakeUnreadable() }
 
 // Heal gives a record its inline body back. It changes no version, so no fence applies.
 func (o *Owner) Heal(e record.Entry) error { return o.Store.Heal(e).Wait() }

@@ -199,7 +199,8 @@ func (s *scan) fail(k record.Key) {
 func lacksBody(e record.Entry) bool { return e.Record.LacksInline() }
 
 // Collect answers with the whole entries of keys that a scan showed. Asked under no route, it shows what this server
-// itself holds of them, and borrows no body.
+// itself holds of them, and borrows no body. Such an answer about one key is proof that a body is not here, so it fails if the
+// device cannot read that.
 func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 	s, err := o.begin(req.Routes, follow)
 	if err != nil {
@@ -208,7 +209,8 @@ func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 	var entries []record.Entry
 	for size := 0; len(entries) < len(req.Keys) && size < o.Page*bytesPerKey; {
 		e, err := o.Store.Get(req.Keys[len(entries)], true)
-		if err != nil && (!errors.Is(err, records.ErrCorrupt) || !e.Record.LacksInline()) {
+		inDoubt := errors.Is(err, records.ErrUnreadable) && len(req.Routes) == 0 && len(req.Keys) == 1
+		if inDoubt || err != nil && !LacksOnlyBody(&e, err) {
 			return Failure(err)
 		}
 		entries, size = append(entries, e), size+e.Msgsize()

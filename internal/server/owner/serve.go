@@ -30,7 +30,7 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 			o.committed(q.Under.Route, q.Key, e.Record.Version) // the commit has overtaken this query
 		}
 		// An overwritten record may go without its body, since the fellow owner's will win.
-		if errors.Is(err, records.ErrCorrupt) && e.Record.LacksInline() && o.BorrowBodies(reply.Entries) {
+		if LacksOnlyBody(&e, err) && o.BorrowBodies(reply.Entries) {
 			return nil
 		}
 		return err

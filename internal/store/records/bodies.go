@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/seglog"
 )
 
@@ -71,10 +72,14 @@ func (t *txn) applyMove(op *moveOp, at place) {
 	}
 }
 
-// readBody reads and checks a body. It discards a damaged one, so that it is missing from then on.
+// readBody reads and checks a body. It discards a damaged one, so that it is missing from then on. It keeps one that it cannot read.
 func (s *Store) readBody(p body) ([]byte, error) {
 	data := make([]byte, p.place.Len)
-	err := seglog.Damage(s.files.read(p.place.segment(), data, p.place.Pos.Offset()))
+	err := s.files.read(p.place.segment(), data, p.place.Pos.Offset())
+	if errors.Is(err, disk.ErrIO) {
+		return nil, s.noteUnreadable(p, err)
+	}
+	err = seglog.Damage(err)
 	if err == nil && seglog.Sum(0, data) != p.place.Sum {
 		err = ErrCorrupt
 	}

@@ -12,6 +12,8 @@ import (
 type fileCache struct {
 	disk  disk.FS
 	limit int
+	// unreadable is what the device has failed to read through it.
+	unreadable unreadableKeys
 
 	mu     sync.Mutex
 	open   map[segmentID]*openFile // nil after close

@@ -51,7 +51,7 @@ func (s *Store) scrub() error {
 			return err
 		}
 		for _, p := range page {
-			if _, err := s.readBody(p); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, errMoved) {
+			if _, err := s.readBody(p); err != nil && !IsBodyFault(err) && !errors.Is(err, errMoved) {
 				s.log.Warn("the scrubber cannot read", "error", err)
 			}
 			if !pace(int64(p.place.Len) + scrubReadCost) {
