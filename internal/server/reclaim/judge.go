@@ -13,10 +13,12 @@ func (r *Reclaimer) Judge(held []pieces.Info) (named, proven []record.BlobID) {
 		notes[i] = untested(p)
 	}
 	for i, q := range r.examine(notes) {
-		if q.verdict == live {
+		switch q.verdict {
+		case live:
 			named = append(named, held[i].ID)
-		} else if q.verdict == dead {
+		case dead:
 			proven = append(proven, held[i].ID)
+		default: // nothing is known yet
 		}
 	}
 	return named, proven

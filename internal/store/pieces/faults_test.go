@@ -23,9 +23,10 @@ type faults struct {
 	indexErr    error
 }
 
-func (f *faults) wrap(r *rig, which int) func(int, Disk) Disk {
+// wrap puts the faults on the first disk.
+func (f *faults) wrap(r *rig) func(int, Disk) Disk {
 	return func(i int, d Disk) Disk {
-		if i != which {
+		if i != 0 {
 			return d
 		}
 		f.Disk, f.rig = d, r
@@ -105,7 +106,7 @@ func (x faultyIndex) Range(from, to []byte) disk.Range {
 // withFaults restarts the store with faults on its first disk.
 func (r *rig) withFaults() *faults {
 	f := &faults{}
-	r.wrap = f.wrap(r, 0)
+	r.wrap = f.wrap(r)
 	must(r.t, r.boot())
 	return f
 }
@@ -203,7 +204,7 @@ func TestAStartThatCannotReadWhatItNeedsErasesNothing(t *testing.T) {
 			r, p := started(t, 1, func(r *rig) { r.within = time.Second }), piece(1, 1, 9000)
 			r.put(p)
 			f := &faults{badPage: badPage(r, p)}
-			r.mems[0], r.wrap = r.mems[0].Synced(r.world.Rand), f.wrap(r, 0)
+			r.mems[0], r.wrap = r.mems[0].Synced(r.world.Rand), f.wrap(r)
 			if err := r.boot(); !errors.Is(err, ErrDiskFailed) {
 				t.Errorf("the start gave %v", err)
 			}

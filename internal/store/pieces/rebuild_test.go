@@ -99,7 +99,7 @@ func TestABadFrameAmongThoseToReplayLeadsToARebuild(t *testing.T) {
 	r.put(all...)
 	v := r.volumes[0]
 	f := &faults{badPage: v.data.framePage(v.state.Applied - 1)}
-	r.mems[0], r.wrap = r.mems[0].Synced(r.world.Rand), f.wrap(r, 0)
+	r.mems[0], r.wrap = r.mems[0].Synced(r.world.Rand), f.wrap(r)
 	must(t, r.boot())
 	r.holds(all...)
 }

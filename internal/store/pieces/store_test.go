@@ -185,7 +185,7 @@ func TestOpeningReadsNoRowsOfPieces(t *testing.T) {
 		r.put(piece(1, n, 10))
 	}
 	probe := &faults{}
-	r.wrap = probe.wrap(r, 0)
+	r.wrap = probe.wrap(r)
 	must(t, r.boot())
 	if probe.rows > 20 || probe.reads > 5 {
 		t.Fatalf("it read %d rows, and the files %d times", probe.rows, probe.reads)
