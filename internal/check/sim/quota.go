@@ -113,7 +113,8 @@ type change struct {
 	// lingers is the size of the file of parts that it replaces. They count until they are freed, just after the write.
 	lingers int64
 	err     error
-	// outwaited is set if it was given its room, but too late to rule out that its key had been deleted and forgotten meanwhile.
+	// outwaited is set if it was given its room, but too late to rule out a later write to its key:
+	// a delete may have been forgotten meanwhile, or the servers' clocks disagree.
 	outwaited bool
 }
 
@@ -156,7 +157,9 @@ func (p *prober) writeRound(changes []*change, through []*node, base config.Quot
 		p.attempt(n, c.call, nil, func(version record.Version, err error) {
 			p.answerWrite(c.call, version, err)
 			c.err = err
-			c.outwaited = errors.Is(err, coord.ErrLate) && c.adds.Files > 0 && p.Elapsed()-began > max(coord.Prompt, p.settings.GracePeriod())
+			took := p.Elapsed() - began
+			inDoubt := c.adds.Files > 0 && took > p.settings.GracePeriod() || p.ownClocks && p.skew > 0
+			c.outwaited = errors.Is(err, coord.ErrLate) && took > coord.Prompt && inDoubt
 			p.waiting--
 		})
 	}
