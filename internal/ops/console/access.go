@@ -16,6 +16,18 @@ import (
 type visitor struct {
 	*admin.Client
 	role config.Role
+	// stillKnown checks the token again. If it returns false, it has answered.
+	stillKnown func() bool
+}
+
+// receive decodes a visitor's body. They may have held its end back until their token was revoked, so that is checked again.
+// If it returns false, it has answered.
+func receive[T any](w http.ResponseWriter, r *http.Request, v visitor) (T, bool) {
+	value, err := decode[T](r)
+	if err != nil {
+		fail(w, http.StatusBadRequest, err)
+	}
+	return value, err == nil && v.stillKnown()
 }
 
 // may returns the refusal of a visitor whose role is too low.
@@ -36,7 +48,7 @@ func (c *Console) identify(w http.ResponseWriter, r *http.Request, token string)
 		if !ok {
 			fail(w, http.StatusUnauthorized, errors.New("sign in first, or send a credential's token"))
 		}
-		return visitor{c.operator.As(api.Root + " (" + name + ", console)"), config.Operate}, ok && c.secretHolds(w)
+		return visitor{Client: c.operator.As(api.Root + " (" + name + ", console)"), role: config.Operate}, ok && c.secretHolds(w)
 	}
 	credential, err := c.operator.CheckCredential(token)
 	switch {
@@ -46,7 +58,7 @@ func (c *Console) identify(w http.ResponseWriter, r *http.Request, token string)
 	case err != nil:
 		fail(w, http.StatusBadGateway, c.watcher.outage())
 	default:
-		return visitor{c.operator.As(credential.Name), credential.Role.Role()}, true
+		return visitor{Client: c.operator.As(credential.Name), role: credential.Role.Role()}, true
 	}
 	return visitor{}, false
 }
@@ -71,6 +83,10 @@ func (c *Console) allow(role config.Role, next call) http.HandlerFunc {
 		if err := v.may(role); err != nil {
 			fail(w, http.StatusForbidden, err)
 			return
+		}
+		v.stillKnown = func() bool {
+			_, known := c.identify(w, r, tokenOf(r))
+			return known
 		}
 		connlimit.Keep(r)
 		next(w, r, v)

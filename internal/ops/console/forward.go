@@ -105,12 +105,12 @@ func (c *Console) forward(w http.ResponseWriter, r *http.Request, v visitor) {
 		}
 		defer c.forwarding.Release(r.ContentLength)
 	}
-	sent, err := decode[parcel](r)
-	var whole wire.Request
-	if err == nil {
-		err = sent.open(&whole)
+	sent, ok := receive[parcel](w, r, v)
+	if !ok {
+		return
 	}
-	if err != nil {
+	var whole wire.Request
+	if err := sent.open(&whole); err != nil {
 		fail(w, http.StatusBadRequest, err)
 		return
 	}

@@ -56,15 +56,16 @@ func inFormsWords(problem string) string {
 // planning serves one kind of plan.
 func planning(place func(*admin.Client, api.Move) (*api.Moved, error)) call {
 	return func(w http.ResponseWriter, r *http.Request, operator visitor) {
-		form, err := decode[planForm](r)
-		if err == nil {
-			form.Move, err = form.parse()
+		form, ok := receive[planForm](w, r, operator)
+		if !ok {
+			return
 		}
+		parsed, err := form.parse()
 		if err != nil {
 			fail(w, http.StatusBadRequest, err)
 			return
 		}
-		moved, err := place(operator.Client, form.Move)
+		moved, err := place(operator.Client, parsed)
 		relay(w, moved, err)
 	}
 }
@@ -85,9 +86,8 @@ func rebalance(operator *admin.Client, m api.Move) (*api.Moved, error) {
 }
 
 func cancel(w http.ResponseWriter, r *http.Request, operator visitor) {
-	order, err := decode[api.Cancel](r)
-	if err != nil {
-		fail(w, http.StatusBadRequest, err)
+	order, ok := receive[api.Cancel](w, r, operator)
+	if !ok {
 		return
 	}
 	cancelled, err := operator.Cancel(order.Plan)

@@ -47,9 +47,8 @@ type quotaForm struct {
 // taking serves a call whose body is a Form.
 func taking[Form, Result any](do func(*http.Request, visitor, Form) (Result, error)) call {
 	return func(w http.ResponseWriter, r *http.Request, v visitor) {
-		form, err := decode[Form](r)
-		if err != nil {
-			fail(w, http.StatusBadRequest, err)
+		form, ok := receive[Form](w, r, v)
+		if !ok {
 			return
 		}
 		result, err := do(r, v, form)
