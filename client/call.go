@@ -19,6 +19,8 @@ const (
 	maxAttempts = 5
 	// otherAttemptsWait is how long a write's refusal waits for the answers to its other attempts.
 	otherAttemptsWait = 2 * time.Second
+	// lastHopeWait is how long a call waits for a silent server, once other attempts have failed and no more can be made.
+	lastHopeWait = 5 * time.Second
 	// staleAfter is when a signature is renewed for a further attempt. Servers refuse one that is 15 minutes old.
 	staleAfter = 10 * time.Minute
 )
@@ -155,6 +157,8 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 	switch gone := latest.server.gone(); {
 	case gone && !k.repeatable && k.retried && k.client.servers.knowsOtherThan(latest.server):
 		latest.leave()
+	case gone && k.repeatable && k.pending < len(k.attempts) && latest.age() > lastHopeWait && !k.mayLaunch():
+		latest.leave() // the other servers may have recovered since they failed
 	case !k.repeatable || len(k.attempts) == maxAttempts:
 	case gone:
 		if k.launch() {
@@ -166,9 +170,8 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			k.client.hedges.Add(1)
 			latest.dropIfIncomplete()
 		}
-	// Only hedges away from a healthy server are charged to the budget. Calls on a failed server must be able to leave it even when
-	// the budget is used up.
-	case latest.server.healthy() && !k.client.hedging.afford():
+	// Overload makes servers look unhealthy too, so every hedge is charged. Without one, a call leaves its server once that is gone.
+	case !k.mayLaunch() || !k.client.hedging.afford():
 		return min(delay, quietSpan)
 	case k.launch():
 		k.client.hedges.Add(1)
@@ -201,6 +204,15 @@ func (k *call) latency() *latency {
 	}
 }
 
+// untried returns the best server that has had no attempt, or nil.
+func (k *call) untried() *server {
+	return k.client.servers.choose(k.owners, func(s *server) bool {
+		return s == k.excluded || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
+	})
+}
+
+func (k *call) mayLaunch() bool { return len(k.attempts) < maxAttempts && k.untried() != nil }
+
 // launch starts an attempt on the best server not yet tried, if it can.
 func (k *call) launch() bool {
 	if len(k.attempts) == maxAttempts {
@@ -208,9 +220,7 @@ func (k *call) launch() bool {
 	}
 	a := &attempt{server: k.first, started: k.client.servers.instant()}
 	if a.server == nil || len(k.attempts) > 0 {
-		a.server = k.client.servers.choose(k.owners, func(s *server) bool {
-			return s == k.excluded || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
-		})
+		a.server = k.untried()
 	}
 	if a.server == nil || k.renewSignature() != nil {
 		return false

@@ -18,6 +18,9 @@ const (
 	askAgainAfter = time.Second
 )
 
+// goodProgress is how many bytes between two breaks show that they have not the same cause.
+const goodProgress = 256 << 10
+
 var errReplaced = errors.New("the file has been replaced or deleted")
 
 // download is a file's body that goes on from another server if its own dies or falls silent.
@@ -25,7 +28,9 @@ type download struct {
 	origin    *call
 	etag      string
 	next, end int64 // the offsets in the file of the next byte, and past the last
-	resumes   int
+	// resumes counts those since the download last made good progress, at the offset progressed.
+	resumes    int
+	progressed int64
 	// restartable means that the caller has seen nothing yet, so leaving a server risks nothing.
 	restartable bool
 
@@ -56,7 +61,7 @@ func (k *call) makeResumable(response *http.Response) *download {
 	} else if response.StatusCode != http.StatusOK {
 		return nil
 	}
-	d.end = d.next + response.ContentLength
+	d.end, d.progressed = d.next+response.ContentLength, d.next
 	d.source.Store(response.Body.(*responseBody))
 	response.Body = d
 	return d
@@ -153,6 +158,9 @@ func (d *download) resume() (err error) {
 	d.mu.Lock()
 	closed, rest, from := d.closed, d.spare, d.spareFrom
 	d.spare = nil
+	if d.next-d.progressed >= goodProgress {
+		d.progressed, d.resumes, d.spares = d.next, 0, min(d.spares, 1)
+	}
 	d.mu.Unlock()
 	if rest != nil {
 		if _, err := io.CopyN(io.Discard, rest, d.next-from); err != nil {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -84,5 +85,69 @@ func TestAnUploadStaysWithAServerThatIsStopping(t *testing.T) {
 	c.must(c.put("k", seekOnly{strings.NewReader("new")}))
 	if sent := c.arrived(http.MethodPut); len(sent) != 1 {
 		t.Errorf("sent as %+v", sent)
+	}
+}
+
+func TestACallDoesNotWaitOnAPausedServerOnceTheOthersHaveFailed(t *testing.T) {
+	c := start(t)
+	var paused atomic.Int64
+	recovers := time.Now().Add(2 * time.Second)
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.Method == http.MethodPut {
+			paused.CompareAndSwap(0, int64(id))
+		}
+		switch {
+		case paused.Load() == int64(id):
+			c.pause()
+		case r.Method == http.MethodPut && time.Now().Before(recovers):
+			answer(http.StatusServiceUnavailable)(id, w, r, front)
+		default:
+			front.ServeHTTP(w, r)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := c.sdk.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: strings.NewReader("new")})
+	c.must(err)
+}
+
+// cutShort ends a response after so many bytes.
+type cutShort struct {
+	http.ResponseWriter
+	left int
+}
+
+func (w *cutShort) Write(p []byte) (int, error) {
+	n, err := w.ResponseWriter.Write(p[:min(len(p), w.left)])
+	if w.left -= n; n < len(p) {
+		panic(http.ErrAbortHandler)
+	}
+	return n, err
+}
+
+func TestADownloadOutlastsAnyNumberOfBreaksWhileItMoves(t *testing.T) {
+	c := start(t)
+	content := strings.Repeat("0123456789", 800_000)
+	c.must(c.put("k", strings.NewReader(content)))
+	c.injectFirst(100, http.MethodGet, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		front.ServeHTTP(&cutShort{w, 1 << 20}, r)
+	})
+	c.holds("k", content)
+}
+
+// Overload makes probes late as well as calls, so the servers look unhealthy by turns.
+func TestNoHedgesHoldsForServersThatLookUnhealthy(t *testing.T) {
+	c := startWithoutHedges(t)
+	c.inject(func(_ int, _ http.ResponseWriter, _ *http.Request, _ http.Handler) { panic(http.ErrAbortHandler) })
+	if c.put("k", strings.NewReader("new")) == nil {
+		t.Fatal("a put succeeded with every server failing")
+	}
+	c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		time.Sleep(4 * quietSpan)
+		front.ServeHTTP(w, r)
+	})
+	c.holds("k", "old")
+	if stats := c.client.Stats(); stats.Hedges > 0 {
+		t.Errorf("%+v", stats)
 	}
 }
