@@ -85,7 +85,7 @@ func revokeKeyCommand() *cobra.Command {
 		func(w io.Writer, r *api.Revoked) {
 			fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
 			if len(r.Unreachable) > 0 {
-				fmt.Fprintf(w, "Could not reach %s. A server that returns learns of it before it serves a key.\n", strings.Join(r.Unreachable, ", "))
+				fmt.Fprintf(w, "Could not reach %s. They refuse the key within 20 s, unless they are most of the servers and are cut off from the control plane.\n", strings.Join(r.Unreachable, ", "))
 			}
 		})
 }

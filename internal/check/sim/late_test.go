@@ -19,13 +19,12 @@ import (
 
 // In these tests no server is told that a client has gone, as behind a proxy or a partition that hides the close.
 
-func (s *script) remove() *call {
+func (s *script) remove() {
 	s.t.Helper()
 	c := s.newWrite(s.key, true, false)
 	s.write(s.outsider(), c, func(bool) {})
 	s.awaitOK("a delete", c)
 	s.wait(100 * ms)
-	return c
 }
 
 func TestAWriteThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
@@ -320,5 +319,35 @@ func TestAWriteThatWasHeldUpTakesNoOldDeleteForItsReplacement(t *testing.T) {
 	s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })
 	if got := s.read(); old.Outcome == history.OK && got != old.Value {
 		t.Errorf("the put was acknowledged, and a read finds %v", got)
+	}
+}
+
+// cutApart resets every connection between some servers and the other processes.
+func (s *sim) cutApart(few ...*node) {
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reset || named(few, p.From) != named(few, p.To) }
+}
+
+func recent(c *object.Service) error {
+	_, err := c.Recent()
+	return err
+}
+
+func TestServersThatAreCutOffTogetherStopTakingKeys(t *testing.T) {
+	s := scripted(t, 6, time.Hour)
+	s.do(t, s.nodes[0], recent)
+	s.cutApart(s.nodes[:2]...)
+	s.Run(20 * time.Second)
+	if err := s.try(s.nodes[0], recent); !errors.Is(err, coord.ErrUnavailable) {
+		t.Errorf("one of two that are cut off: %v", err)
+	}
+	s.do(t, s.nodes[2], recent)
+}
+
+func TestMostServersTakeKeysWithNoControlPlane(t *testing.T) {
+	s := scripted(t, 6, time.Hour)
+	s.cutApart(s.nodes[:4]...)
+	for range 30 {
+		s.Run(3 * time.Second)
+		s.do(t, s.nodes[0], recent)
 	}
 }

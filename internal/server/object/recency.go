@@ -20,16 +20,25 @@ const (
 	compareWith    = 3
 	compareGrace   = 20 * time.Millisecond
 	compareTimeout = time.Second
+	// anchoredFor is how long after hearing from the controller, or from most servers, this one honors keys at all.
+	// It bounds how long servers that are cut off together confirm each other's old config.
+	anchoredFor = 20 * time.Second
+	// controllerLead is how long the controller has before every server is asked.
+	controllerLead = 250 * time.Millisecond
 )
 
 // recency is when this server last made sure that its config was not behind other servers'.
 type recency struct {
 	until   atomic.Int64 // a Runtime.Elapsed
 	compare relay[bool]
+	// The same for the anchor.
+	anchoredUntil atomic.Int64
+	anchor        relay[bool]
 }
 
-// Recent returns a config that has all that some other servers knew at most recentFor ago. It needs no control plane,
-// and it waits only in a server that has been idle, paused or cut off. One that reaches no other has no quorum anyway.
+// Recent returns a config that has all that some other servers knew at most recentFor ago, and all that the controller
+// or most servers knew at most anchoredFor ago. So it needs no control plane. It waits only in a server that has been idle,
+// paused or cut off.
 func (s *Service) Recent() (*config.Config, error) {
 	now := s.rt.Elapsed()
 	switch left := time.Duration(s.recency.until.Load()) - now; {
@@ -39,7 +48,7 @@ func (s *Service) Recent() (*config.Config, error) {
 	default:
 		for !s.recency.compare.await(s.rt, s.compareConfigs) {
 			if s.rt.Elapsed()-now >= coord.Patience {
-				return nil, fmt.Errorf("%w: no other server can confirm that this one knows the access keys", coord.ErrUnavailable)
+				return nil, fmt.Errorf("%w: too few servers can confirm that this one knows the access keys", coord.ErrUnavailable)
 			}
 			env.Sleep(s.rt, 100*time.Millisecond)
 		}
@@ -66,8 +75,60 @@ func (s *Service) compareConfigs() bool {
 	if _, ok := s.Records.Feed.Await(newest, coord.ControlPatience); !ok || newest == 0 {
 		return false
 	}
+	switch left := time.Duration(s.recency.anchoredUntil.Load()) - s.rt.Elapsed(); {
+	case left > anchoredFor/2:
+	case left > recentFor:
+		s.recency.anchor.join(s.rt, s.anchorConfig)
+	case !s.recency.anchor.await(s.rt, s.anchorConfig):
+		return false
+	}
 	s.recency.until.Store(int64(began + recentFor))
 	return true
+}
+
+// anchorConfig catches up with the controller or, if that is slow, with most of the servers that are not drained.
+func (s *Service) anchorConfig() bool {
+	began, caughtUp := s.rt.Elapsed(), env.NewMailbox[bool](s.rt)
+	s.rt.Go(func() {
+		_, err := s.Records.Latest()
+		caughtUp.Put(err == nil)
+	})
+	ok, _ := caughtUp.Take(controllerLead)
+	if !ok {
+		ok = s.catchUpWithMost()
+	}
+	if !ok {
+		ok, _ = caughtUp.Take(compareTimeout)
+	}
+	if ok {
+		s.recency.anchoredUntil.Store(int64(began + anchoredFor))
+	}
+	return ok
+}
+
+func (s *Service) catchUpWithMost() bool {
+	cfg, answers, asked := s.Config(), env.NewMailbox[peers.Answer](s.rt), 0
+	for server := range cfg.Servers() {
+		if server.Leaves == 0 {
+			s.peers.Post(answers, server.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
+			asked++
+		}
+	}
+	newest, heard := cfg.Version, 0
+	for left := asked; 2*heard <= asked; left-- {
+		if left == 0 {
+			return false
+		}
+		a, ok := answers.Take(compareTimeout)
+		if !ok {
+			return false
+		}
+		if a.Problem() == nil {
+			newest, heard = max(newest, a.Reply.From.Config), heard+1
+		}
+	}
+	_, ok := s.Records.Feed.Await(newest, coord.ControlPatience)
+	return ok
 }
 
 // newestConfigAmong returns 0 if none of the servers answers.
