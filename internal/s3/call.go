@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -25,6 +26,19 @@ func (q *request) call(match string) coord.Call {
 	call := coord.Call{Name: fmt.Sprintf("%q %v %q %q %q", id, q.access.ID, match, q.r.Header["If-None-Match"], q.query.Get(uploadIDParam))}
 	for field := range strings.SplitSeq(q.header(attemptHeader), ";") {
 		call.First = call.First || strings.TrimSpace(field) == "attempt=1"
+	}
+	return call
+}
+
+// copyCall is call for a copy that stores some headers. Its name has all that the copy asks for, whatever its source holds by now.
+func (q *request) copyCall(stored []record.Header) coord.Call {
+	call := q.call(q.header("If-Match"))
+	if call.Name == "" {
+		return call
+	}
+	call.Name, call.Whole = call.Name+fmt.Sprintf(" %q", stored), true
+	for _, name := range append(sourceConditions().all(), copySourceHeader, directiveHeader, algorithmHeader) {
+		call.Name += fmt.Sprintf(" %q", q.r.Header[name])
 	}
 	return call
 }

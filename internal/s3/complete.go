@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -68,13 +69,11 @@ func (q *request) parseCompletion() (*completion, error) {
 	if c.Unknown != nil || len(c.Parts) == 0 || len(c.Parts) > maxParts {
 		return nil, badRequest("MalformedXML", "CompleteMultipartUpload must hold from 1 to 10,000 Part elements, and nothing else.")
 	}
-	if !slices.IsSortedFunc(c.Parts, func(a, b namedPart) int { return cmp.Compare(a.PartNumber, b.PartNumber) }) {
-		return nil, badRequest("InvalidPartOrder", "The parts must be in ascending order of number.")
+	for i := 1; i < len(c.Parts); i++ {
+		if c.Parts[i].PartNumber <= c.Parts[i-1].PartNumber {
+			return nil, badRequest("InvalidPartOrder", "The parts must be in ascending order of number, each named once.")
+		}
 	}
-	// A client that sent a part again may name it again. As with the part itself, the last one counts.
-	slices.Reverse(c.Parts)
-	c.Parts = slices.CompactFunc(c.Parts, func(a, b namedPart) bool { return a.PartNumber == b.PartNumber })
-	slices.Reverse(c.Parts)
 	sums := md5.New()
 	for i := range c.Parts {
 		p := &c.Parts[i]
@@ -209,7 +208,9 @@ func (q *request) completeUpload() error {
 		return err
 	}
 	file, err := q.Multipart.Complete(order)
-	if err != nil {
+	if errors.Is(err, object.ErrPartLost) {
+		return badRequest("InvalidPart", "The bytes of a part have been lost with their servers. Nothing was stored; upload the parts again.")
+	} else if err != nil {
 		return err
 	}
 	q.setVersion(file.Origin)

@@ -117,12 +117,17 @@ func copiedRange(span *byteRange, size int64) (offset, length int64, err error) 
 
 // copied is the body of the answer to both kinds of copy.
 type copied struct {
-	ETag, LastModified string
+	ETag         string `xml:",omitempty"` // a retry does not learn that of a copy which has been replaced
+	LastModified string
 	fileChecksum
 }
 
 func newCopied(meta record.Meta) copied {
-	return copied{quoted(meta.ETag), xmlTime(time.Unix(0, meta.Modified)), fileChecksumOf(meta)}
+	c := copied{"", xmlTime(time.Unix(0, meta.Modified)), fileChecksumOf(meta)}
+	if meta.ETag != "" {
+		c.ETag = quoted(meta.ETag)
+	}
+	return c
 }
 
 func (q *request) copyObject() error {
@@ -167,9 +172,12 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 	case q.copiesOntoItself() && algorithm == "":
 		return none, badRequest("InvalidRequest", "A copy of a file onto itself must replace its metadata or its checksum.")
 	}
+	if (write.If != nil || q.copiesOntoItself()) && q.config.Format >= 4 {
+		write.Call = q.copyCall(meta.Headers)
+	}
 	b, from, err := q.openSource(nil)
 	if err != nil {
-		return none, err
+		return q.findEarlierCopy(write.Call, meta, err)
 	}
 	defer b.close()
 	if b.size > record.MaxBlobSize {
@@ -200,6 +208,25 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 		}
 	}
 	return q.store(q.Backend.Stage, write, b, meta)
+}
+
+// findEarlierCopy is for a copy whose source has refused it. If it is a retry, the copy may have been made, and may itself be why
+// the source has changed. It fills in meta if the copy is still the key's value.
+func (q *request) findEarlierCopy(call coord.Call, meta *record.Meta, refusal error) (origin record.Version, _ error) {
+	if !call.Whole || call.First || q.explain(refusal).status >= http.StatusInternalServerError {
+		return origin, refusal
+	}
+	// This shows a tombstone's lineage too, and a reservation that is never used holds nothing up.
+	_, err := q.Backend.ReserveSwap(q.bucket, q.key, func(present *record.Record) error {
+		if origin, *meta = call.WrittenAs(present), (record.Meta{}); origin == present.Origin {
+			*meta = present.Meta
+		}
+		return nil
+	})
+	if err == nil && origin.IsZero() {
+		err = refusal
+	}
+	return origin, err
 }
 
 func (q *request) copiesOntoItself() bool { return *q.source == source{q.bucket, q.key} }

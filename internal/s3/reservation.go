@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -18,6 +19,7 @@ import (
 
 // token is what a client is given for a reservation. It is sent in base64: its format (1 byte), its fields in order
 // (big-endian), and an HMAC-SHA256 of those bytes and of the write that it is for, under each reservation key.
+// From the cluster's format 4 on, a tag of each of those keys follows.
 // A change to the fields needs a new format.
 type token struct {
 	coord.Reservation
@@ -30,6 +32,8 @@ const (
 	plainFormat, plainTokenFields = 1, 52
 	// Every other write has one of fullFormat, which servers read from the cluster's format 3 on.
 	fullFormat = 2
+
+	keyTagBytes = 8
 )
 
 // tokenScope says what kind of write a request is, or is the reservation of. It is empty for a plain PUT or DELETE.
@@ -72,6 +76,11 @@ func (q *request) reserve() error {
 	for _, key := range q.reservationKeys {
 		signed = append(signed, q.tokenMAC(key, fields, scope)...)
 	}
+	if q.config.Format >= 4 {
+		for _, key := range q.reservationKeys {
+			signed = append(signed, keyTag(key)...)
+		}
+	}
 	q.tellTime()
 	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
 	return q.respond(http.StatusOK)
@@ -106,6 +115,19 @@ func (q *request) tokenMAC(key, fields []byte, scope string) []byte {
 	return mac.Sum(nil)
 }
 
+// keyTag names a reservation key, and reveals nothing of it.
+func keyTag(key []byte) []byte { return hmac.New(sha256.New, key).Sum(nil)[:keyTagBytes] }
+
+// splitProofs parts a token's MACs from its tags. retired says that it has tags, and none of a key that this server has.
+func (q *request) splitProofs(proofs []byte) (macs []byte, retired bool) {
+	keys := len(proofs) / (sha256.Size + keyTagBytes)
+	if keys == 0 || len(proofs) != keys*(sha256.Size+keyTagBytes) {
+		return proofs, false
+	}
+	macs, tags := proofs[:keys*sha256.Size], proofs[keys*sha256.Size:]
+	return macs, !slices.ContainsFunc(q.reservationKeys, func(key []byte) bool { return bytes.Contains(tags, keyTag(key)) })
+}
+
 // vouched reports whether one of the MACs is that of the fields under a key that this server has.
 func (q *request) vouched(fields, macs []byte) bool {
 	for _, key := range q.reservationKeys {
@@ -130,7 +152,11 @@ func (q *request) token() (*token, error) {
 	if len(raw) > 0 && raw[0] == fullFormat {
 		n = 1 + binary.Size(t)
 	}
-	if err != nil || len(raw) < n || raw[0] > fullFormat || !q.vouched(raw[:n], raw[n:]) {
+	macs, retired := q.splitProofs(raw[min(n, len(raw)):])
+	if err == nil && retired {
+		return nil, coord.ErrReservationExpired // the cluster's secret has been rotated
+	}
+	if err != nil || len(raw) < n || raw[0] > fullFormat || !q.vouched(raw[:n], macs) {
 		return nil, invalidArgument("The reservation is not one that this cluster gave out for this write.")
 	}
 	fields := make([]byte, binary.Size(t))

@@ -80,11 +80,14 @@ func TestReservationsPassBetweenTheStagesOfARotation(t *testing.T) {
 		start(t, func(f *fixture) { f.next = next }),
 		start(t, func(f *fixture) { f.reservationKey = next.ReservationKey }),
 	}
+	for _, f := range stages {
+		f.backend.RaiseFormat()
+	}
 	for i, giver := range stages {
 		token := giver.do(http.MethodPost, "/files/a?baton-reserve", "").header.Get(extension.ReservationHeader)
 		for j, taker := range stages {
 			r := taker.do(http.MethodPut, "/files/a", "text", extension.ReservationHeader+": "+token)
-			if apart := i-j == 2 || j-i == 2; apart != (r.code == "InvalidArgument") {
+			if apart := i-j == 2 || j-i == 2; apart && r.code != "ReservationExpired" || !apart && r.status != http.StatusOK {
 				t.Errorf("from stage %d to %d: %d %s", i, j, r.status, r.body)
 			}
 		}

@@ -73,6 +73,18 @@ type Call struct {
 	// First says that this attempt is no retry. Whatever has been written under the name is then another call's:
 	// forked processes make up the same names.
 	First bool
+	// Whole says that the name stands for the content too, so a retry can look for its call's work before it has any content.
+	Whole bool
+}
+
+// WrittenAs returns the origin of the value that an earlier attempt at a Whole call wrote, if present is or has followed that.
+func (c Call) WrittenAs(present *record.Record) record.Version {
+	for _, v := range successionOf(present) {
+		if c.Whole && !c.First && v.Write == c.id(nil) {
+			return v
+		}
+	}
+	return record.Version{}
 }
 
 // Bytes are a value's blobs. The last of them may travel while the write's query does.

@@ -47,9 +47,12 @@ func (o *op) announce(id record.WriteID, attempt uint32, q question) (record.Ver
 	return q.version, t, err
 }
 
-// callID returns the id that all retries of a client's call share. The content is part of it,
+// id returns the id that all retries of a client's call share. The content is part of it,
 // so a client that uses one name for two different writes is not told that the second has happened.
-func callID(call string, value *record.Record) record.WriteID {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %t %d %q %q", call, value.Live, value.Size, value.Meta.ETag, value.Meta.Headers))
+func (c Call) id(value *record.Record) record.WriteID {
+	if c.Whole {
+		value = new(record.Record)
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %t %d %q %q", c.Name, value.Live, value.Size, value.Meta.ETag, value.Meta.Headers))
 	return record.WriteID(binary.BigEndian.Uint64(sum[:]))
 }

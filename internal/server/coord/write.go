@@ -74,7 +74,7 @@ func (o *op) put(req Write) (Written, error) {
 	if w.If != nil {
 		w.next = lookFirst
 		if w.Call.Name != "" {
-			w.id = callID(w.Call.Name, &w.Value)
+			w.id = w.Call.id(&w.Value)
 		}
 	}
 	w.adoptSince()

@@ -44,6 +44,7 @@ type Service struct {
 	root *Service
 	// For copies a Service, so all state is behind pointers.
 	recency *recency
+	expiry  *expiryWatch
 	meters  *meters
 	tidying *tidyQueue
 }
@@ -55,7 +56,7 @@ type Layout func(extents []blob.Extent, k record.Key, r *record.Record, offset, 
 func New(records *coord.Coordinator, blobs *blob.Client, layout Layout) *Service {
 	s := &Service{
 		Records: records, rt: records.Runtime, peers: records.Peers, blobs: blobs, layout: layout, holds: blob.NewHolds(records.Peers),
-		recency: new(recency), meters: new(meters), tidying: new(tidyQueue),
+		recency: new(recency), expiry: new(expiryWatch), meters: new(meters), tidying: new(tidyQueue),
 	}
 	s.root = s
 	return s

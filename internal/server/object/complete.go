@@ -151,6 +151,9 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 			return file, held, err
 		}
 	}
+	if err := m.checkParts(&file); err != nil {
+		return file, held, err
+	}
 	held, err = m.takeClaim(held, req, present.Version)
 	return file, held, err
 }

@@ -2,6 +2,7 @@ package object
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -21,15 +22,15 @@ const (
 // Expired reports whether an open upload with this record has been sent nothing for upload-expiry.
 // Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
 func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
-	now := s.peers.Clock.Read()
-	return now.Generation != 0 && id.Abandoned(state, now.Now.Std(), s.Config().Settings.UploadExpiry)
+	now, expiry := s.peers.Clock.Read(), s.Config().Settings.UploadExpiry
+	return s.expiry.steady(expiry, s.rt.Elapsed()) && now.Generation != 0 && id.Abandoned(state, now.Now.Std(), expiry)
 }
 
 // Tidy ends an upload that has expired, and settles a claim that its Complete has left. If the upload has ended, it deletes the parts that its file does not name.
 // Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
 func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 	m := &multipart{s, bucket, u}
-	state, err := m.read(m.Name())
+	state, err := m.readWhole(m.Name())
 	if err != nil {
 		return err
 	}
@@ -51,7 +52,7 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 		}
 	}
 	// The upload has ended, so this read settles every Complete that may still send its record. See complete.
-	file, err := m.read(m.File)
+	file, err := m.readWhole(m.File)
 	if err != nil {
 		return err
 	}
@@ -77,6 +78,21 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 		return *err
 	}
 	return nil
+}
+
+// readWhole is read for one who would delete on the strength of it. After a salvage from backups, a record can seem
+// to be missing until the route is complete again.
+func (m *multipart) readWhole(name string) (record.Record, error) {
+	restoring := func() bool {
+		route := m.Config().RouteOf(record.Key{Bucket: m.bucket, Name: name})
+		return route != nil && route.Restoring()
+	}
+	was := restoring()
+	r, err := m.read(name)
+	if err == nil && (was || restoring()) {
+		err = fmt.Errorf("%w: the route is being restored", coord.ErrUnavailable)
+	}
+	return r, err
 }
 
 // settleIfDue settles a claim that is overdue, or that a write has passed. It reports whether the upload may live on.
