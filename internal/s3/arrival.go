@@ -25,7 +25,11 @@ func (q *request) confine(key *config.Key) {
 	c := object.Caller{Key: key}
 	if q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
 		began := time.Now().Add(-max(q.silence(), time.Since(q.trace.began)))
-		c.Bucket, c.Abandoned, c.Waited = q.bucket, q.abandoned, q.silence
+		if q.holdup == nil && (q.r.ContentLength < 0 || q.r.ContentLength > smallBody) {
+			q.holdup = newHoldup(began)
+		}
+		c.Bucket, c.Abandoned = q.bucket, q.abandoned
+		c.Waited = func() time.Duration { return max(q.silence(), q.holdup.waited()) }
 		c.Age = func() time.Duration { return time.Since(began) }
 		if sent, err := strconv.ParseInt(q.header(extension.TimeHeader), 10, 64); err == nil {
 			// The network may have held it up too. A false date can only get this request refused.

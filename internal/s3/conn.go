@@ -30,7 +30,7 @@ func (q *request) Read(p []byte) (int, error) {
 	began := time.Now()
 	_ = q.conn.SetReadDeadline(began.Add(q.limits.idle))
 	q.turn.awaitClient(unix.POLLIN)
-	n, err := q.r.Body.Read(p)
+	n, err := q.holdup.readFrom(q.r.Body, p)
 	q.turn.resume()
 	q.trace.watch.add(stepClient, time.Since(began))
 	q.trace.Received += int64(n)

@@ -40,6 +40,7 @@ type request struct {
 	trace  trace
 	ticket admission.Ticket
 	turn   turn
+	holdup *holdup
 	answer *backlog // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool

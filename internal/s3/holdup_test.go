@@ -1,0 +1,56 @@
+package s3
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// readThat is a body that does something in each read.
+type readThat func()
+
+func (do readThat) Read(p []byte) (int, error) {
+	do()
+	return len(p), nil
+}
+
+func TestABodyThatTheServerHasHeldUpDatesFromThen(t *testing.T) {
+	const long = 5 * time.Second
+	read := func(h *holdup, meanwhile func()) { _, _ = h.readFrom(readThat(meanwhile), make([]byte, 1)) }
+	prompt := func(h *holdup) { read(h, func() {}) }
+	slowClient := func(h *holdup) { read(h, func() { time.Sleep(long) }) }
+	slowServer := func(*holdup) { time.Sleep(long) }
+	pause := func(h *holdup) {
+		read(h, func() {
+			h.stop() // a paused process has no heartbeat
+			time.Sleep(long)
+		})
+	}
+	trickle := func(h *holdup) {
+		for range 100 {
+			read(h, func() { time.Sleep(heartbeat) })
+		}
+	}
+	for name, test := range map[string]struct {
+		steps []func(*holdup)
+		want  time.Duration
+	}{
+		"a slow client":                  {[]func(*holdup){prompt, slowClient}, 0},
+		"before the first read":          {[]func(*holdup){slowServer}, long},
+		"between reads, twice":           {[]func(*holdup){prompt, slowServer, prompt, slowServer}, 2 * long},
+		"paused in a read":               {[]func(*holdup){prompt, pause}, long},
+		"the client had more to send":    {[]func(*holdup){slowServer, slowClient}, 0},
+		"the client trickles afterwards": {[]func(*holdup){slowServer, trickle}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHoldup(time.Now())
+			defer h.stop()
+			for _, step := range append(test.steps, prompt) {
+				step(h)
+			}
+			if got := h.waited(); got != test.want {
+				t.Errorf("%s: it has waited for %v, want %v", name, got, test.want)
+			}
+		})
+	}
+}
