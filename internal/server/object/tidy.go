@@ -85,7 +85,7 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 func (m *multipart) readWhole(name string) (record.Record, error) {
 	restoring := func() bool {
 		route := m.Config().RouteOf(record.Key{Bucket: m.bucket, Name: name})
-		return route != nil && route.Restoring()
+		return route != nil && route.IsRestoring()
 	}
 	was := restoring()
 	r, err := m.read(name)
