@@ -119,7 +119,8 @@ type cutShort struct {
 
 func (w *cutShort) Write(p []byte) (int, error) {
 	n, err := w.ResponseWriter.Write(p[:min(len(p), w.left)])
-	if w.left -= n; n < len(p) {
+	w.left -= n
+	if n < len(p) {
 		panic(http.ErrAbortHandler)
 	}
 	return n, err

@@ -47,7 +47,8 @@ func TestNoPartIsTidiedAwayWhileItsRouteIsRestored(t *testing.T) {
 		s.do(t, n, func(*object.Service) error { return n.store.Submit(records.Batch{Merge: []record.Entry{part}}).Wait() })
 	}
 	tidy := func(c *object.Service) error { return c.Tidy(1, u) }
-	if err := s.try(s.nodes[1], tidy); !s.recordOf(s.nodes[1].store, part.Key).Live {
+	err := s.try(s.nodes[1], tidy)
+	if !s.recordOf(s.nodes[1].store, part.Key).Live {
 		t.Fatalf("the part is gone; tidying said %v", err)
 	}
 	s.net.Meddle = s.meddle

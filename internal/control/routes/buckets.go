@@ -36,6 +36,9 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	at := d.Config.ClosedAt(b)
 	switch req.Action {
 	case wire.CloseBucket:
+		if req.ClosedAt != 0 {
+			return d.keepClosed(routes, at == req.ClosedAt)
+		}
 		if at != 0 {
 			return &wire.Reply{Version: at}
 		}
@@ -57,6 +60,19 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		if req.Action != wire.DeleteBucket {
 			d.renewNow(r, req.Action == wire.CloseBucket)
 		}
+	}
+	return &wire.Reply{}
+}
+
+// keepClosed hears that a bucket's deleter is still at work. If its closing stands, ClosedFor begins again.
+func (d *Draft) keepClosed(routes []*config.Route, stands bool) *wire.Reply {
+	if !stands {
+		return &wire.Reply{Status: wire.Conflict}
+	}
+	for _, r := range routes {
+		state := d.tracker.routes[r.ID]
+		state.seen = d.Elapsed
+		d.tracker.routes[r.ID] = state
 	}
 	return &wire.Reply{}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// OpenAfter is when the controller opens a window that has not settled, in case a wrong clock holds it shut.
 	OpenAfter = 2 * core.FixAhead
-	// ClosedFor is how long a bucket may stay closed, in case the server that was deleting it has gone.
+	// ClosedFor is how long a bucket may stay closed with no word from the server that is deleting it.
 	ClosedFor = 3 * time.Second
 	// MaxUnsettled stops plans from lengthening the run of windows that every request must consult.
 	MaxUnsettled = 8

@@ -12,6 +12,7 @@ import (
 
 const (
 	controlAttempt = 2 * time.Second
+	stillClosing   = time.Second
 	// ControlPatience is how long a request waits for the controller, and for a config that it has named.
 	ControlPatience = 5 * time.Second
 )
@@ -75,6 +76,7 @@ func (c *Coordinator) CheckEmpty(name string) (record.BucketID, error) {
 func (c *Coordinator) Condemn(bucket record.BucketID, closedAt config.Version, gate func() error) error {
 	// The controller declares closed windows open at once, so the listing runs under them whatever the clock says.
 	o := c.newOp(ByID(record.Key{Bucket: bucket}))
+	o.onProgress = c.keepClosed(closing{bucket, closedAt})
 	o.closing = true
 	if err := o.checkEmpty(); err != nil {
 		return err
@@ -87,6 +89,20 @@ func (c *Coordinator) Condemn(bucket record.BucketID, closedAt config.Version, g
 		return ErrReopened
 	}
 	return err
+}
+
+// keepClosed returns what tells the controller that a deleter's listing is getting on. That takes long if it must read every
+// tombstone. Other requests wait no longer for it, since they can decide the verdict. An older controller would close the bucket afresh.
+func (c *Coordinator) keepClosed(cl closing) func() {
+	told := c.Runtime.Elapsed()
+	return func() {
+		if c.Runtime.Elapsed()-told < stillClosing || c.Feed.Current().Format < 4 {
+			return
+		}
+		told = c.Runtime.Elapsed()
+		still := wire.BucketChange{Action: wire.CloseBucket, ID: cl.bucket, ClosedAt: cl.at}
+		c.Runtime.Go(func() { _, _ = c.Control.Call(&wire.Request{Bucket: &still}, stillClosing, stillClosing) }) // if none arrives, the deleter starts again
+	}
 }
 
 func (o *op) checkEmpty() error {

@@ -82,6 +82,8 @@ type op struct {
 	ownWindow record.WindowNum
 	// closing lets the request run under a closed window.
 	closing bool
+	// onProgress, when set, is called after each step of a long request.
+	onProgress func()
 
 	counter uint64 // the highest seen
 	backoff env.Backoff
@@ -98,7 +100,12 @@ func (o *op) within(timeout time.Duration) *op {
 	return o
 }
 
-func (o *op) progressed() { o.within(Patience) }
+func (o *op) progressed() {
+	o.within(Patience)
+	if o.onProgress != nil {
+		o.onProgress()
+	}
+}
 
 func (o *op) expired() bool { return o.Runtime.Elapsed() >= o.deadline }
 
