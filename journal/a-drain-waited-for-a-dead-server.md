@@ -1,6 +1,6 @@
 # A drain waited for ever for a server that had died in it
 
-**Found by** a developer (a model), reading the fix of [K67](draining-a-salvaged-server.md). It was never released.
+**Found by** a tester and a developer (both models), in the fix of [K67](draining-a-salvaged-server.md). It was never released.
 
 **How it showed.** A server that died during its drain was awaited until the controller changed. And a drain let go of a restored server that had live pieces of a deleted group.
 

@@ -95,6 +95,7 @@ func (t *controller) round() {
 	reviewed := d.Routes.Review()
 	d.Groups.CloseEras()
 	t.noteReaches(d.Draft)
+	d.NoteStrays()
 
 	err := m.commit(d.Draft, len(decided) > 0)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -97,14 +96,3 @@ func (t *Term) Lags(s *config.Server) bool {
 	return b.Standing.Lags || s.Formats.Newest >= wire.RollCallFormat && !b.Standing.Compared.Covers(call.RollCall)
 }
 
-// HasStrays reports whether a server, by its last report, has pieces or records outside its groups and routes that may be the only ones.
-// Every server has some for a while after a move, and may die then. So one that is down is waited for only after a salvage.
-func (t *Term) HasStrays(c *config.Config, s *config.Server) bool {
-	b, _ := t.Heartbeats.Last(s)
-	return (b.HasStrays || len(b.Backups) > 0) && (DescribeHealth(*t.Health.Load(), s.ID) != api.Down || WasSalvaged(c, s))
-}
-
-// WasSalvaged reports whether a salvage may have done without a server.
-func WasSalvaged(c *config.Config, s *config.Server) bool {
-	return s.WrittenOff || s.Lost != 0 && slices.ContainsFunc(slices.Collect(c.Groups()), func(g *config.Group) bool { return g.Salvaged })
-}

@@ -78,7 +78,7 @@ func (d *Draft) Drain(order *api.Drain) (*api.Moved, error) {
 
 // staysAwayAfterSalvage reports whether a salvage has done without a server, which has not started since. Nobody knows what it has.
 func (d *Draft) staysAwayAfterSalvage(s *config.Server) bool {
-	return core.WasSalvaged(d.Config, s) && s.Lost == s.Boot && s.Leaves != 0 && d.Health[s.ID] != place.Up && !d.Term.Needs(s.ID)
+	return d.Config.LeavesAfterSalvage(s) && s.Lost == s.Boot && d.Health[s.ID] != place.Up && !d.Term.Needs(s.ID)
 }
 
 // Undrain lets a drained server take routes again. It moves none.

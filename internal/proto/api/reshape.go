@@ -96,7 +96,7 @@ func (p *Progress) OwnCauses() (phrases []string) {
 		phrases = append(phrases, "no other server has taken its notes on replaced files yet")
 	}
 	if p.StraysLeft {
-		phrases = append(phrases, "it must run until it has handed over what may be the only copies of files")
+		phrases = append(phrases, "it must run until it has handed over what may be the only copies of files, or be salvaged if it is gone for good")
 	}
 	if p.Unheard {
 		phrases = append(phrases, "it has not reported since the command began")

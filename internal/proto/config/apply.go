@@ -28,7 +28,8 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	}}
 	e.succeed(c)
 	err := cmp.Or(
-		e.raiseFormat(d.Format), e.identify(d.Cluster), e.set(d.Settings), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
+		e.raiseFormat(d.Format), e.identify(d.Cluster), e.set(d.Settings), each(d.Strays, e.noteStrays),
+		each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.Migrated, e.migrated),
 		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.WidenGroups, e.widenGroup),
 		each(d.MoveSlots, e.moveSlot),
@@ -133,7 +134,7 @@ func (e *editor) boot(b Boot) error {
 	s.Formats, s.Domains = b.Formats, b.Domains
 	if old := e.ServerNamed(b.Name); old != nil {
 		s.ID, s.Lost, s.Leaves, s.WrittenOff, s.HoldsOld = old.ID, old.Lost, old.Leaves, old.WrittenOff, old.HoldsOld
-		s.Doubted = old.Doubted
+		s.Doubted, s.HasStrays = old.Doubted, e.Format >= StraysFormat && e.LeavesAfterSalvage(old)
 	} else {
 		s.ID = ServerID(len(e.servers) + 1)
 	}

@@ -1262,8 +1262,8 @@ func (z *Controls) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(44)
+	var zb0001Mask uint64 /* 44 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1428,6 +1428,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Controls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
+	}
+	if z.Strays == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1981,6 +1985,17 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Controls)))
 			for za0039 := range z.Controls {
 				o = msgp.AppendString(o, z.Controls[za0039])
+			}
+		}
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "Strays"
+			o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Strays)))
+			for za0040 := range z.Strays {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, uint32(z.Strays[za0040].Server))
+				o = msgp.AppendBool(o, z.Strays[za0040].Has)
 			}
 		}
 	}
@@ -3489,6 +3504,59 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Strays":
+			var zb0075 uint32
+			zb0075, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strays")
+				return
+			}
+			if zb0075 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Strays) >= int(zb0075) {
+				z.Strays = (z.Strays)[:zb0075]
+			} else {
+				z.Strays = make([]Strays, zb0075)
+			}
+			for za0040 := range z.Strays {
+				var zb0076 uint32
+				zb0076, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Strays", za0040)
+					return
+				}
+				for zb0076 > 0 {
+					{
+						var zb0077 uint32
+						zb0077, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Strays", za0040, "Server")
+							return
+						}
+						z.Strays[za0040].Server = ServerID(zb0077)
+					}
+					if zb0076--; zb0076 == 0 {
+						break
+					}
+					z.Strays[za0040].Has, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Strays", za0040, "Has")
+						return
+					}
+					if zb0076--; zb0076 == 0 {
+						break
+					}
+					for ; zb0076 > 0; zb0076-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3646,6 +3714,7 @@ func (z *Delta) Msgsize() (s int) {
 	for za0039 := range z.Controls {
 		s += msgp.StringPrefixSize + len(z.Controls[za0039])
 	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize))
 	return
 }
 
@@ -6954,8 +7023,8 @@ func (z RouteRef) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -6972,6 +7041,10 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Doubted == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.HasStrays == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7051,6 +7124,11 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Reached")
 			return
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "HasStrays"
+			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
+			o = msgp.AppendBool(o, z.HasStrays)
 		}
 	}
 	return
@@ -7217,6 +7295,12 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Reached")
 				return
 			}
+		case "HasStrays":
+			z.HasStrays, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasStrays")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7235,7 +7319,7 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize()
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize
 	return
 }
 
@@ -8406,6 +8490,63 @@ func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Stage) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Strays) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Server))
+	o = msgp.AppendBool(o, z.Has)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Strays) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Server")
+				return
+			}
+			z.Server = ServerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Has, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Has")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Strays) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -66,6 +66,8 @@ type Server struct {
 	Doubted Version `msg:",omitempty"`
 	// Reached is how far its change log is known to have come since Boot.
 	Reached record.Seq `msg:",omitempty"`
+	// HasStrays is set while it has turned up after a salvage, and has yet to show that it holds no last copy of anything.
+	HasStrays bool `msg:",omitempty"`
 }
 
 // Bucket is a named key space. Its routes are sorted, and together cover every hash.

@@ -52,6 +52,7 @@ type Delta struct {
 	Changes        []Change          `msg:"Audits,omitempty"` // stored under its first name
 	Reached        []Reach           `msg:",omitempty"`
 	Controls       []string          `msg:",omitempty"` // the new list of control members
+	Strays         []Strays          `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

@@ -23,7 +23,7 @@ func (e *editor) leave(l Leaving) error {
 // giveUp is a boot that failed the disk check, of a process that does not exist. So whatever disk the server comes
 // back with, no vouch makes it count for a window fixed until now.
 func (e *editor) giveUp(id ServerID) error {
-	return e.editServer(id, func(s *Server) { s.Boot, s.Lost = e.Version, e.Version })
+	return e.editServer(id, func(s *Server) { s.Boot, s.Lost, s.HasStrays = e.Version, e.Version, false })
 }
 
 func (e *editor) writeOff(w WriteOff) error {

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+)
+
+// salvagedHolders gives up on all the holders of a blob, and returns one of them, which is still down.
+func salvagedHolders(t *testing.T) (s restorable, holder *node) {
+	s = newRestorable(t, 6)
+	blob := s.recordOf(s.node(s.config.Route(1).Last().Owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
+	var lost []*node
+	var names []string
+	for _, id := range s.membersOf(blob) {
+		lost, names = append(lost, s.node(id)), append(names, s.node(id).name)
+		s.kill(s.node(id))
+	}
+	s.Run(aWhile)
+	s.order(func(c *admin.Client) error {
+		_, err := c.Salvage(api.Salvage{Servers: names, Confirm: true})
+		return err
+	})
+	s.Run(time.Minute)
+	return s, lost[0]
+}
+
+func (s *sim) restartControls() {
+	for _, m := range s.members {
+		s.killMember(m)()
+	}
+	s.Run(aWhile)
+}
+
+func TestADrainOutlastsTheCrashOfASalvagedServerAndOfTheController(t *testing.T) {
+	s, back := salvagedHolders(t)
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.From == back.name && p.Request.PutCopy != nil && p.Reply == nil }
+	s.boot(back)
+	s.awaitOrFail(t, "the boot", back.serving)
+	var moved *api.Moved
+	succeeds(t, s.orderAndWait(func(c *admin.Client) (err error) {
+		moved, err = c.Drain(api.Drain{Server: back.name})
+		return err
+	}))
+	follow := func(c *admin.Client) error {
+		_, err := c.Follow(context.Background(), moved.Plan, time.Minute, nil)
+		return err
+	}
+	s.kill(back)
+	s.restartControls()
+	failsWith(t, s.orderAndWait(follow), "only copies")
+
+	s.net.Meddle = s.meddle
+	s.boot(back)
+	succeeds(t, s.orderAndWait(follow))
+	s.kill(back)
+	s.restartControls()
+	succeeds(t, s.orderAndWait(follow))
+}
