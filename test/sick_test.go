@@ -12,7 +12,7 @@ import (
 )
 
 // stormWithSickServer runs a small storm whose plain clients use every server, and never time out.
-// The fault outlasts singleFaultLimit, so a call that waits for the victim fails the test.
+// The fault outlasts singleFaultLimit, so with no balancer a call that waits for the victim fails the test.
 func stormWithSickServer(t *testing.T, fault storm.Fault, balancer string) {
 	share(t)
 	program := filepath.Join(t.TempDir(), "baton")

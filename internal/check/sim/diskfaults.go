@@ -28,7 +28,8 @@ const (
 	memberHealed   Mark = "lost disk stopped counting"
 	memberRecalled Mark = "given-up member compared with again"
 
-	unseenSecondFault Mark = "member done without beside an unseen fault"
+	// UnseenSecondFault is reached by a run that is spared the checks against one more lost disk from then on.
+	UnseenSecondFault Mark = "member done without beside an unseen fault"
 )
 
 // pieceLoss is the last loss of pieces from a server that has kept its records.
@@ -161,7 +162,7 @@ func (s *sim) didWithout(before *config.Config, id record.GroupID, member config
 		unknown := n.rotten || n.unregistered != nil && n.unregistered.left != nil || config.Epoch(n.hiddenAt) > g.Complete ||
 			n.pieceLoss.hidden && s.lostPiecesOf(n, g)
 		if unknown && g.HasMember(n.id) && n.id != member {
-			s.reach(unseenSecondFault)
+			s.reach(UnseenSecondFault)
 			s.overdrawn, s.salvaging = append(s.overdrawn, id), true
 		}
 	}

@@ -142,6 +142,9 @@ func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, r
 			t.Errorf("no seed reached: %s", mark)
 		}
 	}
+	if spared := b.reached[sim.UnseenSecondFault]; spared > 3+b.seeds/8 {
+		t.Errorf("%d of %d seeds met a fault that nobody saw, which excuses too much", spared, b.seeds)
+	}
 	if left := runtime.NumGoroutine() - goroutines; left > runtime.GOMAXPROCS(0) { // the workers may not quite have gone
 		t.Errorf("%d goroutines are left over", left)
 	}
