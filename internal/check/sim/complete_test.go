@@ -2,11 +2,13 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
@@ -73,28 +75,36 @@ func sendPartOf(u *upload, text string, r *coord.Reservation) func(*object.Servi
 	}
 }
 
-func TestARepeatedCompleteBringsNoFileBack(t *testing.T) {
-	for _, forgetting := range []bool{false} {
-		s := newScript(t)
-		u := s.sendUpload()
-		s.dieInComplete(u, true)
-		// Nobody but the repeat gets to look at the upload.
-		repeater := s.outsider()
-		s.block(func(p *world.Packet) bool {
-			return p.From != repeater.name && p.Request.Query != nil && record.Internal(p.Request.Query.Key.Name)
-		})
-		s.remove()
-		if forgetting {
-			s.plan(api.Move{})
-			s.awaitComplete()
-			s.wait(2 * aWhile)
-		}
-		s.complete(repeater, u)
-		s.until("the repeat", func() bool { return u.completes[1].Outcome != history.Unknown })
-		if got := s.read(); got != history.Absent {
-			t.Errorf("with forgetting %v, a read finds %v", forgetting, got)
-		}
+// repeatAfterADelete repeats a Complete whose server died once it had written the file, and returns an error if the file is back.
+func repeatAfterADelete(t *testing.T, between func(*script)) error {
+	s := newScript(t)
+	u := s.sendUpload()
+	s.dieInComplete(u, true)
+	// Nobody but the repeat gets to look at the upload.
+	repeater := s.outsider()
+	s.block(func(p *world.Packet) bool {
+		return p.From != repeater.name && p.Request.Query != nil && record.Internal(p.Request.Query.Key.Name)
+	})
+	s.remove()
+	between(s)
+	s.complete(repeater, u)
+	s.until("the repeat", func() bool { return u.completes[1].Outcome != history.Unknown })
+	if got := s.read(); got != history.Absent {
+		return fmt.Errorf("a read of the deleted file finds %v", got)
 	}
+	return nil
+}
+
+func TestARepeatedCompleteBringsNoFileBack(t *testing.T) {
+	succeeds(t, repeatAfterADelete(t, func(*script) {}))
+}
+
+func TestARepeatedCompleteBringsNoFileBackOnceItsDeleteIsForgotten(t *testing.T) {
+	known.Bug(t, repeatAfterADelete(t, func(s *script) {
+		s.plan(api.Move{})
+		s.awaitComplete()
+		s.wait(2 * aWhile)
+	}))
 }
 
 func TestThePartsOfADeletedFileGoThoughItsCompleteDied(t *testing.T) {
