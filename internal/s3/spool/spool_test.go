@@ -7,9 +7,15 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 )
 
+// In fake time, a busy disk does not pass for a hung one.
 func TestQueuesKeepTheirOwnBytesAndGiveTheDiskBack(t *testing.T) {
+	synctest.Test(t, queuesKeepTheirOwnBytesAndGiveTheDiskBack)
+}
+
+func queuesKeepTheirOwnBytesAndGiveTheDiskBack(t *testing.T) {
 	dir := t.TempDir()
 	f, err := Open(dir)
 	if err != nil {

@@ -7,9 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 )
 
-func TestAQueueGivesOutNoDamagedByte(t *testing.T) {
+// In fake time, a busy disk does not pass for a hung one.
+func TestAQueueGivesOutNoDamagedByte(t *testing.T) { synctest.Test(t, aQueueGivesOutNoDamagedByte) }
+
+func aQueueGivesOutNoDamagedByte(t *testing.T) {
 	written := make([]byte, slotBytes+3*blockBytes+77)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(written)
 	damages := map[string]func(f *file, at int64) error{
