@@ -20,7 +20,7 @@ const (
 	updateCommand = "go test ./cmd/baton -run Manual -update"
 	commandsIntro = "# Commands\n\n" +
 		"This page is generated from `baton COMMAND --help`, by `" + updateCommand + "`.\n\n" +
-		"Durations are written as `10s` or `5m`, and times as in RFC 3339. With `--json`, stdout is one JSON value. Progress goes to stderr, " +
+		"Durations and times are written as [in settings](settings.md). With `--json`, stdout is one JSON value. Progress goes to stderr, " +
 		"and a failure exits non-zero with one line there.\n"
 )
 
