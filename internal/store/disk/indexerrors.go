@@ -3,9 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"slices"
 	"syscall"
 	"time"
 )
@@ -14,21 +12,16 @@ import (
 //
 // Pebble marks only some of them itself: a table of the wrong size, or a bad options file, gives a plain error. So the
 // rule goes by who raised the error. If the system did not, it is about what the files hold. If the system did, it is
-// damage only if a file is gone or cannot be read back.
+// damage only if a file is gone. A read that the device fails says nothing of the bytes.
 func classify(err error) error {
 	if err == nil {
 		return nil
 	}
 	errno, bySystem := errors.AsType[syscall.Errno](err)
-	if bySystem && errno != syscall.ENOENT && !isFailedRead(err) {
+	if bySystem && errno != syscall.ENOENT {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
-}
-
-func isFailedRead(err error) bool {
-	call, ok := errors.AsType[*fs.PathError](err)
-	return ok && slices.Contains([]string{"open", "stat", "read"}, call.Op) && errors.Is(call.Err, ErrIO)
 }
 
 // isShortage reports whether a failure may pass by itself.

@@ -61,7 +61,7 @@ func failingAt(sound *vfs.MemFS, n int32, errno syscall.Errno, counts func(error
 	files := sound.CrashClone(vfs.CrashCloneCfg{})
 	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if counts(op) && calls.Add(1) == n {
-			return &fs.PathError{Op: "call", Path: op.Path, Err: errno}
+			return &fs.PathError{Op: "read", Path: op.Path, Err: errno}
 		}
 		return nil
 	})), calls
@@ -75,7 +75,7 @@ func pebbleSurvives(op errorfs.Op) bool {
 
 func TestTheMachinesTroublesAreNeverDamage(t *testing.T) {
 	sound := soundIndex(t)
-	for _, errno := range []syscall.Errno{syscall.ENOMEM, syscall.EACCES, syscall.EPERM, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT} {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOMEM, syscall.EACCES, syscall.EPERM, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			t.Parallel()
 			for n := int32(1); ; n++ {
@@ -141,7 +141,7 @@ func compactWith(t *testing.T, errno syscall.Errno, fails func() bool) failures 
 }
 
 func TestACompactionThatCannotSucceedIsFatal(t *testing.T) {
-	for errno, damage := range map[syscall.Errno]bool{syscall.EIO: true, syscall.EACCES: false} {
+	for errno, damage := range map[syscall.Errno]bool{syscall.ENOENT: true, syscall.EIO: false, syscall.EACCES: false} {
 		select {
 		case err := <-compactWith(t, errno, func() bool { return true }):
 			if !errors.Is(err, errno) || errors.Is(err, ErrCorrupt) != damage {

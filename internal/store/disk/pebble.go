@@ -62,7 +62,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				fatal(fmt.Errorf("%w: index file %s: %w", ErrCorrupt, info.Path, info.Details))
+				fatal(fmt.Errorf("index file %s: %w", info.Path, classify(info.Details)))
 			},
 		},
 	}

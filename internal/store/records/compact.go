@@ -114,7 +114,7 @@ func (s *Store) compact(id segmentID) error {
 	if m.err != nil || s.background.Stopped() || s.isEmpty(id) {
 		return m.err
 	}
-	if err != nil && !errors.Is(err, ErrCorrupt) {
+	if err != nil && !isBadSegment(err) {
 		return err
 	}
 	// The segment's own account of its bodies is damaged, but each body has its checksum in the index.

@@ -40,7 +40,7 @@ func (s *Store) sweepOrCompact(id segmentID, r segmentRow) error {
 	hasRoom := r.Live == 0 || r.Live <= s.roomForMoves()
 	if !hasRoom || r.Live > r.Size/2 && r.Size >= s.tuning.SegmentSize/8 {
 		err := s.sweep(id)
-		if !hasRoom || !errors.Is(err, ErrCorrupt) {
+		if !hasRoom || !isBadSegment(err) {
 			return err
 		}
 	}
@@ -169,7 +169,7 @@ func (p *erasePass) blankDeadBodies() error {
 // eraseBodies blanks the frames of some dead bodies of one segment, and deletes their rows.
 func (s *Store) eraseBodies(bodies []place) error {
 	err := s.blankBodies(bodies)
-	if errors.Is(err, ErrCorrupt) {
+	if isBadSegment(err) {
 		err = s.unsweep(bodies[0].segment()) // it is gone, or the sweep will find the damage and compact it
 	}
 	if err != nil {

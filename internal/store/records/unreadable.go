@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/disk"
 )
 
 // A read that the device fails says nothing of the bytes: a bad sector and a path that flaps look the same.
@@ -59,3 +60,6 @@ func (s *Store) noteUnreadable(p body, cause error) error {
 
 // IsBodyFault reports whether an error of Get may be about the body alone.
 func IsBodyFault(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) }
+
+// isBadSegment reports whether a segment's frames cannot be gone through, so that only the index can tell what it holds.
+func isBadSegment(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, disk.ErrIO) }

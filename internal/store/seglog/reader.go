@@ -64,9 +64,9 @@ func OpenReader(files disk.FS, log string, segment uint32) (*Reader, error) {
 	return r, nil
 }
 
-// Damage marks as corruption the errors which say that synced bytes are gone.
+// Damage marks as corruption the errors which say that synced bytes are gone. A read that the device fails does not.
 func Damage(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, disk.ErrIO) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
 	}
 	return err
