@@ -3855,8 +3855,8 @@ func (z *HasPieces) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -3881,6 +3881,14 @@ func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Parts)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
+	for za0002 := range z.Counts {
+		o, err = z.Counts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Counts", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -3984,6 +3992,31 @@ func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counts")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Counts) >= int(zb0004) {
+			z.Counts = (z.Counts)[:zb0004]
+		} else {
+			z.Counts = make([]RouteCount, zb0004)
+		}
+		for za0002 := range z.Counts {
+			bts, err = z.Counts[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4002,7 +4035,10 @@ func (z *Held) Msgsize() (s int) {
 	for za0001 := range z.Routes {
 		s += 1 + z.Routes[za0001].Route.Msgsize() + z.Routes[za0001].Window.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Counts {
+		s += z.Counts[za0002].Msgsize()
+	}
 	return
 }
 
@@ -10943,6 +10979,114 @@ func (z *RollCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RollCall) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RouteCount) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Reach.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reach", "Route")
+		return
+	}
+	o, err = z.Reach.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reach", "Window")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Files)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt64(o, z.Parts)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RouteCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reach")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Reach.Route.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reach", "Route")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Reach.Window.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reach", "Window")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Parts, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RouteCount) Msgsize() (s int) {
+	s = 1 + 1 + z.Reach.Route.Msgsize() + z.Reach.Window.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

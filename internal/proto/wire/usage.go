@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Held Reach BucketUsage Claim
+//msgp:vartuple Held Reach RouteCount BucketUsage Claim
 
 // Measure asks a server what it holds of some buckets. The reply has a Held for each that it can speak for.
 type Measure struct{ Buckets []record.BucketID }
@@ -18,6 +18,14 @@ type Held struct {
 	Share        float64
 	Routes       []Reach
 	Parts        int64 // of multipart uploads and files
+	// Counts has the routes of a split bucket that the server has counted one by one. They may be there when the rest is not.
+	Counts []RouteCount
+}
+
+// RouteCount is what a server holds of one route.
+type RouteCount struct {
+	Reach               Reach
+	Files, Bytes, Parts int64
 }
 
 // Claim tells a server of the room that one write holds in a bucket. One for no room releases the claim with its ID.

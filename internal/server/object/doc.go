@@ -10,6 +10,7 @@ package object
 //
 // Quotas go by the owners' counts. A write that its server's share of 1% of the quota does not cover leaves a claim with
 // two owners, and learns the others' claims. Claims lapse after 3 s unless renewed.
+// A split bucket is counted route by route, or from shares of its owners' totals until they have scanned it.
 //
 // # Revoked keys
 //

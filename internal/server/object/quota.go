@@ -254,8 +254,8 @@ func (w quota) claimRoom(m *meter, most growth) (charge, error) {
 			}
 		}
 		claim, rivals := w.claim(w.key.Bucket, g)
-		// If no owner can count the bucket, the write is admitted unchecked: a quota must not stop a bucket that serves.
-		if seen := count(); seen.Certainty == wire.Unknown || m.admit(g, rivals, seen) {
+		// If the owners answer and none can count the bucket, the write is admitted unchecked: a quota must not stop a bucket that serves.
+		if seen := count(); !seen.unanswered && (seen.Certainty == wire.Unknown || m.admit(g, rivals, seen)) {
 			return charge{func() { w.releaseOnceCounted(claim) }}, nil
 		}
 		claim.Open()

@@ -48,14 +48,16 @@ func (s *Service) Tally(t *wire.Tally) *wire.Reply {
 	return reply
 }
 
-// usage is a bucket's count. While the owners of its only route disagree, each one's count is within doubt of it.
+// usage is a bucket's count. While the owners of a route that is counted by itself disagree, each one's count is within doubt of it.
 type usage struct {
 	wire.BucketUsage
 	parts int64
 	doubt growth
+	// unanswered says that no server has answered in time, as when this one has stalled.
+	unanswered bool
 }
 
-// amount is what one server holds of one route. The store counts by bucket, so a route gets its share of that.
+// amount is what one server holds of one route.
 type amount struct{ files, bytes, parts float64 }
 
 // reading is one server's amount, which has every record from before a window.
@@ -67,13 +69,20 @@ type reading struct {
 	mixed bool
 }
 
+// routeReadings are what the servers have said of one route.
+type routeReadings struct {
+	// shares are the route's share of each server's count of the whole bucket. counts are of the route alone.
+	shares, counts []reading
+	servers        []config.ServerID
+}
+
 // measure asks each owner of the buckets once. Once two have answered for every route, it gives the others only grace.
 func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace time.Duration) []usage {
-	questions, readings := map[config.ServerID]*wire.Measure{}, map[config.RouteID][]reading{}
+	questions, readings := map[config.ServerID]*wire.Measure{}, map[config.RouteID]*routeReadings{}
 	for _, b := range buckets {
 		for _, ref := range b.Routes {
 			r := cfg.Route(ref.ID)
-			readings[r.ID] = nil
+			readings[r.ID] = new(routeReadings)
 			for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
 				if questions[id] == nil {
 					questions[id] = &wire.Measure{}
@@ -88,7 +97,7 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
 		s.peers.Post(answers, id, wire.Request{Measure: questions[id]}, measureTimeout)
 	}
-	deadline, unheard := s.rt.Elapsed()+measureTimeout, len(readings)
+	deadline, unheard, answered := s.rt.Elapsed()+measureTimeout, len(readings), 0
 	for range questions {
 		a, ok := answers.Take(deadline - s.rt.Elapsed())
 		if !ok {
@@ -97,35 +106,47 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 		if a.Problem() != nil {
 			continue
 		}
-		unheard -= credit(cfg, readings, a)
+		unheard, answered = unheard-credit(cfg, readings, a), answered+1
 		if unheard == 0 {
 			deadline = min(deadline, s.rt.Elapsed()+grace)
 		}
-		if len(readings) == 1 && usageOf(cfg, buckets[0], readings).Certainty == wire.Counted {
+		if len(buckets) == 1 && usageOf(cfg, buckets[0], readings).Certainty == wire.Counted {
 			break
 		}
 	}
 	all := make([]usage, len(buckets))
 	for i, b := range buckets {
 		all[i] = usageOf(cfg, b, readings)
+		all[i].unanswered = answered == 0
 	}
 	return all
 }
 
 // credit notes one server's answer, and returns for how many routes it is the second.
-func credit(cfg *config.Config, readings map[config.RouteID][]reading, answer peers.Answer) (second int) {
+func credit(cfg *config.Config, readings map[config.RouteID]*routeReadings, answer peers.Answer) (second int) {
+	// of returns nil if the server's config is not this one.
+	of := func(id config.RouteID) *routeReadings {
+		r := readings[id]
+		if r != nil && !slices.Contains(r.servers, answer.From) {
+			r.servers = append(r.servers, answer.From)
+			if len(r.servers) == config.Quorum {
+				second++
+			}
+		}
+		return r
+	}
 	for _, held := range answer.Reply.Held {
 		mixed := ownedShare(cfg, held, answer.From) != held.Share
 		for _, reach := range held.Routes {
-			others, asked := readings[reach.Route]
-			if !asked {
-				continue // the server's config is not this one
+			if r := of(reach.Route); r != nil {
+				share := cfg.Route(reach.Route).Span.Share() / held.Share
+				a := amount{float64(held.Files) * share, float64(held.Bytes) * share, float64(held.Parts) * share}
+				r.shares = append(r.shares, reading{a, answer.From, reach.Window, mixed})
 			}
-			share := cfg.Route(reach.Route).Span.Share() / held.Share
-			a := amount{float64(held.Files) * share, float64(held.Bytes) * share, float64(held.Parts) * share}
-			readings[reach.Route] = append(others, reading{a, answer.From, reach.Window, mixed})
-			if len(others) == 1 {
-				second++
+		}
+		for _, c := range held.Counts {
+			if r := of(c.Reach.Route); r != nil {
+				r.counts = append(r.counts, reading{amount{float64(c.Files), float64(c.Bytes), float64(c.Parts)}, answer.From, c.Reach.Window, false})
 			}
 		}
 	}
@@ -143,35 +164,47 @@ func ownedShare(cfg *config.Config, held wire.Held, server config.ServerID) (sha
 
 // current returns the amounts that can be up to date: those from the owners of the latest window that any server has
 // caught up with. Earlier owners get no more writes.
-func current(r *config.Route, readings []reading) (all []amount) {
+func (all *routeReadings) current(r *config.Route, among []reading) (amounts []amount) {
 	latest := r.Floor()
-	for _, x := range readings {
+	for _, x := range slices.Concat(all.shares, all.counts) {
 		latest = max(latest, x.window)
 	}
-	for _, x := range readings {
+	for _, x := range among {
 		if x.window == latest || r.Window(min(latest, r.Last().Num)).Owners.Has(x.server) {
-			all = append(all, x.amount)
+			amounts = append(amounts, x.amount)
 		}
 	}
-	return all
+	return amounts
 }
 
-func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][]reading) usage {
+// countsByRoute reports whether every route of a split bucket has a count of its own from two owners, or from all that have answered.
+// The errors in the routes' shares cancel only if all are used, so the two kinds are never mixed.
+func countsByRoute(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*routeReadings) bool {
+	return !slices.ContainsFunc(b.Routes, func(ref config.RouteRef) bool {
+		r, all := cfg.Route(ref.ID), readings[ref.ID]
+		return len(all.current(r, all.counts)) < min(max(len(all.current(r, all.shares)), 1), config.Quorum)
+	})
+}
+
+func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*routeReadings) usage {
 	u := usage{BucketUsage: wire.BucketUsage{Name: b.Name, Quota: b.Quota}}
 	var sum amount
-	heard, counted := 0.0, true
+	heard, counted, byRoute := 0.0, true, countsByRoute(cfg, b, readings)
 	for _, ref := range b.Routes {
-		r := cfg.Route(ref.ID)
-		all := current(r, readings[r.ID])
+		r, said := cfg.Route(ref.ID), readings[ref.ID]
+		all := said.current(r, said.shares)
+		if byRoute {
+			all = said.current(r, said.counts)
+		}
 		if len(all) == 0 {
 			counted = false
 			continue
 		}
 		a, sure := mean(all), len(all) == len(config.Owners{}) && len(r.Planned) == 0 && len(config.OwnersOf(r.Windows)) == len(all)
-		sure = sure && !slices.ContainsFunc(readings[r.ID], func(x reading) bool { return x.mixed })
-		if len(b.Routes) == 1 {
+		sure = sure && !slices.ContainsFunc(said.shares, func(x reading) bool { return x.mixed })
+		if byRoute || len(b.Routes) == 1 {
 			if a, sure = agreed(all); !sure {
-				u.doubt = furthest(all, a)
+				u.doubt = u.doubt.plus(furthest(all, a))
 			}
 			sure = sure && r.Last().Owners == r.Window(r.Settled).Owners
 		}
@@ -188,7 +221,7 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID][
 	return u
 }
 
-// agreed is for a bucket of one route. An acknowledged write is on two owners, so any two that agree have it.
+// agreed is for a route that is counted by itself. An acknowledged write is on two owners, so any two that agree have it.
 // They need not agree on the parts, since a store leaves out those that it took before it counted any. The most are believed.
 func agreed(all []amount) (amount, bool) {
 	for i, a := range all {
@@ -211,7 +244,7 @@ func furthest(all []amount, from amount) (g growth) {
 	return g
 }
 
-// mean is for a split bucket. A route's share is a guess, but the means add up to a third of all that the servers hold,
+// mean is for a split bucket whose owners have yet to count its routes. A route's share is a guess, but the means add up to a third of all that the servers hold,
 // which is the bucket's size when each route is on three of them.
 func mean(all []amount) (m amount) {
 	n := float64(len(all))

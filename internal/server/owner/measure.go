@@ -6,7 +6,7 @@ import (
 	"baton.example/baton/internal/store/records"
 )
 
-// Measure answers from the store's running counts, so it reads nothing.
+// Measure answers from the store's running counts.
 //
 // The counts of a split bucket are summed, not compared, so none may lag. Then it first waits for what the store has been
 // given: a write that the other two owners have acknowledged, or the drop of a route that no longer counts in the share.
@@ -14,6 +14,7 @@ func (o *Owner) Measure(m *wire.Measure) *wire.Reply {
 	shares := map[record.BucketID]float64{}
 	for _, id := range m.Buckets {
 		if b := o.Feed.Current().Bucket(id); b != nil && len(b.Routes) > 1 {
+			o.Store.CountBySlices(id)
 			shares[id] = o.measure(id).Share
 		}
 	}
@@ -25,7 +26,10 @@ func (o *Owner) Measure(m *wire.Measure) *wire.Reply {
 	reply := &wire.Reply{}
 	for _, id := range m.Buckets {
 		held := o.measure(id)
-		if before, split := shares[id]; len(held.Routes) > 0 && (!split || before == held.Share) {
+		if before, split := shares[id]; split && before != held.Share {
+			held = wire.Held{Bucket: id, Counts: held.Counts}
+		}
+		if len(held.Routes)+len(held.Counts) > 0 {
 			reply.Held = append(reply.Held, held)
 		}
 	}
@@ -40,14 +44,18 @@ func (o *Owner) measure(id record.BucketID) wire.Held {
 		v := o.apply(c, r.ID)
 		window := o.reach(v)
 		if window != 0 {
-			held.Routes = append(held.Routes, wire.Reach{Route: r.ID, Window: window})
+			reach := wire.Reach{Route: r.ID, Window: window}
+			held.Routes = append(held.Routes, reach)
+			if count, known := o.Store.CountOf(r.Span); known {
+				held.Counts = append(held.Counts, wire.RouteCount{Reach: reach, Files: count.Files, Bytes: count.Bytes, Parts: count.Parts})
+			}
 		}
 		if window != 0 || v.holding != nil {
 			held.Share += r.Span.Share()
 		}
 	}
 	if o.Store.Erasing(id) {
-		return wire.Held{}
+		return wire.Held{Bucket: id, Counts: held.Counts}
 	}
 	held.Files, held.Bytes = o.Store.Size(id)
 	held.Parts = o.Store.Parts(id)

@@ -153,5 +153,9 @@ func (o *Owner) hold(v *view) {
 		v.holding = &holding{state: state{Route: r.ID, Span: r.Span, Floor: r.Floor(), Mark: r.Floor()}}
 		o.add(v.holding)
 		o.save(v.holding)
+		// Counting begins before the records arrive, so that the bucket's quota needs no scan once they have.
+		if b := v.config.Bucket(r.Span.Bucket); b != nil && len(b.Routes) > 1 && b.Quota != (config.Quota{}) {
+			o.Store.CountBySlices(b.ID)
+		}
 	}
 }

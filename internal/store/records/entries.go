@@ -106,6 +106,7 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	}
 	t.repoint(k, old.Body, next.Body)
 	t.resize(k.Bucket, sizeOf(k, &old.Record), sizeOf(k, &next.Record))
+	t.reslice(k, old, next)
 	if floor := next.forgettableFrom(); floor > 0 {
 		t.put(tombstones.key(k), &tombstoneRow{floor, next.Seq})
 	} else if old.forgettableFrom() > 0 {

@@ -19,6 +19,7 @@ func (v *view) addRangeDelete(added rangeDelete) {
 
 func (t *txn) addRangeDelete(v rangeDelete) {
 	t.editView().addRangeDelete(v)
+	t.clearSlices(v.rangeDeleteRow)
 	t.put(rangeDeletes.number(v.number), &v.rangeDeleteRow)
 }
 

@@ -106,6 +106,7 @@ type Store struct {
 	files   *fileCache
 	space   *space
 	sizes   bucketSizes
+	sliced  slicedBuckets
 	gaps    gaps
 	// clockBase turns the runtime's monotonic clock into the store's, which runs only while the store is open.
 	clockBase time.Duration
