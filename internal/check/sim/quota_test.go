@@ -80,7 +80,10 @@ func TestASplitBucketKeepsToItsQuotaWhileItMoves(t *testing.T) {
 		put()
 	}
 	for range 3 {
-		s.commandAndRun(t, 0, func(c *admin.Client) error { _, err := c.Move(api.Move{Bucket: "b", Replace: 3, In: time.Second}); return err })
+		s.commandAndRun(t, 0, func(c *admin.Client) error {
+			_, err := c.Move(api.Move{Bucket: "b", Replace: 3, In: time.Second})
+			return err
+		})
 		for end := s.Now().Add(6 * time.Second); s.Now().Before(end); s.Run(2 * ms) {
 			put()
 		}
