@@ -25,8 +25,10 @@ const (
 	oldDiskSize  = 224 << 20
 	oldFileSize  = 1 << 20
 	oldReplacing = 8 * time.Second
-	// newDiskRate is the MB a second that a new server can write, which makes the rebalance slow.
-	newDiskRate = "4"
+	newServers   = 3
+	// slowDiskRate is the MB a second that the last new server can write, which makes the rebalance slow.
+	// Its records wait behind its pieces, so a second such server would be a second fault on their routes.
+	slowDiskRate = "15"
 )
 
 // oldFleet is a coded cluster on small disks in memory.
@@ -53,8 +55,8 @@ func startOldFleet(t *testing.T) oldFleet {
 			switch {
 			case joined == oldServers:
 				p.Zone, p.Command[slices.Index(p.Command, "--zone")+1] = "z1", "z1"
-			case joined > oldServers:
-				p.Command = append([]string{"env", inject.DiskRate + "=" + newDiskRate, cappable}, p.Command[1:]...)
+			case joined == oldServers+newServers:
+				p.Command = append([]string{"env", inject.DiskRate + "=" + slowDiskRate, cappable}, p.Command[1:]...)
 			}
 		},
 	})
@@ -113,9 +115,9 @@ func (f oldFleet) loseAZone() {
 	f.awaitComplete()
 }
 
-// redeployDuringARebalance adds a slow server to each zone, and restarts every server while those are being filled.
+// redeployDuringARebalance adds a server to each zone, and restarts every server while those are being filled.
 func (f oldFleet) redeployDuringARebalance() {
-	for range 3 {
+	for range newServers {
 		_, err := f.AddServer(f.t.Context())
 		must(f.t, err)
 	}
