@@ -4,6 +4,6 @@
 
 **Cause.** The files of the earlier bucket are kept, since a restore of that bucket looks the same. Each counted as a failure, and only deleting them by hand ended that.
 
-**Fix.** Kept files are named up to a bound and end no run. `--accept-loss` lets them go.
+**Fix.** Kept files are named up to a bound and end no run. `--accept-loss` lets them go. It also serves for what users delete between a restore and the next backup, which no run can tell from what was never restored. A whole bucket of those was kept in silence, and is now named too.
 
 **Test.** `TestKeptFilesEndNoRun`, `TestABackupKeepsWhatASalvageHasLost`.

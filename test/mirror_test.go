@@ -164,8 +164,8 @@ func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
 		return false
 	})
 	mirrored(t, vault.File, troubled, restore, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved", "--restore", "--bucket", "designs")
-	mirrored(t, next.File, vault.File, backup, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved", "--delete")
-	mirrored(t, next.File, vault.File, backup, "0 copied, 2 unchanged, 0 deleted, not designs/refused, not designs/saved", "--delete")
+	mirrored(t, next.File, vault.File, backup, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved, not later/file", "--delete")
+	mirrored(t, next.File, vault.File, backup, "0 copied, 2 unchanged, 0 deleted, not designs/refused, not designs/saved, not later/file", "--delete")
 
 	must(t, u.put("designs", "saved", []byte("new")))
 	must(t, u.delete("designs", "file"))

@@ -172,7 +172,7 @@ func (b *job) restore(ctx context.Context, p pair) (outcome, error) {
 func (b *job) remove(ctx context.Context, key string, known *note) (outcome, error) {
 	guarded := known != nil && !b.AcceptLoss
 	if guarded && known.Source != b.source {
-		return gone, kept("the source's bucket has been made anew and has never had this file")
+		return gone, kept("the source or its bucket has been made anew, and no run has seen this file there")
 	}
 	present, err := b.From.head(ctx, b.bucket, key)
 	if err != nil || present.exists() {

@@ -141,16 +141,20 @@ func (b *job) begin(lineage birth) error {
 }
 
 // deletedBuckets returns jobs that empty those of the destination's buckets which were mirrored, and which the source says are gone.
-// A store that has taken the source's place may be in the middle of a restore, so its word does not count.
+// A store that has taken the source's place may be in the middle of a restore, so on its word the files are only named as kept.
 func (m *Mirror) deletedBuckets(ctx context.Context, unlisted map[string]birth, lineage birth) (jobs []*job) {
 	for name, born := range unlisted {
 		known, err := m.memory.recall(place{name, born}, "")
-		if err != nil || known == nil || known.Lineage != lineage {
+		if err != nil || known == nil {
 			m.count(ctx, api.File{Bucket: name}, gone, err)
 			continue
 		}
+		source := known.Source
+		if known.Lineage != lineage {
+			source = 0 // which has had no file
+		}
 		if _, err := m.From.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &name}); statusOf(err) == http.StatusNotFound {
-			jobs = append(jobs, &job{Mirror: m, place: place{name, born}, source: known.Source, emptied: true})
+			jobs = append(jobs, &job{Mirror: m, place: place{name, born}, source: source, emptied: true})
 		} else if err != nil {
 			m.count(ctx, api.File{Bucket: name}, gone, fmt.Errorf("the source no longer lists this bucket: %w", err))
 		}
