@@ -214,6 +214,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K101: a redeploy left two owners catching up at once](two-owners-catching-up.md)
 - [An export that import refused (K102)](an-export-that-import-refused.md)
 - [K103: files were coded while the code was shown as none](a-code-that-does-not-fit.md)
+- [Two saves in one second passed for one (K104 and K53)](two-saves-in-one-second.md)
 - [Metadata outside ASCII broke stock clients (K105)](metadata-outside-ascii.md)
 - [Conditions and ranges that were ignored (K106)](conditions-that-were-ignored.md)
 - [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
@@ -243,15 +244,18 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A daily export wiped the keys out of the backup](an-export-during-a-restore.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
+- [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
 - [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Disks that turned up after a salvage in mid-upgrade were erased](a-salvage-in-mid-upgrade.md)
+- [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
+- [`locate` showed a spare of five](a-spare-of-five.md)
 
 ## Past runs
 

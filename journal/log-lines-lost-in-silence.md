@@ -4,6 +4,6 @@
 
 **Cause.** The queue that keeps a stuck log from stopping the server dropped lines past 4,096, and nothing counted them.
 
-**Fix.** It counts them, and logs the count as an error once it has caught up. To lose none, deletions would have to wait for the log, or the queue would need no bound.
+**Fix.** It keeps 65,536 lines or 16 MiB, counts the rest, and logs the count as an error once it has caught up. To lose none, deletions would have to wait for the log, or the queue would need no bound.
 
 **Test.** `TestAStuckLogCostsOneWaitAndCountsTheLinesThatItDrops`.

@@ -87,7 +87,7 @@ func TestHAProxyEndsAConnectionWhoseBodyWasRefused(t *testing.T) {
 func TestHAProxyLeavesAFrozenServerAndKeepsItsRequests(t *testing.T) {
 	var frozen atomic.Bool
 	arrived, thaw := make(chan struct{}), make(chan struct{})
-	first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	first := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/held" {
 			frozen.Store(true)
 			close(arrived)

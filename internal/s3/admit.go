@@ -43,15 +43,27 @@ func (q *request) serveInTurn(op *operation) error {
 	q.trace.enter(stepQueue)
 	q.ticket.Write, q.ticket.Bytes = op.method != http.MethodGet && op.method != http.MethodHead, q.announcedBytes()
 	if !q.limits.gate.Enter(q.r.Context(), &q.ticket, q.bucket) {
-		q.trace.code = "SlowDown"
-		q.drain()
-		q.set(extension.OverloadHeader, "1")
-		return q.respondWith(http.StatusServiceUnavailable, "application/xml", q.refusals.slowDown)
+		q.shed()
+		return nil
 	}
 	q.trace.enter(stepRecord)
 	q.turn.q = q
 	defer q.turn.end()
 	return op.serve(q)
+}
+
+func (q *request) shed() {
+	q.trace.code = "SlowDown"
+	q.set(extension.OverloadHeader, "1")
+	answer := func() {
+		_ = q.respondWith(http.StatusServiceUnavailable, "application/xml", q.refusals.slowDown) // nothing more can be said to this client
+	}
+	if q.expectsContinue() && q.stillSending() {
+		q.answerAndLinger(answer)
+		return
+	}
+	q.drain()
+	answer()
 }
 
 func (q *request) drain() {

@@ -37,6 +37,10 @@ func TestAShedUploadStoresNothingAndKeepsItsConnection(t *testing.T) {
 	if got := f.open(f.signed(http.MethodPut, "/files/k", large, "Expect: 100-continue"), len(large)).reply(); got.code != "SlowDown" {
 		t.Errorf("a client that waited to send its body got %+v", got)
 	}
+	huge := strings.Repeat("x", 64<<20) // more than the sockets hold
+	if got := f.open(f.signed(http.MethodPut, "/files/k", huge, "Expect: 100-continue"), 0).reply(); got.code != "SlowDown" {
+		t.Errorf("a client that did not wait after all got %+v", got)
+	}
 	g.shut.Store(false)
 	f.holds("k", "old")
 }

@@ -16,6 +16,11 @@ func modified(r *record.Record) time.Time {
 	return time.Unix(0, r.Meta.Modified).Truncate(time.Second).UTC()
 }
 
+// changedSince reports whether a client that has a file of some date may have another one. Where the date cannot tell, it may.
+func changedSince(r *record.Record, date time.Time) bool {
+	return modified(r).After(date) || r.Meta.SharedSecond && modified(r).Equal(date)
+}
+
 // answerDate returns the answer's Date, which is read from the clock once.
 func (q *request) answerDate() time.Time {
 	if q.date.IsZero() {
@@ -103,7 +108,7 @@ func (c *readConditions) failed(r *record.Record) bool {
 	if c.match != "" {
 		return !etagListed(c.match, r.Meta.ETag, false)
 	}
-	return !c.unmodifiedSince.IsZero() && modified(r).After(c.unmodifiedSince)
+	return !c.unmodifiedSince.IsZero() && changedSince(r, c.unmodifiedSince)
 }
 
 // unchanged reports whether the answer is 304.
@@ -111,7 +116,7 @@ func (c *readConditions) unchanged(r *record.Record) bool {
 	if c.noneMatch != "" {
 		return etagListed(c.noneMatch, r.Meta.ETag, true)
 	}
-	return !c.modifiedSince.IsZero() && !modified(r).After(c.modifiedSince)
+	return !c.modifiedSince.IsZero() && !changedSince(r, c.modifiedSince)
 }
 
 // allowsRange reports whether If-Range lets a Range apply. A date never does: two versions can share one,

@@ -43,3 +43,33 @@ func TestAFutureDateIsNeitherShownNorBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestADateThatTwoVersionsShareVouchesForNeither(t *testing.T) {
+	saved := time.Now().Add(-time.Minute).UTC()
+	f := start(t, func(f *fixture) {
+		f.backend.read = func(r object.Read) (*object.File, error) {
+			file, err := f.backend.Backend.Read(r)
+			if err == nil {
+				file.Meta.Modified, file.Meta.SharedSecond = saved.UnixNano(), r.Key == "twice"
+			}
+			return file, err
+		}
+	})
+	f.put("once", "content")
+	f.put("twice", "content")
+	for _, c := range []struct {
+		key                      string
+		date                     time.Time
+		ifModified, ifUnmodified int
+	}{
+		{"once", saved, http.StatusNotModified, http.StatusOK},
+		{"twice", saved, http.StatusOK, http.StatusPreconditionFailed},
+		{"twice", saved.Add(time.Second), http.StatusNotModified, http.StatusOK},
+	} {
+		for name, want := range map[string]int{"If-Modified-Since: ": c.ifModified, "If-Unmodified-Since: ": c.ifUnmodified} {
+			if got := f.do(http.MethodGet, "/files/"+c.key, "", name+c.date.Format(http.TimeFormat)); got.status != want {
+				t.Errorf("%s, %s%v: status %d, want %d", c.key, name, c.date, got.status, want)
+			}
+		}
+	}
+}

@@ -13,10 +13,10 @@ const (
 	lingerFor        = 30 * time.Second
 )
 
-// stillSending reports whether a known caller is in the middle of a large body.
+// stillSending reports whether a known caller may be in the middle of a large body. One that expects 100 Continue may be, too:
+// SDKs wait for that only for a moment.
 func (q *request) stillSending() bool {
-	waiting := q.expectsContinue() && q.trace.Received == 0
-	return q.Backend != nil && !waiting && q.announcedBytes()-q.trace.Received > drainedByNetHTTP
+	return q.Backend != nil && q.announcedBytes()-q.trace.Received > drainedByNetHTTP
 }
 
 // announcedBytes returns the body's length, or -1. Over TLS the SDKs send it in chunks, and give the length in a header of their own.
@@ -29,13 +29,13 @@ func (q *request) announcedBytes() int64 {
 	return q.r.ContentLength
 }
 
-// failAndLinger answers at once, and then drops the rest of the body for a while. Closing a socket with bytes unread
+// answerAndLinger answers at once, and then drops the rest of the body for a while. Closing a socket with bytes unread
 // resets it, and a client that reads only once it has sent everything would see that instead of the error.
-func (q *request) failAndLinger(err error) {
+func (q *request) answerAndLinger(answer func()) {
 	control := http.NewResponseController(q.w)
 	_ = control.EnableFullDuplex() // HTTP/1 always can
 	q.set("Connection", "close")
-	q.fail(err)
+	answer()
 	if control.Flush() == nil {
 		_ = q.conn.SetReadDeadline(time.Now().Add(min(lingerFor, q.limits.idle)))
 		_, _ = io.Copy(io.Discard, q.r.Body)

@@ -18,4 +18,8 @@ func TestARefusedUploadGetsItsErrorWheneverItLooks(t *testing.T) {
 			t.Errorf("%s: got %+v", when, got)
 		}
 	}
+	// SDKs wait for 100 Continue only for a moment, and then send the body all the same.
+	if got := f.open(f.signed(http.MethodPut, "/files/k", large, "Expect: 100-continue"), 0).reply(); got.code != "QuotaExceeded" {
+		t.Errorf("with Expect: got %+v", got)
+	}
 }

@@ -86,7 +86,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = q.conn.SetReadDeadline(time.Now().Add(strangersBodyWait))
 	}
 	if err != nil && q.stillSending() {
-		q.failAndLinger(err)
+		q.answerAndLinger(func() { q.fail(err) })
 	} else if err != nil {
 		q.fail(err)
 	}

@@ -62,6 +62,9 @@ func (l *Location) MarshalJSON() ([]byte, error) {
 	return json.Marshal(shown)
 }
 
+// countSpare counts no more copies of the record than a window has owners. Future owners copy it early, and cannot serve it alone.
+func (l *Location) countSpare() { l.Spare = min(l.BytesSpare, len(l.Record)-1, len(config.Owners{})-1) }
+
 // BlobLocation says which servers' disks hold a run of a file's bytes.
 type BlobLocation struct {
 	// ID and Group are empty for bytes that are in no group: those inside a record, and those of format 1.
@@ -318,7 +321,7 @@ func (l *locator) sumUp(servers []api.Server) {
 			holds[shard.Server] = true
 		}
 	}
-	l.Spare = min(l.BytesSpare, len(l.Record)-1)
+	l.countSpare()
 	for _, s := range servers {
 		if holds[s.Name] {
 			l.Bytes = append(l.Bytes, s.Name)

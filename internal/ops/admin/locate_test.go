@@ -106,3 +106,11 @@ func TestLocatePassesOverServersThatHaveJustDied(t *testing.T) {
 		t.Fatalf("got %+v, %v", l, err)
 	}
 }
+
+func TestEarlyCopiesOfARecordAreNotSpare(t *testing.T) {
+	l := Location{Record: []string{"s1", "s2", "s3", "s4", "s5", "s6"}, BytesSpare: 3}
+	l.countSpare()
+	if l.Spare != 2 {
+		t.Errorf("got %d", l.Spare)
+	}
+}

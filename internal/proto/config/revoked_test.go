@@ -9,7 +9,8 @@ func TestAConfigKnowsItsRevocationsOnlyIfItHasRecordedThemAll(t *testing.T) {
 		"new":      {{Format: RevokedFormat}, create, revoke},
 		"upgraded": {{Format: RevokedFormat - 1}, create, revoke, {Format: RevokedFormat}},
 	} {
-		c, err := new(Config), error(nil)
+		var err error
+		c := new(Config)
 		for _, d := range history {
 			if c, _, err = c.Apply(d.Encode()); err != nil {
 				t.Fatal(err)

@@ -674,8 +674,8 @@ func (z *Manifest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendInt64(o, z.Modified)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Headers)))
@@ -685,6 +685,7 @@ func (z *Meta) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Headers[za0001].Name)
 		o = msgp.AppendString(o, z.Headers[za0001].Value)
 	}
+	o = msgp.AppendBool(o, z.SharedSecond)
 	return
 }
 
@@ -764,6 +765,14 @@ func (z *Meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SharedSecond, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SharedSecond")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -782,6 +791,7 @@ func (z *Meta) Msgsize() (s int) {
 	for za0001 := range z.Headers {
 		s += 1 + msgp.StringPrefixSize + len(z.Headers[za0001].Name) + msgp.StringPrefixSize + len(z.Headers[za0001].Value)
 	}
+	s += msgp.BoolSize
 	return
 }
 

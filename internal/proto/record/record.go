@@ -121,6 +121,9 @@ type Meta struct {
 	ETag     string // without quotes
 	Modified int64  // Unix nanoseconds; the coordinator sets it
 	Headers  []Header
+	// SharedSecond means that another value of the key may be dated in the same second, so that a date cannot tell them apart.
+	// The coordinator sets it, from format 4.
+	SharedSecond bool
 }
 
 // Record is one value of a key: a file or a tombstone. The zero Record is "absent".

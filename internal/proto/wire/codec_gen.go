@@ -5544,8 +5544,8 @@ func (z *PutShard) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Under.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Under")
@@ -5561,6 +5561,11 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Write.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Write")
 		return
 	}
 	return
@@ -5619,6 +5624,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Write.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Write")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5633,7 +5646,7 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
-	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Version.Msgsize()
+	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Version.Msgsize() + z.Write.Msgsize()
 	return
 }
 
@@ -5878,8 +5891,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -5901,105 +5914,109 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.NoRoom == false {
+	if z.Rival == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Room == 0 {
+	if z.NoRoom == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
+	if z.Room == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
 	if z.More == false {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Scan == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	if z.List == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.Watch == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	if z.Report == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	if z.Locate == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	if z.Held == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	if z.Claimed == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	if z.Inspect == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.Cover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.Time == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.Cluster.IsZero() {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.Arrivals == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.Key == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	if z.Has == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x40000000
 	}
 	if z.Codes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.Shown == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x100000000
 	}
 	if z.Lags == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x200000000
 	}
 	if z.Presence == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask |= 0x400000000
 	}
 	if z.Audit == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000
+		zb0001Mask |= 0x800000000
 	}
 	if z.Disk == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000
+		zb0001Mask |= 0x1000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6060,11 +6077,16 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Proposed)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "w"
+			o = append(o, 0xa1, 0x77)
+			o = msgp.AppendUint64(o, z.Rival)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "NoRoom"
 			o = append(o, 0xa6, 0x4e, 0x6f, 0x52, 0x6f, 0x6f, 0x6d)
 			o = msgp.AppendBool(o, z.NoRoom)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendInt64(o, z.Room)
@@ -6076,7 +6098,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sums")
 			return
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "More"
 			o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBool(o, z.More)
@@ -6095,7 +6117,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Changed")
 			return
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -6108,7 +6130,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "List"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
 			if z.List == nil {
@@ -6121,7 +6143,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -6139,7 +6161,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Watch.Snapshot)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -6152,7 +6174,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -6165,7 +6187,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -6178,7 +6200,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -6190,7 +6212,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -6202,7 +6224,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Claimed"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			if z.Claimed == nil {
@@ -6215,7 +6237,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -6228,7 +6250,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -6243,7 +6265,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -6262,7 +6284,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -6271,7 +6293,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -6284,7 +6306,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -6297,7 +6319,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -6305,7 +6327,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0006])
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
@@ -6327,7 +6349,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Shown"
 			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
@@ -6339,7 +6361,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -6351,7 +6373,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
@@ -6359,7 +6381,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Presence[za0010]))
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -6372,7 +6394,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -6478,6 +6500,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Proposed, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Proposed")
+				return
+			}
+		case "w":
+			z.Rival, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rival")
 				return
 			}
 		case "NoRoom":
@@ -7139,7 +7167,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
+	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
 	if z.Scan == nil {
 		s += msgp.NilSize
 	} else {

@@ -29,6 +29,8 @@ type Query struct {
 	Inline  bool // include an inline body
 	Intent  Intent
 	Version record.Version
+	// Write, unless it is 0, asks for the reply's Rival: the highest counter that a write with another id has announced.
+	Write record.WriteID
 }
 
 // Intent is what a Query is for.

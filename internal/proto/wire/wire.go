@@ -156,6 +156,7 @@ type Reply struct {
 	Since    config.Version   `msg:"v,omitempty"` // the sender counts for the route's windows fixed after this
 	Entries  []record.Entry   `msg:"e,omitempty"`
 	Proposed uint64           `msg:"p,omitempty"` // see Intent
+	Rival    uint64           `msg:"w,omitempty"` // see Query
 	NoRoom   bool             `msg:",omitempty"`  // the sender's disk takes no new files
 	Room     int64            `msg:"r,omitempty"` // how many more bytes of pieces the sender takes
 	Sums     record.Sums      `msg:"k,omitempty"`

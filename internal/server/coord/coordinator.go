@@ -86,6 +86,7 @@ type op struct {
 	onProgress func()
 
 	counter uint64 // the highest seen
+	dates   rivalDates
 	backoff env.Backoff
 }
 

@@ -144,11 +144,12 @@ func (o *op) query(q question) (*findings, error) {
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version}}
+		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version, Write: o.dates.write}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.add(voter, &r.Entries[0])
 		t.proposed = max(t.proposed, r.Proposed)
+		o.dates.hear(r)
 		room.add(window, voter.Server, !r.NoRoom)
 	}, func() verdict {
 		switch {

@@ -81,6 +81,7 @@ func (o *op) put(req Write) (Written, error) {
 	err := w.adoptReservation()
 	if err == nil {
 		w.id, w.counter, w.opened = cmp.Or(w.ID, w.id), max(w.counter, w.Above.Counter), max(w.opened, w.Above.Window)
+		w.dates.write = w.id
 		err = w.endLate(w.run(w.pass))
 	}
 	if errors.Is(err, errBelowMark) && w.exposure == inDoubt {
@@ -242,5 +243,6 @@ func (w *writer) commit() (err error) {
 	assert.True(!w.Value.Version.IsZero(), "a value is sent only under a version")
 	assert.True(w.Reserved != nil || !w.first.Above(w.Value.Version), "a write's versions never fall, or it could not tell its own from a rival's")
 	w.exposure, w.pinned, w.placedIn = inDoubt, true, 0
+	w.markDate()
 	return w.send(w.Value)
 }

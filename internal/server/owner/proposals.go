@@ -44,11 +44,11 @@ type proposals struct {
 	overflow record.Version
 }
 
-// highest returns the highest counter that another write may have proposed for a subject.
-func (p *proposals) highest(subject uint64, own record.Version) uint64 {
+// highest returns the highest counter that may have been proposed for a subject, in a version that is not the asker's own.
+func (p *proposals) highest(subject uint64, own func(record.Version) bool) uint64 {
 	counter := p.overflow.Counter
 	for _, other := range p.open {
-		if other.subject == subject && other.version != own {
+		if other.subject == subject && !own(other.version) {
 			counter = max(counter, other.version.Counter)
 		}
 	}
@@ -132,7 +132,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 		return 0
 	}
 	subject := subjectOf(q.Key)
-	highest := a.held.proposals.highest(subject, q.Version)
+	highest := a.held.proposals.highest(subject, func(v record.Version) bool { return v == q.Version })
 	if !q.Version.IsZero() {
 		a.held.proposals.add(subject, q.Version, o.Runtime.Elapsed())
 	}
@@ -169,6 +169,16 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 		}
 		ahead.Open() // if it has stalled, no other round waits for it again
 	}
+}
+
+// rival answers a query's Write.
+func (o *Owner) rival(q *wire.Query) (counter uint64) {
+	if q.Write != 0 {
+		o.withProposals(q.Under.Route, func(p *proposals) {
+			counter = p.highest(subjectOf(q.Key), func(v record.Version) bool { return v.Write == q.Write })
+		})
+	}
+	return counter
 }
 
 // Withdraw stops rounds from waiting for a ballot under which nothing will be committed.

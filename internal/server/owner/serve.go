@@ -23,7 +23,7 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 		})
 	}
 	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
-		reply.Proposed = proposed
+		reply.Proposed, reply.Rival = proposed, o.rival(q)
 		e, err := o.Store.Get(q.Key, q.Inline)
 		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
 		if q.Intent != wire.Look && e.Record.Version.Write == q.Version.Write {

@@ -11,8 +11,9 @@ import (
 
 const (
 	patience = 20 * time.Millisecond
-	// mostWaiting is how many lines are kept while the destination is stuck. Later ones are only counted.
-	mostWaiting = 4096
+	// So many lines and bytes are kept while the destination is stuck. Later lines are only counted.
+	mostWaiting      = 1 << 16
+	mostWaitingBytes = 16 << 20
 )
 
 // ErrDropped means that too many lines are waiting.
@@ -24,6 +25,7 @@ type Writer struct {
 	// behind is set from when a line has taken too long until none is left.
 	behind  atomic.Bool
 	dropped atomic.Int64
+	bytes   atomic.Int64 // of the lines that wait
 }
 
 type line struct {
@@ -38,6 +40,7 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 	go func() {
 		for l := range w.lines {
 			_, _ = to.Write(l.text) // there is nowhere to report it
+			w.bytes.Add(-int64(len(l.text)))
 			if len(w.lines) == 0 {
 				if n := w.dropped.Swap(0); n > 0 {
 					gap(n)
@@ -52,9 +55,7 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 
 func (w *Writer) Write(p []byte) (int, error) {
 	l, behind := line{slices.Clone(p), make(chan struct{})}, w.behind.Load()
-	select {
-	case w.lines <- l:
-	default:
+	if !w.queue(l) {
 		w.dropped.Add(1)
 		return 0, ErrDropped
 	}
@@ -66,4 +67,16 @@ func (w *Writer) Write(p []byte) (int, error) {
 		}
 	}
 	return len(p), nil
+}
+
+func (w *Writer) queue(l line) bool {
+	if w.bytes.Add(int64(len(l.text))) <= mostWaitingBytes {
+		select {
+		case w.lines <- l:
+			return true
+		default:
+		}
+	}
+	w.bytes.Add(-int64(len(l.text)))
+	return false
 }

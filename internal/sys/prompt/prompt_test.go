@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,4 +44,15 @@ func TestAStuckLogCostsOneWaitAndCountsTheLinesThatItDrops(t *testing.T) {
 			t.Errorf("got %d bytes, and want %d", to.got.Len(), want.Len())
 		}
 	})
+}
+
+func TestAStuckLogKeepsABoundedNumberOfBytes(t *testing.T) {
+	reader, stuck := io.Pipe()
+	defer reader.Close()
+	w, long := NewWriter(stuck, func(int64) {}), make([]byte, mostWaitingBytes/4)
+	for i := range 6 {
+		if _, err := w.Write(long); errors.Is(err, ErrDropped) != (i >= 4) {
+			t.Errorf("line %d: %v", i, err)
+		}
+	}
 }

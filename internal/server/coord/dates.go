@@ -1,0 +1,36 @@
+package coord
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// sharedSecondFormat is the format from which a file says whether its date tells it from the key's earlier values.
+const sharedSecondFormat format.Level = 4
+
+// rivalDates is what a write's queries have shown of the dates of the key's other values, stored or on their way.
+// Of any two writes, the higher hears of the lower before it commits, on an owner that both have asked.
+type rivalDates struct {
+	write  record.WriteID // 0 unless the request is a write
+	latest int64
+	// marked is the origin under which the value was last marked. All that is sent under one origin is the same.
+	marked record.Version
+}
+
+func (d *rivalDates) hear(r *wire.Reply) {
+	stored := &r.Entries[0].Record
+	d.latest = max(d.latest, int64(r.Rival), stored.Origin.Date(), stored.Meta.Modified)
+}
+
+// markDate notes in a file that is about to be sent whether clients, who see whole seconds, may know another by its date.
+func (w *writer) markDate() {
+	if w.dates.marked == w.Value.Origin {
+		return
+	}
+	meta := &w.Value.Meta
+	w.dates.marked = w.Value.Origin
+	meta.SharedSecond = w.Value.Live && w.config.Format >= sharedSecondFormat && w.dates.latest >= meta.Modified-meta.Modified%int64(time.Second)
+}
