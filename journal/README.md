@@ -154,6 +154,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [An import revived revoked keys (K10)](an-import-that-revived-keys.md)
 - [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
 - [False alarms of lost and unreachable files (K13)](false-alarms-of-lost-files.md)
+- [K14: a reservation from before a rotation got 400](a-reservation-from-before-a-rotation.md)
 - [K15: the console and status showed what was old or untrue](what-status-showed.md)
 - [Forms that S3 takes were refused (K16)](forms-that-s3-takes.md)
 - [K17 and K125: repair filled the disks in an outage](outages-by-place.md)
@@ -169,16 +170,24 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A vouch for a disk that went back unseen (K30)](a-vouch-for-a-disk-that-went-back.md)
 - [A disk of pieces went back by under a second (K31)](a-disk-that-went-back-by-under-a-second.md)
 - [A returning holder dropped the last good copy (K32)](the-last-good-copy-was-dropped.md)
+- [K33: a write that was held up undid a later one](a-write-that-was-held-up.md)
+- [K34: the Go client wrote with no reservation](writes-with-no-reservation.md)
 - [A whole read that never ended (K36)](a-whole-read-that-never-ended.md)
+- [K37: servers that were cut off together honoured a revoked key](a-revoked-key-in-a-partition.md)
 - [K39: erasing could be late while status said nothing](erasing-late-in-silence.md)
 - [An old program that could drop a record's fields (K40)](an-old-program-that-dropped-fields.md)
+- [K41: racing Completes got 500](racing-completes.md)
 - [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
 - [K43: a server that had turned records away counted as a copy](records-turned-away.md)
 - [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)
 - [A stranger's disk of 0.2.0 had its pieces deleted (K48)](a-strangers-disk-of-0.2.0.md)
 - [K49: a late command stopped a server whose routes were back](a-late-restart-command.md)
 - [An older data file of the same size was no fault (K52)](an-older-data-file-of-the-same-size.md)
+- [K54: HAProxy hid a close](a-close-that-haproxy-hid.md)
 - [A flipped bit in the spool (K55)](a-flipped-bit-in-the-spool.md)
+- [K56: a repeated Complete brought a file back](a-complete-that-ran-twice.md)
+- [K57: a late reserved attempt undid a later PUT](a-late-reserved-attempt.md)
+- [K58: abandoned calls on buckets still ran](abandoned-calls-on-buckets.md)
 - [K59: a wait believed a process that had ended](a-wait-believed-a-dead-process.md)
 - [K60: an owner that had missed records counted as a copy](records-missed-in-a-pause.md)
 - [K61: a holder that had missed blobs counted as a copy](blobs-missed-in-a-pause.md)
@@ -192,9 +201,17 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Restored copies of 0.1.0 were called lost (K70)](restored-copies-of-0.1.0-called-lost.md)
 - [A journal of records that was cut short (K71)](a-journal-that-was-cut-short.md)
 - [K72: a code was accepted and never applied](a-code-that-saves-nothing.md)
+- [K73: a retry was refused by its own work](retries-of-completes-and-copies.md)
+- [K74: a timeout hid that a write might be stored](a-timeout-that-hid-doubt.md)
+- [K75: the part that began last counted](the-part-that-ends-last.md)
 - [K76: an interrupted drain of a disk showed as complete](an-interrupted-disk-drain.md)
 - [K77: a disk was emptied after its drain had been undone](an-undone-disk-drain.md)
 - [A controller that no server reached never gave way (K78)](a-controller-that-no-server-reached.md)
+- [K79: refused Completes jammed their upload](a-jammed-upload.md)
+- [K80: a redeploy failed uploads of the Go client](uploads-that-left-a-stopping-server.md)
+- [K81: a long streamed upload failed at a handover](a-stream-at-a-handover.md)
+- [K82: one team's flood refused another's reads](a-throttle-for-the-wrong-bucket.md)
+- [K83: three GETs made nginx answer 502 to everyone](three-gets-shut-nginx.md)
 - [The sweep took the first blobs of an upload under way (K84)](a-pause-cost-an-upload-its-blobs.md)
 - [A paused owner freed a download of a deleted bucket (K85)](a-paused-owner-freed-a-download.md)
 - [A server with a hung disk sent its holds to former owners (K86)](holds-went-to-former-owners.md)
@@ -203,6 +220,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K89: small files filled the first disks](small-files-on-the-first-disk.md)
 - [K90: multipart files that were deleted in bulk kept disks full](parts-deleted-in-bulk.md)
 - [K91: a deleted name was never erased while a client polled it](a-polled-name.md)
+- [K92: an emptied bucket could not be deleted](a-bucket-that-kept-reopening.md)
 - [A server that had not booted moved groups to a new disk (K93)](groups-moved-before-the-boot.md)
 - [A restore overwrote new saves (K94)](a-restore-over-new-saves.md)
 - [A daily backup emptied the vault during a restore (K95)](a-backup-during-a-restore.md)
@@ -217,6 +235,11 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Two saves in one second passed for one (K104 and K53)](two-saves-in-one-second.md)
 - [Metadata outside ASCII broke stock clients (K105)](metadata-outside-ascii.md)
 - [Conditions and ranges that were ignored (K106)](conditions-that-were-ignored.md)
+- [K106: a Complete that named a part twice got 200](a-part-named-twice.md)
+- [K107: a slow call reached another team's new bucket](a-slow-call-into-a-new-bucket.md)
+- [K108: a paused server committed a revoked key's uploads](a-revoked-key-after-a-pause.md)
+- [K109: a revoked credential made an admin key](a-revoked-credential-made-a-key.md)
+- [K110: a revoked admin key finished a CreateBucket](a-revoked-key-made-a-bucket.md)
 - [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
 - [An unsigned If-Range widened a signed range (K112)](an-unsigned-if-range.md)
 - [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
@@ -238,10 +261,13 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K131: a redeploy left out drained servers that run](a-drained-server-in-a-redeploy.md)
 - [One start of 0.2.0 made an empty directory a stranger's (K132)](an-empty-directory-of-0.2.0.md)
 - [A steady slow download was cut (K133)](a-steady-download-was-cut.md)
+- [A Complete acknowledged a file whose parts were lost](a-complete-of-lost-parts.md)
 - [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
 - [A controller whose disk hung stopped the control plane](a-controller-whose-disk-hung.md)
 - [A daily backup deleted what a salvage had lost](a-backup-after-a-salvage.md)
 - [A daily export wiped the keys out of the backup](an-export-during-a-restore.md)
+- [A download failed at its fourth break](the-fourth-break-of-a-download.md)
+- [A drain forgot that its server had the only copies](a-drain-forgot-the-only-copies.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
@@ -249,10 +275,15 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
+- [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
+- [Calls of the Go client waited on a paused server for ever](calls-that-waited-on-a-paused-server.md)
 - [Disks that turned up after a salvage in mid-upgrade were erased](a-salvage-in-mid-upgrade.md)
 - [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
+- [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
+- [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
+- [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)

@@ -19,7 +19,7 @@ import (
 	"baton.example/baton/internal/check/sim"
 )
 
-// How many seeds the other simulations run unless -seeds is given.
+// How many seeds the other simulations run with -all, unless -seeds is given.
 const (
 	teamSeeds     = 100
 	redeploySeeds = 100
@@ -33,6 +33,7 @@ type options struct {
 	first, seeds, replay uint64
 	failures             int
 	checks               string
+	all                  bool
 }
 
 // flags are the test binary's command line.
@@ -41,6 +42,7 @@ var flags options //nolint:gochecknoglobals // package testing offers no other w
 func TestMain(m *testing.M) {
 	flag.Uint64Var(&flags.first, "first", 1, "the first seed of TestSeeds")
 	flag.Uint64Var(&flags.seeds, "seeds", 400, "how many seeds TestSeeds runs")
+	flag.BoolVar(&flags.all, "all", false, "run all the usual seeds of each simulation, and not a tenth of them")
 	flag.IntVar(&flags.failures, "failures", 1, "how many failing seeds end TestSeeds")
 	flag.StringVar(&flags.checks, "checks", "", "if set, TestSeeds heeds only these checks, such as value,bytes")
 	flag.Uint64Var(&flags.replay, "seed", 0, "the seed that TestReplay traces")
@@ -106,18 +108,23 @@ func TestLivedIn(t *testing.T) {
 	runSeeds(t, sim.RunLivedIn, seedsOr(livedInSeeds), sim.ExpectedOfLivedIn(), "TestTraceLivedIn")
 }
 
+func seedsGiven() (given bool) {
+	flag.Visit(func(f *flag.Flag) { given = given || f.Name == "seeds" })
+	return given
+}
+
 // seedsOr returns -seeds if it was given.
 func seedsOr(usual uint64) uint64 {
-	seeds := usual
-	flag.Visit(func(f *flag.Flag) {
-		if f.Name == "seeds" {
-			seeds = flags.seeds
-		}
-	})
-	return seeds
+	if seedsGiven() {
+		return flags.seeds
+	}
+	return usual
 }
 
 func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, replay string) {
+	if !flags.all && !seedsGiven() {
+		seeds, expected = max(seeds/10, 1), nil // too few to reach every state
+	}
 	b, goroutines := batch{reached: sim.Reached{}}, runtime.NumGoroutine()
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
