@@ -1533,10 +1533,11 @@ func (z Run) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z RunEnd) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Run))
 	o = msgp.AppendUint64(o, uint64(z.End))
+	o = msgp.AppendUint64(o, z.Work)
 	return
 }
 
@@ -1573,6 +1574,14 @@ func (z *RunEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Work, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Work")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1587,7 +1596,7 @@ func (z *RunEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RunEnd) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1596,10 +1605,11 @@ func (z Runs) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, uint64(z[za0001].Run))
 		o = msgp.AppendUint64(o, uint64(z[za0001].End))
+		o = msgp.AppendUint64(o, z[za0001].Work)
 	}
 	return
 }
@@ -1653,6 +1663,14 @@ func (z *Runs) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0003--; zb0003 == 0 {
 				break
 			}
+			(*z)[zb0001].Work, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001, "Work")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
 			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -1668,7 +1686,7 @@ func (z *Runs) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Runs) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	s = msgp.ArrayHeaderSize + (len(z) * (14 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

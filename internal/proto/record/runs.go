@@ -11,13 +11,27 @@ type Runs []RunEnd
 type RunEnd struct {
 	Run Run
 	End Seq
+	// Work is a count of the store's changes by then, which a start alone does not move.
+	Work uint64
 }
 
-// Begin returns the history with a new run that begins at head, and with no more than keep runs.
-func (h Runs) Begin(e Run, head Seq, keep int) Runs {
-	h = slices.Clone(h[max(0, len(h)+1-keep):])
+// KeptRuns bounds a history. It is the longest array that this package decodes.
+const KeptRuns = 1 << 14
+
+// Begin returns the history with a new run that begins at head. The oldest run makes room, unless the newer half have
+// done no work. Those are starts that failed, and may go on for ever, while the position that others hold is from
+// before them. So one from their middle goes instead.
+func (h Runs) Begin(e Run, head Seq, work uint64) Runs {
+	h = slices.Clone(h[max(0, len(h)-KeptRuns):])
 	if len(h) > 0 {
-		h[len(h)-1].End = head
+		h[len(h)-1].End, h[len(h)-1].Work = head, work
+	}
+	if len(h) == KeptRuns {
+		goes := 0
+		if h[KeptRuns/2].Work == work {
+			goes = KeptRuns * 3 / 4
+		}
+		h = slices.Delete(h, goes, goes+1)
 	}
 	return append(h, RunEnd{Run: e})
 }

@@ -8,12 +8,8 @@ import (
 	"baton.example/baton/internal/sys/assert"
 )
 
-const (
-	// keptRuns is how many starts a position outlives.
-	keptRuns = 1 << 10
-	// reapRows is how many pieces of a dropped group one commit frees.
-	reapRows = 1 << 10
-)
+// reapRows is how many pieces of a dropped group one commit frees.
+const reapRows = 1 << 10
 
 // txn is one transaction of the index, with the changes to what the volume keeps of it in memory.
 type txn struct {
@@ -129,7 +125,7 @@ func (t *txn) apply(o op) {
 		t.state.Scrubbed = o.Value
 	case opStart:
 		t.state.Files = max(t.state.Files, o.Files)
-		t.runs = t.runs.Begin(o.Run, t.state.Head, keptRuns)
+		t.runs = t.runs.Begin(o.Run, t.state.Head, uint64(t.state.Head))
 		t.rows.Set(runTable.start(), encode(t.runs))
 	}
 }

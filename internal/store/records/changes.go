@@ -3,16 +3,14 @@ package records
 import (
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
 )
 
-const (
-	// tickLength is the grain at which the change log knows the time.
-	tickLength = 250 * time.Millisecond
-	// keptRuns outlasts many hours of starts that fail at once. The disk check needs the last one that registered.
-	keptRuns = 1 << 16
-)
+// tickLength is the grain at which the change log knows the time.
+const tickLength = 250 * time.Millisecond
 
 func tickOf(clock time.Duration) uint64 { return uint64(max(clock, 0)/tickLength) + 1 }
 
@@ -91,8 +89,21 @@ func (t *txn) markTime(clock time.Duration) {
 
 func (t *txn) beginRun(e record.Run) {
 	v := t.editView()
-	v.runs = v.runs.Begin(e, t.s.state.Head, keptRuns)
+	v.runs = v.runs.Begin(e, t.s.state.Head, t.s.state.Changes)
 	t.put(runs.start(), &v.runs)
+}
+
+// storedRuns decodes a history of any length. Format 3 wrote one run more than record.Runs decodes.
+type storedRuns record.Runs
+
+func (h *storedRuns) UnmarshalMsg(b []byte) ([]byte, error) {
+	n, b, err := msgp.ReadArrayHeaderBytes(b)
+	for ; err == nil && n > 0; n-- {
+		var run record.RunEnd
+		b, err = run.UnmarshalMsg(b)
+		*h = append(*h, run)
+	}
+	return b, err
 }
 
 // trimChanges discards the ticks that are too old or too many changes back. The newest tick stays.

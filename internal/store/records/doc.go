@@ -16,7 +16,7 @@ package records
 // rest. So a restart's time follows the recent writes, and not the number of files.
 //
 // The change log keeps an hour of changes, and no more than there are files, or 262,144. A peer that is further behind
-// scans the route instead. The store remembers its last 65,536 starts, which tells a restarted disk from an old copy of
+// scans the route instead. The store remembers its last 16,384 starts, which tells a restarted disk from an old copy of
 // it.
 //
 // Compaction runs while the segments hold over 1.32 times their live bytes, or the disk is nearly full. It picks the

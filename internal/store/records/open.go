@@ -145,7 +145,7 @@ func (s *Store) create(names []string) error {
 func (s *Store) load(names []string) error {
 	v := s.view.Load()
 	_, stateErr := getRow(s.index, state.start(), &s.state)
-	_, runsErr := getRow(s.index, runs.start(), &v.runs)
+	_, runsErr := getRow(s.index, runs.start(), (*storedRuns)(&v.runs))
 	rangeDeletesErr := scanRows(rangeDeletes.all(s.index), func(key []byte, r *rangeDeleteRow) bool {
 		v.addRangeDelete(rangeDelete{*r, numberOf(key)})
 		return true
