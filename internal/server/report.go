@@ -20,6 +20,7 @@ const (
 func (s *Server) report(r *running, progressed env.Signal) {
 	var term uint64
 	var unanswered int
+	var last *wire.Request
 	rollCalls := s.startRollCalls(r, progressed)
 	measured, allLoads := s.Runtime.Elapsed(), true
 	// The next report goes at the next tick, or soon after there is progress.
@@ -28,7 +29,9 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	for all := true; !soon && !s.tasks.Stopped() || s.tasks.Sleep(reportGap); {
 		soon = true
 		standing := rollCalls.current() // first, so that the rest of the report is no older
-		progress, err := r.owner.Progress(all)
+		progress, synced := r.owner.Progress(all)
+		err := s.awaitBeating(synced, last)
+		last = nil
 		if err != nil {
 			s.Log.Error("cannot report progress", "error", err)
 			all = true
@@ -60,7 +63,8 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		}
 		asked := s.Runtime.Elapsed()
 		report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()
-		reply, err := s.control.Call(&wire.Request{From: r.peers.Sender(), Report: report}, reportTimeout, reportTimeout)
+		req := &wire.Request{From: r.peers.Sender(), Report: report}
+		reply, err := s.control.Call(req, reportTimeout, reportTimeout)
 		if err != nil || reply.Report == nil {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy
 			s.askTime(r.peers.Self, unanswered, func() {})
@@ -79,6 +83,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		rollCalls.hear(reply)
 		all, term = reply.Report.Term != term, reply.Report.Term
 		if !all {
+			last = req
 			wait()
 		}
 	}

@@ -34,7 +34,8 @@ func (o *Owner) progress(u wire.Under, note func(*holding)) {
 }
 
 // Progress returns what the config does not show yet: all of it, or only what no earlier call has returned.
-func (o *Owner) Progress(all bool) ([]wire.RouteProgress, error) {
+// They may be reported only once the ticket has succeeded.
+func (o *Owner) Progress(all bool) ([]wire.RouteProgress, *records.Ticket) {
 	o.mu.Lock()
 	ids := o.unreported.Keys()
 	if all {
@@ -53,5 +54,5 @@ func (o *Owner) Progress(all bool) ([]wire.RouteProgress, error) {
 	// Finished must be on disk before it is reported. So must a third source's merge that was queued as the pull ended:
 	// the other owners finish on the belief that nothing from earlier windows will appear here any more.
 	// With no news the wait still counts: a server whose disk has stalled must fall silent, so that it is taken to be down.
-	return news, o.Store.Submit(records.Batch{}).Wait()
+	return news, o.Store.Submit(records.Batch{})
 }

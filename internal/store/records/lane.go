@@ -34,6 +34,9 @@ func (t *Ticket) Wait() error {
 	return t.err
 }
 
+// EndsWithin waits for a while, and reports whether Wait would then return at once.
+func (t *Ticket) EndsWithin(d time.Duration) bool { return t.done.Wait(t.rt, d) }
+
 // Done reports whether Wait would return at once.
 func (t *Ticket) Done() bool { return t.done.IsOpen() }
 
