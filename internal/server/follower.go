@@ -146,6 +146,12 @@ var errNoNews = errors.New("it has nothing that extends this server's config")
 func (f *follower) watch(address string, wait, timeout time.Duration) error {
 	base := f.newest.Current()
 	req := &wire.Request{Watch: &wire.Watch{Have: base.Version, Hash: base.Hash, Wait: wait}}
+	if self := base.ServerNamed(f.Name); self != nil {
+		req.Watch.Name = f.Name
+		if self.Address != f.Address {
+			req.Watch.MovedTo = f.Address
+		}
+	}
 	reply, err := wire.Call(f.Runtime, f.Network, address, req, wait+timeout)
 	switch {
 	case err != nil:

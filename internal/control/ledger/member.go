@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -47,6 +48,7 @@ type member struct {
 	heard      config.Version
 	heardOnce  config.Version // before the last declaration
 	declared   time.Time
+	moved      map[string]string
 	audience   audience
 	lost       []string
 	problem    string
@@ -91,7 +93,7 @@ func Run(ctx context.Context, o Options) error {
 	client := rpc.NewClient(o.Secret.TLS())
 	context.AfterFunc(running, client.Close)
 
-	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}, audience: audience{}}
+	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}, audience: audience{}, moved: map[string]string{}}
 	statusCommand().route(m.routes, m.status)
 	fetchCommand().route(m.routes, m.fetch)
 	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
@@ -133,6 +135,9 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		if req.Watch != nil {
 			m.heard = max(m.heard, req.Watch.Have)
 		}
+		if req.Watch != nil && req.Watch.Name != "" {
+			m.moved[req.Watch.Name] = req.Watch.MovedTo
+		}
 	}
 	m.mu.Unlock()
 	if handler == nil {
@@ -163,7 +168,7 @@ func (m *member) status(lost []string) (status, error) {
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
 		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: m.problem, Formats: format.Spoken(), Cluster: m.cluster,
-		Standing: standing(m.archive.standing.Load()), Audience: m.audience.size(),
+		Standing: standing(m.archive.standing.Load()), Audience: m.audience.size(), Moved: maps.Clone(m.moved),
 	}, nil
 }
 
@@ -219,6 +224,7 @@ func (m *member) enter(waiting nonce, t ticket) error {
 	defer m.mu.Unlock()
 	assert.True(m.session == nil, "a member is in one session at a time")
 	m.session, m.heard, m.heardOnce, m.lost, m.problem = s, 0, 0, nil, ""
+	clear(m.moved)
 	return nil
 }
 

@@ -3,13 +3,16 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/secret"
@@ -216,4 +219,39 @@ func TestADeclarationDoesNotSilenceAServerWithANewerConfig(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The old addresses take connections and never answer, as is usual for those of another network.
+func TestEveryProcessMayGetANewAddress(t *testing.T) {
+	p := runningPlane(t, 3)
+	p.nameMembers()
+	p.teach(0, 1, 2, 3)
+	p.stop(0, 1, 2)
+	port, release, err := local.FreePorts(2*len(p.members) + len(p.servers))
+	must(0, err)
+	defer release()
+	for i, m := range p.members {
+		defer must(net.Listen("tcp", m.address)).Close()
+		m.address = fmt.Sprintf("127.0.0.1:%d", port+2*i)
+	}
+	for i, s := range p.servers {
+		s.stop()
+		s.address = fmt.Sprintf("127.0.0.1:%d", port+2*len(p.members)+i)
+		p.startServer(i)
+	}
+	p.start(0, 1, 2)
+	callIn := func(i int) {
+		p.eventually("calling in", func() error {
+			watch := &wire.Watch{Have: p.config.Version, Name: fmt.Sprint("s", i+1), MovedTo: p.servers[i].address}
+			_, err := call(p.client, p.members[i%3].address, &wire.Request{Watch: watch}, time.Minute)
+			return err
+		})
+	}
+	for i := range 3 {
+		callIn(i)
+	}
+	p.expectRefusal("former members must be stopped")
+	callIn(3)
+	p.append(1)
+	p.expectConfig(0, 1, 2)
 }

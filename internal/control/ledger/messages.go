@@ -47,9 +47,10 @@ type status struct {
 	Lost     []string
 	Problem  string // why it is waiting
 	Formats  format.Range
-	Cluster  config.ClusterID // of its archive, when it last began to wait
-	Standing standing         // of its archive
-	Audience int              // how many servers have lately reported to it
+	Cluster  config.ClusterID  // of its archive, when it last began to wait
+	Standing standing          // of its archive
+	Moved    map[string]string // by name, the MovedTo of each server that has called while it waited
+	Audience int               // how many servers have lately reported to it
 }
 
 // founding invites a waiting member into a new epoch.

@@ -44,14 +44,14 @@ func (q *inquiry) confirm(h history) (history, *config.Config, error) {
 	}
 	archives := count(q.present, stands(whole)) + count(q.present, stands(inDoubt))
 	rebuilding := archives < majority(q.members) || !slices.Equal(archived, q.members)
-	if err := q.checkDeparted(archived); err != nil {
-		return h, nil, err
-	}
 
 	// A copy taken from a server can name more servers, which may have better copies still.
 	for from := h.version(); ; rebuilding = true {
 		c, hashes, err := h.replay()
 		if err != nil {
+			return h, nil, err
+		}
+		if err := q.checkDeparted(c, archived); err != nil {
 			return h, nil, err
 		}
 		answered, silent := q.askServers(c)
@@ -72,7 +72,7 @@ func (q *inquiry) confirm(h history) (history, *config.Config, error) {
 			}
 			continue
 		}
-		if err := q.checkList(c.Controls, archived); err != nil {
+		if err := q.checkList(c, archived); err != nil {
 			return h, nil, err
 		}
 		if err := q.enough(c, rebuilding, len(answered), silent); err != nil {
@@ -92,13 +92,14 @@ func (q *inquiry) confirm(h history) (history, *config.Config, error) {
 // checkList tells a change of the list from former members that have started again with their old flags.
 // A removed member returns only beside the archive of a present one, or once those are declared lost.
 // archived is the list of the best archive.
-func (q *inquiry) checkList(named config.Controls, archived []string) error {
+func (q *inquiry) checkList(c *config.Config, archived []string) error {
+	named := c.Controls
 	i := slices.IndexFunc(q.members, func(m string) bool { return slices.Contains(named.Removed, m) })
 	if i >= 0 && !slices.Equal(archived, named.Members) && len(q.departed(named.Members)) > 0 {
 		return fmt.Errorf("%s has been removed, and the control members are now %s: stop it for good, or declare those lost with `baton control recover`",
 			q.members[i], strings.Join(named.Members, ","))
 	}
-	return q.checkDeparted(named.Members)
+	return q.checkDeparted(c, named.Members)
 }
 
 // departed returns the members of an earlier list that have no part in the next epoch, and are not declared lost.
@@ -107,11 +108,15 @@ func (q *inquiry) departed(former []string) []string {
 }
 
 // checkDeparted makes sure that the members of the last epoch who have no part in the next one have stopped.
-func (q *inquiry) checkDeparted(former []string) error {
+// If every server has moved away to these members, it is enough that they do not answer: nobody is left for them to serve.
+func (q *inquiry) checkDeparted(c *config.Config, former []string) error {
 	running := slices.DeleteFunc(askAll(q.departed(former), func(address string) (status, error) {
 		s, err := statusCommand().call(q.net, address, nil)
 		return s, cmp.Or(err, errOtherMembers)
 	}), isStopped)
+	if len(running) > 0 && q.allHaveMoved(c) {
+		running = slices.DeleteFunc(running, func(a answer[status]) bool { return !hasOtherMembers(a) })
+	}
 	if len(running) > 0 {
 		return fmt.Errorf("former members must be stopped, or declared lost with `baton control recover`: %s", describe(running))
 	}
@@ -175,6 +180,26 @@ func (q *inquiry) lost(name string) bool {
 	return slices.ContainsFunc(q.present, func(p answer[status]) bool { return slices.Contains(p.value.Lost, name) })
 }
 
+// movedTo returns the address from which a server has called, if that is not the one in its config.
+func (q *inquiry) movedTo(s *config.Server) (address string, moved bool) {
+	for _, p := range q.present {
+		address = cmp.Or(address, p.value.Moved[s.Name])
+	}
+	return address, address != ""
+}
+
+func (q *inquiry) allHaveMoved(c *config.Config) (all bool) {
+	left := leftServers(c)
+	for s := range c.Servers() {
+		_, moved := q.movedTo(s)
+		if !moved && !left[label(s.Name, s.Address)] && !q.lost(s.Name) && !q.lost(s.Address) {
+			return false
+		}
+		all = all || moved
+	}
+	return all
+}
+
 // askServers asks the witnesses and the servers of c for their versions. It leaves out those that are silent and
 // declared lost, unless there is no config yet: a declaration never starts a new history.
 func (q *inquiry) askServers(c *config.Config) (answered, silent []answer[config.Version]) {
@@ -183,7 +208,19 @@ func (q *inquiry) askServers(c *config.Config) (answered, silent []answer[config
 		names[address] = ""
 	}
 	for s := range c.Servers() {
-		names[s.Address] = s.Name
+		if _, moved := q.movedTo(s); !moved {
+			names[s.Address] = s.Name
+		}
+	}
+	for s := range c.Servers() {
+		address, moved := q.movedTo(s)
+		if !moved {
+			continue
+		}
+		if former := names[address]; former != "" && !q.lost(former) {
+			silent = append(silent, answer[config.Version]{address: label(former, address), err: errors.New("another server has its address")})
+		}
+		names[address] = s.Name
 	}
 	for _, a := range askAll(slices.Sorted(maps.Keys(names)), func(address string) (config.Version, error) {
 		reply, err := q.watch(address, wire.Watch{Have: beyondAll}, witnessTimeout)

@@ -12792,12 +12792,20 @@ func (z *Usage) Msgsize() (s int) {
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.NewsAt == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Name == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.MovedTo == "" {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -12825,6 +12833,16 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "NewsAt"
 			o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x73, 0x41, 0x74)
 			o = msgp.AppendString(o, z.NewsAt)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Name"
+			o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+			o = msgp.AppendString(o, z.Name)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "MovedTo"
+			o = append(o, 0xa7, 0x4d, 0x6f, 0x76, 0x65, 0x64, 0x54, 0x6f)
+			o = msgp.AppendString(o, z.MovedTo)
 		}
 	}
 	return
@@ -12876,6 +12894,18 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NewsAt")
 				return
 			}
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "MovedTo":
+			z.MovedTo, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MovedTo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12890,7 +12920,7 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Watch) Msgsize() (s int) {
-	s = 1 + 5 + z.Have.Msgsize() + 5 + z.Hash.Msgsize() + 5 + msgp.DurationSize + 7 + msgp.StringPrefixSize + len(z.NewsAt)
+	s = 1 + 5 + z.Have.Msgsize() + 5 + z.Hash.Msgsize() + 5 + msgp.DurationSize + 7 + msgp.StringPrefixSize + len(z.NewsAt) + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.MovedTo)
 	return
 }
 

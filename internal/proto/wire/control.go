@@ -18,6 +18,9 @@ type Watch struct {
 	Wait time.Duration
 	// NewsAt is the address of a control member on a new list, which a server watches once before it answers.
 	NewsAt string `msg:",omitempty"`
+	// Name is set by a server that its config knows, and MovedTo if it now has another address than there.
+	Name    string `msg:",omitempty"`
+	MovedTo string `msg:",omitempty"`
 }
 
 // WatchReply has the next deltas, or a snapshot if those are no longer kept, or nothing.
