@@ -118,14 +118,14 @@ func TestAnOwnerThatTurnedRecordsAwayIsShortUntilItHasThem(t *testing.T) {
 	s := scripted(t, 3, time.Hour, "b")
 	full := s.nodes[2]
 	full.disk.SetCapacity(1 << 20)
-	for i := range 1500 {
+	for i := range 2500 {
 		s.do(t, s.nodes[0], putOf("b", fmt.Sprint(strings.Repeat("k", 900), i), 100))
 	}
 	s.Run(aWhile)
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.From == full.name && p.Request.Scan != nil && p.Reply == nil }
 	full.disk.SetCapacity(1 << 30)
 	s.Run(10 * time.Second)
-	if files, _ := full.store.Size(1); files == 1500 {
+	if files, _ := full.store.Size(1); files == 2500 {
 		t.Fatal("the test needs records to be turned away")
 	}
 	if shown := s.shown(t); shown.Routes.Short != 1 {
@@ -133,7 +133,7 @@ func TestAnOwnerThatTurnedRecordsAwayIsShortUntilItHasThem(t *testing.T) {
 	}
 	s.net.Meddle = s.meddle
 	succeeds(t, s.waitUntil(api.Complete, time.Minute))
-	if files, _ := full.store.Size(1); files != 1500 {
+	if files, _ := full.store.Size(1); files != 2500 {
 		t.Errorf("the cluster is complete, and %s has %d files", full.name, files)
 	}
 }
