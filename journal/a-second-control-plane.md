@@ -8,4 +8,4 @@
 
 Former members that start in the moment between the new list's founding and that fetch, while no shared member answers, are not stopped by this.
 
-**Test.** `TestRemovedMembersFoundNothing`, `TestRemovedMembersReturnBesideAPresentOne`.
+**Test.** `TestRemovedMembersFoundNothing`, `TestRemovedMembersReturnBesideAPresentOne`. `TestRemovedMembersFoundNothingBeforeAServerKnowsTheNewList` shows what is left.

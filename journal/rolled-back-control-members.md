@@ -10,4 +10,4 @@ What is left is a version that only one server had, which is down while most mem
 
 **Cost.** If most members reboot while two or more servers are down, the control plane waits for those, or for `baton control recover --lost`.
 
-**Test.** `TestRolledBackMembersWaitForTheServersWithTheNewerConfig`, `TestRebootedMembersBeginWithoutOneServer`.
+**Test.** `TestRolledBackMembersWaitForTheServersWithTheNewerConfig`, `TestRebootedMembersBeginWithoutOneServer`. `TestRebootedMembersKeepAVersionThatOnlyADeadServerHas` shows what is left.

@@ -26,6 +26,13 @@ func (p *plane) nameMembers() {
 
 // changedPlane has gone from one list to another, which share only their first member. All members are stopped.
 func changedPlane(t *testing.T) (p *plane, former, present []*testMember) {
+	p, former, present = changedPlaneUntold(t)
+	p.teach(0, 1, 2, 3)
+	return p, former, present
+}
+
+// changedPlaneUntold is changedPlane before any server has the version that names the new list.
+func changedPlaneUntold(t *testing.T) (p *plane, former, present []*testMember) {
 	p = newPlane(t, 5)
 	all := p.members
 	t.Cleanup(func() { p.members = all })
@@ -44,7 +51,6 @@ func changedPlane(t *testing.T) (p *plane, former, present []*testMember) {
 		}
 		return nil
 	})
-	p.teach(0, 1, 2, 3)
 	p.stop(0, 1, 2)
 	return p, former, present
 }
