@@ -8,4 +8,4 @@
 
 **Cost.** A drain returns about half a second later, and always waits for those pieces.
 
-**Test.** `TestADrainEndsThoughItsServerDiesWithSurplusPieces`.
+**Test.** `TestADrainDoesNotEndOnAReportFromBeforeItsLastMove`.

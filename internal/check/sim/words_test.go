@@ -300,6 +300,26 @@ func TestADrainEndsThoughItsServerDiesWithSurplusPieces(t *testing.T) {
 	succeeds(t, s.drainNow(leaver, time.Minute))
 }
 
+func TestADrainDoesNotEndOnAReportFromBeforeItsLastMove(t *testing.T) {
+	s := newRestorable(t, 6)
+	blob := s.recordOf(s.node(s.config.Route(1).Last().Owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
+	leaver := s.node(s.membersOf(blob)[0])
+	s.net.Meddle = func(p *world.Packet) {
+		sent := p.From == leaver.name && p.Reply == nil
+		p.Reset = sent && slices.ContainsFunc(s.nodes, func(n *node) bool { return n.name == p.To })
+		if sent && p.Request.Report != nil {
+			p.Delay += 350 * ms
+		}
+	}
+	failsWith(t, s.orderAndWait(func(c *admin.Client) error {
+		moved, err := c.Drain(api.Drain{Order: api.Order{In: aWhile}, Server: leaver.name})
+		if err == nil {
+			_, err = c.Follow(context.Background(), moved.Plan, time.Minute, nil)
+		}
+		return err
+	}), "only copies")
+}
+
 func TestASlowClockHoldsUpNoDrain(t *testing.T) {
 	s := scriptedWith(t, 4, config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}, "b")
 	slow := s.node(s.config.Route(1).Last().Owners[0])
