@@ -12,9 +12,9 @@ import (
 )
 
 // salvagedHolders gives up on all the holders of a blob, and returns one of them, which is still down.
-func salvagedHolders(t *testing.T) (s restorable, holder *node) {
+func salvagedHolders(t *testing.T) (s restorable, holder *node, blob record.BlobID) {
 	s = newRestorable(t, 6)
-	blob := s.recordOf(s.node(s.config.Route(1).Last().Owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
+	blob = s.recordOf(s.node(s.config.Route(1).Last().Owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
 	var lost []*node
 	var names []string
 	for _, id := range s.membersOf(blob) {
@@ -27,7 +27,7 @@ func salvagedHolders(t *testing.T) (s restorable, holder *node) {
 		return err
 	})
 	s.Run(time.Minute)
-	return s, lost[0]
+	return s, lost[0], blob
 }
 
 func (s *sim) restartControls() {
@@ -38,7 +38,7 @@ func (s *sim) restartControls() {
 }
 
 func TestADrainOutlastsTheCrashOfASalvagedServerAndOfTheController(t *testing.T) {
-	s, back := salvagedHolders(t)
+	s, back, _ := salvagedHolders(t)
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.From == back.name && p.Request.PutCopy != nil && p.Reply == nil }
 	s.boot(back)
 	s.awaitOrFail(t, "the boot", back.serving)

@@ -255,21 +255,7 @@ func TestARedeployThatEmptiesEachServerLosesNothing(t *testing.T) {
 }
 
 func TestADrainWaitsForWhatASalvagedServerHasBroughtBack(t *testing.T) {
-	s := newRestorable(t, 6)
-	blob := s.recordOf(s.node(s.config.Route(1).Last().Owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
-	var lost []*node
-	var names []string
-	for _, id := range s.membersOf(blob) {
-		lost, names = append(lost, s.node(id)), append(names, s.node(id).name)
-		s.kill(s.node(id))
-	}
-	s.Run(aWhile)
-	s.order(func(c *admin.Client) error {
-		_, err := c.Salvage(api.Salvage{Servers: names, Confirm: true})
-		return err
-	})
-	s.Run(time.Minute)
-	back := lost[0]
+	s, back, blob := salvagedHolders(t)
 	failsWith(t, s.drainNow(back, aWhile), "only copies")
 
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.From == back.name && p.Request.PutCopy != nil && p.Reply == nil }

@@ -95,4 +95,3 @@ func (t *Term) Lags(s *config.Server) bool {
 	b, _ := t.Heartbeats.Last(s)
 	return b.Standing.Lags || s.Formats.Newest >= wire.RollCallFormat && !b.Standing.Compared.Covers(call.RollCall)
 }
-
