@@ -4,6 +4,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -79,10 +80,22 @@ func (f oldFleet) space() (used, usable int64) {
 	return used, usable
 }
 
+// awaitMostlyCoded first lets the last files fall due, and their holders report them.
+func (f oldFleet) awaitMostlyCoded() {
+	time.Sleep(2 * time.Second)
+	f.prints("wait --until coded --timeout "+patience.String(), "Stored:")
+	f.eventually(func() error {
+		if s := f.status().Storage; s.FileBytes > oldFileSize && s.CodedBytes < s.FileBytes*95/100 {
+			return fmt.Errorf("too little is coded: %+v", s)
+		}
+		return nil
+	})
+}
+
 // fill writes files until their shards take about three quarters of the space. Each step's copies must fit until they are coded.
 func (f oldFleet) fill() {
 	for {
-		f.prints("wait --until coded --timeout "+patience.String(), "Stored:")
+		f.awaitMostlyCoded()
 		used, usable := f.space()
 		lacking := int64(storm.Fullness*float64(usable)) - used
 		f.logf("the fleet is %d%% full", 100*used/max(usable, 1))
@@ -149,9 +162,6 @@ func (f oldFleet) redeployDuringARebalance() {
 func TestAnOldFleet(t *testing.T) {
 	f := startOldFleet(t)
 	f.fill()
-	if s := f.status().Storage; s.CodedBytes < s.FileBytes*9/10 {
-		t.Fatalf("too little is coded: %+v", s)
-	}
 	w := bench.DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Zipf = loadBuckets, 30, 20, 1
 	w.Size, w.Tail, w.Puts, w.NewKeys = 100<<10, 0.5, 0.08, 0.05
