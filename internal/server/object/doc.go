@@ -4,7 +4,8 @@ package object
 //
 // Multipart uploads and their parts are ordinary records, under internal names that hash as their file does. Complete
 // claims the upload by a conditional write, and writes a record that points at the parts. Parts are deleted once the
-// upload has ended and a confirmed read of the file does not name them.
+// upload has ended and a confirmed read of the file does not name them. Any call on the upload settles a claim that is
+// 5 s old, and so does Tidy: it fences the claim, reads the file, and opens the upload again only if no file can have been made.
 //
 // # Quotas
 //
@@ -15,7 +16,8 @@ package object
 // # Revoked keys
 //
 // A server honours a key only if it has compared its config with another server's in the last 2 s. So one that was paused
-// or cut off learns of a revocation before it answers.
+// or cut off learns of a revocation before it answers. Servers that are cut off together would confirm each other, so it must
+// also have heard from the controller, or from most servers, in the last 20 s. Every change checks this again at the gate.
 //
 // # Lost files
 //
