@@ -55,7 +55,7 @@ func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.read.Lo
 // dropIfIncomplete ends an attempt that has not sent its whole body, and so cannot have taken effect. If it went on, it could
 // finish sending into the socket buffer of a paused server, and the write's outcome would be unknown.
 func (a *attempt) dropIfIncomplete() {
-	if a.incomplete() {
+	if a.upload != nil && a.upload.withholdRest() {
 		a.dropped = true
 		a.end()
 	}
@@ -129,6 +129,17 @@ type upload struct {
 
 	mu      sync.Mutex // held while the source is read
 	stopped atomic.Bool
+
+	handing  sync.Mutex // held while bytes that have been read are counted as sent
+	withheld bool
+}
+
+// withholdRest makes sure that the body is never sent whole. It returns false if it is too late for that.
+func (u *upload) withholdRest() bool {
+	u.handing.Lock()
+	defer u.handing.Unlock()
+	u.withheld = u.read.Load() < u.size
+	return u.withheld
 }
 
 func (u *upload) Read(p []byte) (int, error) {
@@ -143,7 +154,9 @@ func (u *upload) Read(p []byte) (int, error) {
 	n, err := u.source.Read(p)
 	u.waited.Add(int64(time.Since(start)))
 	u.reading.Store(false)
-	if u.stopped.Load() {
+	u.handing.Lock()
+	defer u.handing.Unlock()
+	if u.withheld || u.stopped.Load() {
 		return 0, context.Canceled // these bytes are not sent, so the server never gets the whole body
 	}
 	u.read.Add(int64(n))
