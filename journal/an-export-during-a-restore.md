@@ -4,6 +4,6 @@
 
 **Cause.** The shell replaced the file with whatever the command printed.
 
-**Fix.** `export --to FILE` writes the file itself, whole or not at all. It keeps a file if the cluster has none of its keys, or with no keys none of its rules.
+**Fix.** `export --to FILE` writes the file itself, whole or not at all. It keeps another cluster's file if this one has none of its keys, or with no keys none of its rules. A first version went by the keys alone, and a tester showed that it stopped for good once all were replaced.
 
 **Test.** `TestAnExportDuringARestoreKeepsTheBackupsTeams`.

@@ -120,8 +120,11 @@ func TestAnExportDuringARestoreKeepsTheBackupsTeams(t *testing.T) {
 	share(t)
 	c, file := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json")
 	must(t, c.user("s1").createBucket("designs"))
-	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	leaked := ask[keyPair](c, "key", "create", "leaked", "--write", "designs")
 	same(t, "the first export", c.tries("export --to "+file), "")
+	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	same(t, "the revocation", c.tries("key revoke "+leaked.AccessKey), "")
+	same(t, "the export once every key has been replaced", c.tries("export --to "+file), "")
 
 	next := c.successor()
 	next.expectRefusal("export --to "+file, "none of its keys")

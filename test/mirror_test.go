@@ -18,6 +18,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/mirror"
 )
@@ -217,4 +218,28 @@ func TestARepeatedRestoreBringsNoDeletedBucketBack(t *testing.T) {
 	must(t, errors.Join(u.delete("designs", "film"), u.deleteBucket("designs")))
 	mirrored(t, vault.File, c.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
 	same(t, "buckets", c.status().Buckets, 0)
+}
+
+// A proxy plays the salvage: once the second run has begun, it lists the file with an older date.
+func TestABackupKeepsAVersionThatASalvageInMidRunHasUndone(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	must(t, errors.Join(c.user("s1").createBucket("designs"), c.user("s1").put("designs", "k", []byte("saved"))))
+	var undone, salvaged atomic.Bool
+	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if salvaged.Load() {
+			w.Header().Set(extension.SalvagedHeader, "7")
+		}
+		if !undone.Load() || !r.URL.Query().Has("list-type") {
+			return false
+		}
+		salvaged.Store(true)
+		_, _ = w.Write([]byte(`<ListBucketResult><Contents><Key>k</Key><LastModified>2020-01-01T00:00:00Z</LastModified><ETag>"0"</ETag><Size>3</Size></Contents></ListBucketResult>`))
+		return true
+	})
+	mirrored(t, from, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, c.user("s1").put("designs", "k", []byte("old")))
+	undone.Store(true)
+	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+	must(t, vault.user("s1").expect("designs", "k", []byte("saved")))
 }

@@ -26,7 +26,7 @@ func exportCommand() *cobra.Command {
 	return operateOn(cmd, func(c *connection, _ []string) (*api.Export, error) {
 		export, err := c.teams().Export()
 		if err == nil && *to != "" {
-			err = saveExport(*to, export)
+			err = saveExport(c, *to, export)
 		}
 		return export, err
 	}, func(w io.Writer, export *api.Export) {
@@ -36,7 +36,12 @@ func exportCommand() *cobra.Command {
 	})
 }
 
-func saveExport(path string, export *api.Export) error {
+func saveExport(c *connection, path string, export *api.Export) error {
+	status, err := c.operator.Status()
+	if err != nil {
+		return err
+	}
+	export.Cluster = status.Cluster
 	var earlier api.Export
 	if err := typed.ReadJSON(path, &earlier, typed.KnownFields); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("kept a file that is not an export: %w", err)

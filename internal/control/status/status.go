@@ -47,7 +47,7 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 // Status walks every route and group, on the task of the request that asked.
 func (v *View) Status(c *config.Config) *api.Status {
 	now := v.Time.Now()
-	s := &api.Status{Version: c.Version, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
+	s := &api.Status{Version: c.Version, Cluster: c.Cluster.Random, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
 	s.Format = c.Format
 	judged := *v.Health.Load()
 	for server := range c.Servers() {

@@ -52,8 +52,8 @@ func (b *job) run(ctx context.Context) error {
 			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
 		case b.Restore:
 			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p) })
-		case known != nil && known.Source == b.source && p.to.exists() && p.from.Modified < known.From.Modified && known.Salvaged != b.salvaged && !b.AcceptLoss:
-			b.count(ctx, file, gone, kept("the source has been salvaged, and has an older version than before"))
+		case known != nil && known.Source == b.source && p.to.exists() && p.from.Modified < known.From.Modified && !b.AcceptLoss:
+			b.start(ctx, file, func() (outcome, error) { return b.updateToOlder(ctx, p, known) })
 		default:
 			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
 		}
@@ -67,6 +67,19 @@ func (b *job) noteSurvived(key string, known note) error {
 	}
 	known.Salvaged = b.salvaged
 	return b.memory.remember(b.place, key, known)
+}
+
+// updateToOlder is for a file whose date has gone back. Some stores date an upload by its start, so only a salvage makes that a loss.
+// That may have come since the run began.
+func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, error) {
+	page, err := b.From.ListBuckets(ctx, &s3.ListBucketsInput{MaxBuckets: aws.Int32(1)})
+	if err != nil {
+		return gone, fmt.Errorf("reading: %w", err)
+	}
+	if salvagesIn(rawHeaders(page.ResultMetadata)) != known.Salvaged {
+		return gone, kept("the source has been salvaged, and has an older version, which a restore replaces only once it is deleted there")
+	}
+	return b.update(ctx, p)
 }
 
 // update makes the destination's file equal to the source's.

@@ -18,12 +18,16 @@ const ExportFormat = 1
 // Export is all that a cluster knows of its teams but their files. It holds no secret.
 type Export struct {
 	Format  int      `json:"format"`
+	Cluster uint64   `json:"cluster,string,omitempty"` // as in Status; only a file that export has written has it
 	Buckets []Bucket `json:"buckets"`
 	Keys    []Key    `json:"keys"`
 }
 
-// Continues reports whether e has anything of an earlier export's teams. That of a cluster which is still being restored has not.
+// Continues reports whether e is of an earlier export's cluster, or has anything of its teams. A cluster that is still being restored has not.
 func (e *Export) Continues(earlier *Export) bool {
+	if e.Cluster != 0 && e.Cluster == earlier.Cluster {
+		return true
+	}
 	if len(earlier.Keys) == 0 {
 		ruled := func(b Bucket) bool { return b.MaxBytes != 0 || b.MaxFiles != 0 || len(b.CORS) > 0 }
 		return !slices.ContainsFunc(earlier.Buckets, ruled) || slices.ContainsFunc(e.Buckets, ruled)

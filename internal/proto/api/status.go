@@ -27,6 +27,7 @@ const (
 type Status struct {
 	Version  config.Version    `json:"version"`
 	Format   format.Level      `json:"format"`
+	Cluster  uint64            `json:"cluster,string,omitempty"` // tells it from others
 	Time     time.Time         `json:"time"`
 	Settings map[string]string `json:"settings"`
 	Servers  []Server          `json:"servers"`

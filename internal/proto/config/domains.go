@@ -38,7 +38,7 @@ func isHostName(name string) bool {
 }
 
 // HasDomain reports whether a HostName names the cluster, so that NAME is in path style and BUCKET.NAME names a bucket.
-// The domains are localhost, each server's advertised host, and the Domains of each server that is not leaving.
+// The domains are localhost, each server's advertised host, and the Domains of each server. Those outlast its drain, since clients still use them.
 func (c *Config) HasDomain(name string) bool { return name == "localhost" || c.domains[name] }
 
 // FoundedFormat is the format from which a config says in which format its cluster began.
@@ -54,10 +54,8 @@ func (c *Config) indexDomains() {
 		if _, host, ok := strings.Cut(s.Endpoint, "://"); ok {
 			c.domains[HostName(host)] = true
 		}
-		if s.Leaves == 0 {
-			for _, name := range s.Domains {
-				c.domains[name] = true
-			}
+		for _, name := range s.Domains {
+			c.domains[name] = true
 		}
 	}
 }

@@ -14,8 +14,8 @@ func TestADomainLastsWhileAServerBringsIt(t *testing.T) {
 		{Delta{Boots: []Boot{{Name: "s1", Endpoint: "https://One.test:9000", Domains: []string{"a.test"}}, {Name: "s2", Domains: []string{"b.test"}}}},
 			[]string{"localhost", "one.test", "a.test", "b.test"}},
 		{Delta{}, []string{"localhost", "one.test", "a.test", "b.test"}},
-		{Delta{Leave: []Leaving{{Server: 2, At: 1}}}, []string{"localhost", "one.test", "a.test"}},
-		{Delta{Boots: []Boot{{Name: "s1"}}}, []string{"localhost"}},
+		{Delta{Leave: []Leaving{{Server: 2, At: 1}}}, []string{"localhost", "one.test", "a.test", "b.test"}},
+		{Delta{Boots: []Boot{{Name: "s1"}}}, []string{"localhost", "b.test"}},
 	} {
 		var err error
 		if c, _, err = c.Apply(step.change.Encode()); err != nil {
