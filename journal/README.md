@@ -163,6 +163,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K19: a redeploy restarted nothing beside a rebalance, drain or repair](a-redeploy-beside-repair.md)
 - [K20: overwrites on full disks were sent again and again](bodies-sent-to-full-disks.md)
 - [Routes that never had a turn (K21)](routes-that-never-had-a-turn.md)
+- [A heartbeat waited for the disk (K22)](a-heartbeat-that-waited-for-the-disk.md)
 - [K23: a disk out of inodes hung its server](out-of-inodes.md)
 - [Large requests killed a console (K24)](a-console-out-of-memory.md)
 - [K25: a server that reached few others stayed ready](a-stranded-server.md)
@@ -179,9 +180,11 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K41: racing Completes got 500](racing-completes.md)
 - [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
 - [K43: a server that had turned records away counted as a copy](records-turned-away.md)
+- [K46: ErrIndeterminate with no fault](a-hedge-that-was-dropped-too-late.md)
 - [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)
 - [A stranger's disk of 0.2.0 had its pieces deleted (K48)](a-strangers-disk-of-0.2.0.md)
 - [K49: a late command stopped a server whose routes were back](a-late-restart-command.md)
+- [Nothing served after every process got a new address (K51)](new-addresses-for-everyone.md)
 - [An older data file of the same size was no fault (K52)](an-older-data-file-of-the-same-size.md)
 - [K54: HAProxy hid a close](a-close-that-haproxy-hid.md)
 - [A flipped bit in the spool (K55)](a-flipped-bit-in-the-spool.md)
@@ -243,6 +246,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
 - [An unsigned If-Range widened a signed range (K112)](an-unsigned-if-range.md)
 - [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
+- [K114 and K38: a split bucket was counted by guesses](counting-a-split-bucket.md)
 - [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
 - [A config within the limits outgrew a frame (K116)](a-config-that-outgrew-a-frame.md)
 - [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
@@ -264,10 +268,13 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A Complete acknowledged a file whose parts were lost](a-complete-of-lost-parts.md)
 - [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
 - [A controller whose disk hung stopped the control plane](a-controller-whose-disk-hung.md)
+- [A crash loop made a server throw away its sound disks](too-many-starts.md)
 - [A daily backup deleted what a salvage had lost](a-backup-after-a-salvage.md)
 - [A daily export wiped the keys out of the backup](an-export-during-a-restore.md)
 - [A download failed at its fourth break](the-fourth-break-of-a-download.md)
+- [A drain could end on a report from before its last move](a-drain-that-ended-on-an-old-report.md)
 - [A drain forgot that its server had the only copies](a-drain-forgot-the-only-copies.md)
+- [A drain took the cluster's domain with it](a-drain-that-took-a-domain.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
@@ -282,7 +289,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
+- [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
+- [Racing overwrites pass a quota (open)](racing-overwrites-and-a-quota.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
