@@ -53,10 +53,10 @@ func startOldFleet(t *testing.T) oldFleet {
 			p.Dir = filepath.Join(disk.Path, "baton")
 			p.Command[slices.Index(p.Command, "--dir")+1] = p.Dir
 			joined++
-			switch {
-			case joined == oldServers:
+			switch joined {
+			case oldServers:
 				p.Zone, p.Command[slices.Index(p.Command, "--zone")+1] = "z1", "z1"
-			case joined == oldServers+newServers:
+			case oldServers+newServers:
 				p.Command = append([]string{"env", inject.DiskRate + "=" + slowDiskRate, cappable}, p.Command[1:]...)
 			}
 		},
