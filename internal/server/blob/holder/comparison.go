@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 // Comparison follows this server's groups until it has every piece that their other members had when the comparison began.
@@ -30,13 +31,24 @@ func (c *Comparison) IsOver(down []config.ServerID) bool {
 	return len(c.goals) == 0
 }
 
+// harmlessStrays counts a group's surplus pieces that were released after this server had left it. After a salvage or
+// a restore there is no telling: the record that names one may have yet to come back.
+func (h *Holder) harmlessStrays(cfg *config.Config, id record.GroupID) int64 {
+	if c := cfg.Group(id); c != nil && c.Salvaged || c == nil && cfg.Server(h.Peers.Self).Lost != 0 || cfg.Server(h.Peers.Self).WrittenOff {
+		return 0
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.shedder.kept[id].unnamed
+}
+
 // HasStrays reports whether this server has pieces of a group that it is no member of, or that has been deleted.
 // It drops each once it has proof that nobody needs it, so any that stay may be the only ones (rule D4).
 func (h *Holder) HasStrays() bool {
 	cfg := h.Peers.Feed.Current()
 	for _, id := range h.Pieces.Groups() {
 		if c := cfg.Group(id); c != nil && !c.HasMember(h.Peers.Self) || cfg.GroupDeleted(id) {
-			if info, err := h.Pieces.Group(id); err == nil && info.Pieces > 0 {
+			if info, err := h.Pieces.Group(id); err == nil && info.Pieces > h.harmlessStrays(cfg, id) {
 				return true
 			}
 		}

@@ -48,6 +48,8 @@ type keptGroup struct {
 	// stranded says that the group must be revived to take a live piece. code is that of the piece, if it is a shard.
 	stranded bool
 	code     config.Code
+	// unnamed counts those that no holder has and no record was found to name. Only the proof is missing, which can take until a renewal.
+	unnamed int64
 }
 
 // Stranded returns the groups that are deleted, sealed or too narrow, and of which this server has a live piece. It does not block.
@@ -111,6 +113,8 @@ type shedding struct {
 	keptGroup
 	// why is the first reason for which a piece has stayed.
 	why error
+	// unheard says that some holder could not be read.
+	unheard bool
 }
 
 func (h *Holder) shedGroup(id record.GroupID) {
@@ -183,6 +187,7 @@ func (s *shedding) compareSurplus(ids []record.BlobID) (safe, doubtful []record.
 	if err != nil {
 		return nil, nil, err
 	}
+	s.unheard = s.unheard || j.unheard != nil
 	for i, b := range j.blobs {
 		switch {
 		case b.atAll(holdersOf(c, kind), kind), kind == record.Copy && b.coded():
@@ -207,7 +212,11 @@ func (s *shedding) judge(ids []record.BlobID) (live, dead []record.BlobID) {
 	if len(infos) == 0 {
 		return nil, nil
 	}
-	return s.Judge(infos)
+	live, dead = s.Judge(infos)
+	if !s.unheard {
+		s.unnamed += int64(len(infos) - len(live) - len(dead))
+	}
+	return live, dead
 }
 
 // handBack returns nil once each holder whose slot calls for a piece has synced it, or knows that it is dead.

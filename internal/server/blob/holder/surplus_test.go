@@ -95,6 +95,9 @@ func TestAReturningMemberBringsBackNoDeadBlobAndKeepsWhatNobodyCanJudge(t *testi
 	if r.has(b, dead) || r.has(b, coded) || !r.has(b, open) {
 		t.Errorf("copies: it has the dead blob: %v, the coded one: %v, the open one: %v", r.has(b, dead), r.has(b, coded), r.has(b, open))
 	}
+	if b.holder.HasStrays() {
+		t.Error("a drain would wait for the proof that a released blob is dead")
+	}
 	open.undecided = false
 	r.wait(aWhile)
 	r.expectNoGroups(b)
