@@ -141,6 +141,9 @@ func TestWhatIsDroppedLeavesTheFiles(t *testing.T) {
 				r.kill()
 				r.mem.PowerLoss()
 				r.must(r.boot())
+				// A table that Pebble had yet to unlink goes at a run's first flush. That comes within 30 s, which is far
+				// within any real deadline, but not within this one.
+				r.must(r.mounted.Flush())
 			}
 			r.expectErased()
 		}

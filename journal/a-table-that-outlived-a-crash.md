@@ -1,0 +1,7 @@
+# A test of erasing failed now and then
+
+**Found by** a developer (a model). `TestWhatIsDroppedLeavesTheFiles/seed=5` failed about one run in ten on busy cores.
+
+**Cause.** The power went just after a pass, before Pebble had unlinked the tables that the pass replaced. A start [puts off such unlinking](damaged-stores.md) until its first flush. That comes within 30 s, but the test sets it to an hour, beside a deadline of 8 s.
+
+**Fix.** The test flushes the index after such a start. It then passed 96 runs of 96.
