@@ -68,7 +68,10 @@ func scriptedMutants() []scriptedMutant {
 		{"owner-merges-a-planned-owner", "check/sim", "TestAnOwnerTakesNothingFromAPlannedOwner", "has .*Live:true",
 			one("server/handover/assignment.go", "return a.first != pulling &&", "return false &&")},
 
-		{"proof-outlives-a-boot", "check/sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", one("control/redeploy/lend.go", " || routes.BootedSince(r.Config, id, w)", "")},
+		{"proof-outlives-a-boot", "check/sim", "TestAProofEndsWithItsOwnersBoot", "stopped: ", []edit{
+			{"control/redeploy/lend.go", " || routes.BootedSince(r.Config, id, w)", ""},
+			{"control/redeploy/lend.go", "case len(unpulled) > 0:", "case false:"}, // the wait for its pull would hide it
+		}},
 		{"proof-ignores-the-logs", "check/sim", "TestAProofCoversALoneRecord", "stopped: ", one("server/handover/cover.go", " && !h.reached(u.Route, end)", " && false")},
 		{"stops-unproven", "check/sim", "TestAProofCoversALoneRecord", "stopped: ",
 			one("control/redeploy/lend.go", "case !r.stillProves(route, proven[route.ID], batch):", "case false:")},
