@@ -184,6 +184,14 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 		if err := q.refuseEarly(&write); err != nil {
 			return none, err
 		}
+		// Its own work makes such a copy late, and it must still succeed on a key that others keep saving.
+		if write.If == nil && write.Reserved == nil && write.Since == nil && !q.copiesOntoItself() {
+			began, err := q.Backend.ReserveSwap(q.bucket, q.key, nil)
+			if err != nil {
+				return none, err
+			}
+			write.Began = &began
+		}
 	}
 	if q.copiesOntoItself() {
 		changed := errSourceChanged

@@ -60,6 +60,14 @@ func (w *writer) ceiling(winner *record.Record) *record.Version {
 	return &winner.Version
 }
 
+// atStart is a ceiling from the start of a long call, or nil.
+func (w *writer) atStart() *record.Version {
+	if w.Began == nil || w.Began.Bucket != w.key.Bucket {
+		return nil
+	}
+	return &w.Began.Version
+}
+
 // yieldTo returns nil if the write may replace a winner.
 func (w *writer) yieldTo(winner *record.Record) error {
 	if w.cameLater(winner.Origin.Counter) || w.Since != nil && (winner.Origin.Above(*w.before) || w.key.Bucket != w.Since.Bucket) {

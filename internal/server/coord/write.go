@@ -191,7 +191,7 @@ func (w *writer) plainQuery() (*findings, error) {
 	version, t, err := w.announce(w.id, w.attempt, q)
 	w.originate(version)
 	if err == nil {
-		w.before = cmp.Or(w.before, w.ceiling(&t.winner))
+		w.before = cmp.Or(w.before, w.atStart(), w.ceiling(&t.winner))
 		err = w.yieldTo(&t.winner)
 	}
 	if err == nil && (w.cameLater(t.counter()) || w.Since != nil) {

@@ -77,6 +77,7 @@ type Write struct {
 	Call      coord.Call
 	Reserved  *coord.Reservation
 	Since     *coord.Reservation
+	Began     *coord.Reservation
 }
 
 // Staged is a write whose bytes are stored, and which no record names yet. It must be closed.

@@ -136,15 +136,16 @@ type resumed struct {
 func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
 
 func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
+	var shared *coord.Reservation
 	if r := req.Reserved; r != nil {
 		// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
 		if followed, err := u.hasPart(u.NumberPrefix(number), func(origin record.Version) bool { return origin.Above(r.Version) }); err != nil {
 			return nil, err
 		} else if !followed {
-			req.Reserved = nil
+			shared, req.Reserved = r, nil
 		}
 	}
-	p := &stagedPart{of: u.multipart, number: number, stopRenewing: u.keepAlive(u.found)}
+	p := &stagedPart{of: u.multipart, number: number, shared: shared, stopRenewing: u.keepAlive(u.found)}
 	key := u.key(u.PartName(record.Part{Number: number, Attempt: u.rt.Uint64()}))
 	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
 	if err := p.store(); err != nil {
@@ -160,6 +161,8 @@ type stagedPart struct {
 	of           *multipart
 	number       uint16
 	stopRenewing func()
+	// shared is the reservation of an attempt that takes a fresh version. Other attempts at its call do so too.
+	shared *coord.Reservation
 }
 
 // Commit looks first whether the upload has ended, since the body may have taken hours.
@@ -168,10 +171,27 @@ func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
 	if _, err := p.of.state(); err != nil {
 		return record.Version{}, err
 	}
+	if p.shared != nil {
+		if twin, err := p.twin(meta.ETag); err != nil || !twin.IsZero() {
+			return twin, err
+		}
+	}
 	if p.req.Reserved == nil {
 		p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.number), waited) })
 	}
 	return p.content.Commit(meta)
+}
+
+// twin returns the origin of a sending of the same bytes since the reservation, or zero. The call has then taken effect,
+// and its client may have sent the part anew.
+func (p *stagedPart) twin(etag string) (origin record.Version, err error) {
+	err = p.of.eachPart(p.of.NumberPrefix(p.number), "", func(other Part) bool {
+		if other.Meta.ETag == etag && other.Origin.Above(p.shared.Version) {
+			origin = other.Origin
+		}
+		return origin.IsZero()
+	})
+	return origin, err
 }
 
 // yieldToParts refuses a late call if a part whose name has a prefix has been sent since it arrived.

@@ -83,7 +83,7 @@ func (c *content) Commit(meta record.Meta) (record.Version, error) {
 		}
 		defer room.end()
 	}
-	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since}, c.checks...)
+	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since, Began: req.Began}, c.checks...)
 	if !record.Internal(c.key.Name) { // any other is written once
 		w.Waited = waited
 	}
