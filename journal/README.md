@@ -275,12 +275,15 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A drain could end on a report from before its last move](a-drain-that-ended-on-an-old-report.md)
 - [A drain forgot that its server had the only copies](a-drain-forgot-the-only-copies.md)
 - [A drain took the cluster's domain with it](a-drain-that-took-a-domain.md)
+- [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
+- [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
 - [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
+- [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
 - [Calls of the Go client waited on a paused server for ever](calls-that-waited-on-a-paused-server.md)
