@@ -56,7 +56,7 @@ func startOldFleet(t *testing.T) oldFleet {
 			switch joined {
 			case oldServers:
 				p.Zone, p.Command[slices.Index(p.Command, "--zone")+1] = "z1", "z1"
-			case oldServers+newServers:
+			case oldServers + newServers:
 				p.Command = append([]string{"env", inject.DiskRate + "=" + slowDiskRate, cappable}, p.Command[1:]...)
 			}
 		},
