@@ -273,6 +273,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A daily export wiped the keys out of the backup](an-export-during-a-restore.md)
 - [A download failed at its fourth break](the-fourth-break-of-a-download.md)
 - [A drain could end on a report from before its last move](a-drain-that-ended-on-an-old-report.md)
+- [A drain could let go of a piece that nobody had judged](a-drain-and-silent-owners.md)
 - [A drain forgot that its server had the only copies](a-drain-forgot-the-only-copies.md)
 - [A drain took the cluster's domain with it](a-drain-that-took-a-domain.md)
 - [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
@@ -284,6 +285,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
+- [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
 - [Calls of the Go client waited on a paused server for ever](calls-that-waited-on-a-paused-server.md)

@@ -132,7 +132,7 @@ func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent
 	case len(silent) > answered:
 		return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
 	case len(silent) > 1 && count(q.present, stands(whole)) < majority(q.members):
-		return fmt.Errorf("the members' machines have rebooted, so all servers but one must answer or be declared lost with `baton control recover`; missing: %s", describe(silent))
+		return fmt.Errorf("most members are down or have rebooted, so all servers but one must answer or be declared lost with `baton control recover`; missing: %s", describe(silent))
 	default:
 		return nil
 	}

@@ -7,7 +7,8 @@ import (
 )
 
 // Judge tests pieces as the sweep does. It returns those whose blobs a record names, and those that are dead, and writes no note.
-func (r *Reclaimer) Judge(held []pieces.Info) (named, proven []record.BlobID) {
+// unnamed counts those of the rest whose owners have answered.
+func (r *Reclaimer) Judge(held []pieces.Info) (named, proven []record.BlobID, unnamed int64) {
 	notes := make([]owner.Note, len(held))
 	for i, p := range held {
 		notes[i] = untested(p)
@@ -18,10 +19,13 @@ func (r *Reclaimer) Judge(held []pieces.Info) (named, proven []record.BlobID) {
 			named = append(named, held[i].ID)
 		case dead:
 			proven = append(proven, held[i].ID)
-		default: // nothing is known yet
+		default:
+			if heardEnough(q.windows, q.answers) {
+				unnamed++
+			}
 		}
 	}
-	return named, proven
+	return named, proven, unnamed
 }
 
 func untested(p pieces.Info) owner.Note {

@@ -151,7 +151,7 @@ func (m *mending) mayBeNeeded(ids []record.BlobID) (suspects []record.BlobID) {
 			}
 		}
 	}
-	live, _ := m.Judge(stubs)
+	live, _, _ := m.Judge(stubs)
 	return append(suspects, slices.DeleteFunc(owed, func(id record.BlobID) bool { return !slices.Contains(live, id.Blob()) })...)
 }
 

@@ -96,20 +96,24 @@ type blob struct {
 	dead bool
 	// undecided says that the owners of its key cannot tell whether a record names it.
 	undecided bool
+	// ownersDown says that they do not answer.
+	ownersDown bool
 }
 
 // judge stands in for the owners of the keys. A record names each blob that has been acknowledged, until it is released.
-func (r *rig) judge(held []pieces.Info) (live, dead []record.BlobID) {
+func (r *rig) judge(held []pieces.Info) (live, dead []record.BlobID, unnamed int64) {
 	for _, p := range held {
 		switch b := r.blobs[slices.IndexFunc(r.blobs, func(b *blob) bool { return b.ID == p.ID.Blob() })]; {
+		case b.ownersDown:
 		case b.undecided:
+			unnamed++
 		case b.acknowledged() && !b.dead:
 			live = append(live, p.ID)
 		default:
 			dead = append(dead, p.ID)
 		}
 	}
-	return live, dead
+	return live, dead, unnamed
 }
 
 func (b *blob) acknowledged() bool {

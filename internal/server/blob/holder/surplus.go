@@ -212,9 +212,9 @@ func (s *shedding) judge(ids []record.BlobID) (live, dead []record.BlobID) {
 	if len(infos) == 0 {
 		return nil, nil
 	}
-	live, dead = s.Judge(infos)
+	live, dead, unnamed := s.Judge(infos)
 	if !s.unheard {
-		s.unnamed += int64(len(infos) - len(live) - len(dead))
+		s.unnamed += unnamed
 	}
 	return live, dead
 }

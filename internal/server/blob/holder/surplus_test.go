@@ -98,7 +98,12 @@ func TestAReturningMemberBringsBackNoDeadBlobAndKeepsWhatNobodyCanJudge(t *testi
 	if b.holder.HasStrays() {
 		t.Error("a drain would wait for the proof that a released blob is dead")
 	}
-	open.undecided = false
+	open.ownersDown = true
+	r.wait(aWhile)
+	if !b.holder.HasStrays() {
+		t.Error("a drain would let go of a piece that no holder has, and of which no owner has said a word")
+	}
+	open.undecided, open.ownersDown = false, false
 	r.wait(aWhile)
 	r.expectNoGroups(b)
 	if n := r.count(func(p *world.Packet) bool { return p.Request.PutCopy != nil }); n > 0 {
