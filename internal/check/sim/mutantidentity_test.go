@@ -33,7 +33,7 @@ func identityMutants() []scriptedMutant {
 
 		{"rolled-back-records-dropped", dir, restored, "value: ", one(aside, "return !o.othersHold(v)", "return false")},
 		{"config-shows-for-others", dir, "TestTheOnlyBackupIsKeptWhileTheOtherOwnersAreDown", "value: ", one(aside, "if o.HasShownUp(v.config, id) {", "if true {")},
-		{"rolled-back-pieces-dropped", dir, restored, "bytes: ", one("server/reclaim/judge.go", "default: // nothing is known yet", "default:\nproven = append(proven, held[i].ID)")},
+		{"rolled-back-pieces-dropped", dir, restored, "bytes: ", one("server/reclaim/judge.go", "default:", "default:\nproven = append(proven, held[i].ID)")},
 		{"salvage-keeps-the-owners", dir, restored, "value: ", one("control/routes/salvage.go", "layout.Assign(p, slot, s.ID)", "_ = slot")},
 		{"salvage-before-reports", dir, "TestSalvageWaitsForTheRestoredServersReports", "value: ",
 			one("control/routes/salvage.go", "if !hasReported {", "if !hasReported && false {")},
