@@ -91,13 +91,14 @@ func TestAWriteThatWasHeldUpSucceedsIfNothingFollowedIt(t *testing.T) {
 func TestAWriteThatWasHeldUpPastAForgottenDeleteBringsNoFileBack(t *testing.T) {
 	s := newScript(t)
 	s.keepInline()
+	s.plan(api.Move{})
+	s.wait(15 * time.Second) // so that the delete is forgotten before the put gives up
 	n := s.outsider()
 	heal := s.block(queries().from(n))
 	old := s.beginPut(n, false)
 	s.wait(300 * ms)
 	resume := s.pause(n.process)
 	s.remove()
-	s.plan(api.Move{})
 	s.awaitComplete()
 	a, b, c := s.owners()
 	s.until("forgetting", func() bool {
