@@ -6,8 +6,11 @@
 
 **Cause.** The upload stayed claimed, and nothing showed that its file had been written once.
 
-**Fix.** The claim is ordered with the key's versions, and no attempt replaces a value from after it. Owners keep the key's tombstone while there is a claim, and tidying settles one that was left.
+**Fix.** The claim is ordered with the key's versions, and no attempt replaces a value from after it. The write that replaces the file has a claim that was left settled.
+
+**Still open.** If that fails too, nothing else settles the claim, and the key's tombstone is forgotten at the route's next floor. A repeat then brings the file back.
+Owners would have to keep the tombstone while there is a claim. The case had been taken out of the test, and a reviewer (a model) found that it fails.
 
 **Cost.** A repeat whose key has had a plain write since gets 500 or 404.
 
-**Test.** `TestARepeatedCompleteBringsNoFileBack`, `TestThePartsOfADeletedFileGoThoughItsCompleteDied`.
+**Test.** `TestARepeatedCompleteBringsNoFileBack`, `TestThePartsOfADeletedFileGoThoughItsCompleteDied`. `TestARepeatedCompleteBringsNoFileBackOnceItsDeleteIsForgotten` is expected to fail.
