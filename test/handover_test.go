@@ -88,9 +88,12 @@ func destroyOldOwners(t *testing.T, sizes []int, relieve func(c *cluster, bucket
 		}
 	}
 	for key := range files {
+		if files[key] == nil {
+			continue // its tombstone may have been forgotten, since the floor has risen
+		}
 		at, err := c.operator.Locate(bucket, key)
 		must(t, err)
-		if files[key] != nil && (len(at.Record) != 3 || at.Copies != 3) {
+		if len(at.Record) != 3 || at.Copies != 3 {
 			t.Fatalf("want three copies: %+v", at)
 		}
 	}

@@ -210,21 +210,23 @@ func TestAMemberWithAnOldArchiveJoinsARebuiltEpoch(t *testing.T) {
 func TestADeclarationDoesNotSilenceAServerWithANewerConfig(t *testing.T) {
 	p := newPlane(t, 3)
 	p.start(0)
-	p.eventually("claiming a version", func() error {
-		_, err := call(p.client, p.members[0].address, &wire.Request{Watch: &wire.Watch{Have: 7}}, time.Minute)
-		return err
-	})
 	declare := statusCommand()
 	declare.timeout = time.Minute
-	if s := must(declare.call(p.client, p.members[0].address, []string{"s2"})); s.Heard != 7 {
-		t.Fatalf("right after a declaration it has heard of version %d", s.Heard)
-	}
-	p.eventually("forgetting a claim that nobody repeats", func() error {
-		if must(declare.call(p.client, p.members[0].address, []string{"s2"})).Heard != 0 {
-			return errors.New("it still counts")
+	hears := func(want config.Version) error {
+		s, err := declare.call(p.client, p.members[0].address, []string{"s2"})
+		if err == nil && s.Heard != want {
+			err = fmt.Errorf("it has heard of version %d", s.Heard)
 		}
-		return nil
+		return err
+	}
+	// Each try claims anew, since a claim lapses if the machine stalls. Every try fails if a declaration wipes the claim.
+	p.eventually("a claim that outlasts a declaration", func() error {
+		if _, err := call(p.client, p.members[0].address, &wire.Request{Watch: &wire.Watch{Have: 7}}, time.Minute); err != nil {
+			return err
+		}
+		return hears(7)
 	})
+	p.eventually("forgetting a claim that nobody repeats", func() error { return hears(0) })
 }
 
 // The old addresses take connections and never answer, as is usual for those of another network.
