@@ -212,15 +212,17 @@ func TestADeclarationDoesNotSilenceAServerWithANewerConfig(t *testing.T) {
 	p.start(0)
 	declare := statusCommand()
 	declare.timeout = time.Minute
+	tries := 0
 	hears := func(want config.Version) error {
-		s, err := declare.call(p.client, p.members[0].address, []string{"s2"})
+		s, err := declare.call(p.client, p.members[0].address, []string{fmt.Sprint("gone", tries)})
 		if err == nil && s.Heard != want {
 			err = fmt.Errorf("it has heard of version %d", s.Heard)
 		}
 		return err
 	}
-	// Each try claims anew, since a claim lapses if the machine stalls. Every try fails if a declaration wipes the claim.
+	// Each try claims anew, since a claim lapses if the machine stalls. It names another server, since only that is a new declaration.
 	p.eventually("a claim that outlasts a declaration", func() error {
+		tries++
 		if _, err := call(p.client, p.members[0].address, &wire.Request{Watch: &wire.Watch{Have: 7}}, time.Minute); err != nil {
 			return err
 		}
