@@ -1,0 +1,270 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/s3test"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/disk"
+)
+
+// only returns an outcome that is nil or the bug's own error. Any other fails the test.
+func only(t *testing.T, bug, outcome error) error {
+	t.Helper()
+	if outcome != nil && !errors.Is(outcome, bug) {
+		t.Fatal(outcome)
+	}
+	return outcome
+}
+
+func TestBackupsFromJustBeforeAWriteAreRefusedThoughEverythingHasRestarted(t *testing.T) {
+	s := restorable{scripted(t, 3, time.Hour, "b"), t, map[*node]*disk.Mem{}, time.Second}
+	s.do(t, s.nodes[0], putOf("b", "kept", 10))
+	s.Run(10 * time.Second)
+	s.backUp(s.nodes...)
+	s.do(t, s.nodes[0], putOf("b", "later", 10))
+	s.restoreAfterAPowerCut(s.nodes...)
+	err := s.try(s.nodes[0], getOf("b", "later"))
+	if errors.Is(err, coord.ErrUnavailable) {
+		err = nil
+	}
+	known.Bug(t, only(t, object.ErrNoSuchKey, err))
+}
+
+// The Go client dates such a call, so its server knows how long the network has held it.
+func TestALateCallOnABucketUndoesNoLaterOne(t *testing.T) {
+	for name, test := range map[string]struct{ late, later func(*object.Service) error }{
+		"CORS rules": {setCORSOfB("https://old.test"), setCORSOfB("https://new.test")},
+		"creation":   {createB, deleteB},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scripted(t, 4, time.Hour, "b")
+			s.Run(aWhile)
+			n := s.nodes[0]
+			caller := s.arrive(n, nil)
+			s.Run(3 * time.Second)
+			s.do(t, n, test.later)
+			s.Run(time.Second)
+			var broken error
+			if only(t, coord.ErrLate, s.tryFor(n, caller, test.late)) == nil {
+				broken = errors.New("a call has undone one that began 3 s after it")
+			}
+			known.Bug(t, broken)
+		})
+	}
+}
+
+func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
+	s := scripted(t, 6, time.Hour, "b")
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	rest := s.nonOwners()[1:]
+	most := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(rest, n) })
+	s.cutApart(most...)
+	s.revoke(key)
+	s.Run(time.Minute)
+	if s.config.Key(key.ID) != nil {
+		t.Fatal("the key is not revoked")
+	}
+	var broken error
+	if s.tryFor(most[0], s.arrive(most[0], key), putOf("b", "f", 1)) == nil {
+		broken = errors.New("a key writes a minute after its revocation")
+	}
+	known.Bug(t, broken)
+}
+
+func TestASplitBucketIsCountedRightJustAfterARestart(t *testing.T) {
+	const size = 400 << 10
+	s := splitWithQuota(t, 2, 0, 500<<10)
+	for range 2 { // so that servers share some routes and not others
+		s.commandAndRun(t, 20*time.Second, func(c *admin.Client) error { _, err := c.Move(api.Move{Routes: 1, Replace: 1}); return err })
+	}
+	s.do(t, s.nodes[0], putOf("b", "large", size))
+	var broken error
+	for i := range s.nodes {
+		s.Run(20 * time.Second)
+		for _, n := range s.nodes {
+			s.kill(n)
+		}
+		up := slices.Delete(slices.Clone(s.nodes), i, i+1)
+		for _, n := range up {
+			s.boot(n)
+		}
+		s.awaitOrFail(t, "the boots", func() bool { return !slices.ContainsFunc(up, func(n *node) bool { return !n.serving() }) })
+		s.do(t, up[0], getOf("b", "large"))
+		if u := s.usageThrough(t, up[0]); u.Bytes != size {
+			broken = errors.Join(broken, fmt.Errorf("a file of %d bytes counts as %+v", size, u))
+		}
+		s.boot(s.nodes[i])
+	}
+	known.Bug(t, broken)
+}
+
+func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
+	s, a, b, c := trio(t)
+	s.kill(b)
+	put := s.beginPut(a, false)
+	s.awaitOK("the put", put)
+	s.cutPower(a)
+	s.boot(a)
+	s.until("the boot", a.serving)
+	var broken error
+	if !s.readsOnly(put, c, 2*time.Minute) {
+		broken = errors.New("two owners are up with whole disks, and the route refuses")
+	}
+	s.boot(b)
+	s.mustServe(put, c)
+	known.Bug(t, broken)
+}
+
+// slowWriter has one write take as long as some other steps. No fault is involved.
+type slowWriter struct {
+	*sim
+	t *testing.T
+	n *node
+}
+
+func newSlowWriter(t *testing.T) slowWriter {
+	s := scripted(t, 6, time.Hour, "b")
+	s.Run(aWhile)
+	return slowWriter{s, t, s.nonOwners()[0]}
+}
+
+func (s slowWriter) place() *coord.Reservation {
+	var r coord.Reservation
+	s.do(s.t, s.n, func(c *object.Service) (err error) { r, err = c.ReserveSwap("b", "k", nil); return err })
+	return &r
+}
+
+func (s slowWriter) rivalCreates() {
+	s.Run(time.Second)
+	s.do(s.t, s.nodes[0], writeK(object.Write{If: func(*record.Record) error { return nil }}))
+	s.Run(time.Second)
+}
+
+func writeK(w object.Write) func(*object.Service) error {
+	return func(c *object.Service) error {
+		w.Bucket, w.Key, w.Body, w.Size = "b", "k", blob.From(strings.NewReader("x")), 1
+		_, err := c.Write(w)
+		return err
+	}
+}
+
+// A copy has no body, so all its work counts as waiting.
+func TestALongCopyOutlastsAConditionalWriteAndAHandover(t *testing.T) {
+	for name, meanwhile := range map[string]func(slowWriter){
+		"a conditional write": slowWriter.rivalCreates,
+		"a handover": func(s slowWriter) {
+			s.commandAndRun(s.t, 2*s.config.Settings.GracePeriod()+time.Minute, func(c *admin.Client) error {
+				_, err := c.Move(api.Move{Bucket: "b", Replace: 1})
+				return err
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSlowWriter(t)
+			caller, began := s.arrive(s.n, nil), s.place()
+			meanwhile(s)
+			known.Bug(t, only(t, coord.ErrLate, s.tryFor(s.n, caller, writeK(object.Write{Began: began}))))
+		})
+	}
+}
+
+func TestAStreamedUploadOutlastsAConditionalWrite(t *testing.T) {
+	s := newSlowWriter(t)
+	var since coord.Reservation
+	s.do(t, s.n, func(c *object.Service) (err error) { since, err = c.Reserve("b", "k"); return err })
+	s.rivalCreates()
+	known.Bug(t, only(t, coord.ErrReservationExpired, s.tryFor(s.n, s.arrive(s.n, nil), writeK(object.Write{Since: &since}))))
+}
+
+func TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause(t *testing.T) {
+	s, u := newSlowWriter(t), &upload{Upload: record.Upload{File: "k"}}
+	s.do(t, s.n, func(c *object.Service) (err error) {
+		if u.ID, err = c.CreateUpload("b", "k", nil, nil); err != nil {
+			return err
+		}
+		return s3test.WritePart(c, "b", u.Upload, 1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"})
+	})
+	saving := true
+	s.on(s.nodes[0], func(c *object.Service) {
+		for saving {
+			if err := putOf("b", "k", 1)(c); err != nil {
+				s.Fail(err)
+			}
+		}
+	})
+	err := s.tryFor(s.n, s.arrive(s.n, nil), func(c *object.Service) error {
+		_, err := c.Complete(object.Completion{
+			Bucket: "b", Upload: u.Upload, ETag: "assembled",
+			Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
+				return []record.Part{stored[0].Part}, record.Meta{ETag: "assembled"}, nil
+			},
+		})
+		return err
+	})
+	saving = false
+	known.Bug(t, only(t, coord.ErrLate, err))
+}
+
+func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
+	const size = 12 * record.MaxBlobSize
+	s := scripted(t, 4, 3*time.Second, "b")
+	writer, ended := s.bystander(), false
+	var err error
+	s.on(writer, func(co *object.Service) {
+		body := trickle{bytes.NewReader(make([]byte, size)), writer.process}
+		_, err = co.Write(object.Write{Bucket: "b", Key: "k", Body: blob.From(body), Size: size})
+		ended = true
+	})
+	s.Run(30 * time.Second)
+	writer.process.Pause()
+	s.Run(11 * time.Minute)
+	writer.process.Resume()
+	if !s.RunUntil(5*time.Minute, func() bool { return ended }) {
+		t.Fatal("the upload has not ended")
+	}
+	known.Bug(t, only(t, coord.ErrUnavailable, err))
+}
+
+func TestADownloadOfADeletedBucketOutlastsAPartition(t *testing.T) {
+	const size = 12 * record.MaxBlobSize
+	s := scripted(t, 4, time.Hour, "b")
+	reader, began, ended := s.bystander(), false, false
+	s.do(t, reader, putOf("b", "k", size))
+	var err error
+	s.on(reader, func(co *object.Service) {
+		var file *s3test.File
+		file, err = s3test.Read(co, "b", "k", s3test.Whole)
+		if err == nil {
+			_, err = file.Body.SendTo(blob.Into(&slowClient{reader.process, func() { began = true }}))
+		}
+		ended = true
+	})
+	s.awaitOrFail(t, "the download", func() bool { return began })
+	owner := s.node(s.config.Route(1).Last().Owners[0])
+	s.do(t, reader, putOf("b", "k", -1))
+	s.do(t, reader, deleteB)
+	s.Run(6 * time.Second)
+	if ended {
+		t.Fatalf("the download has ended before the partition, with %v", err)
+	}
+	mend := s.net.Cut(reader.name, owner.name)
+	s.Run(15 * time.Second)
+	mend()
+	if !s.RunUntil(3*time.Minute, func() bool { return ended }) {
+		t.Fatal("the download has not ended")
+	}
+	known.Bug(t, err)
+}
