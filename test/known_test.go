@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
@@ -37,8 +38,8 @@ func TestAWriteThatAProxyHeldBackUndoesNoLaterOne(t *testing.T) {
 }
 
 // mirrorError runs the mirror, and returns all that it printed if it fails.
-func mirrorError(t *testing.T, from, to *cluster, flags ...string) error {
-	args := append([]string{"mirror", "--from", from.File, "--to", to.File, "--state", t.TempDir()}, flags...)
+func mirrorError(t *testing.T, from, to string, flags ...string) error {
+	args := append([]string{"mirror", "--from", from, "--to", to, "--state", t.TempDir()}, flags...)
 	out, err := exec.CommandContext(t.Context(), binary, args...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, out)
@@ -52,7 +53,7 @@ func TestARestoreBringsBackNoFileThatWasDeletedAheadOfIt(t *testing.T) {
 	u, v := c.user("s1"), vault.user("s1")
 	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
 	must(t, errors.Join(u.createBucket("designs"), u.delete("designs", "k")))
-	must(t, mirrorError(t, vault, c, "--restore", "--accept-revival"))
+	must(t, mirrorError(t, vault.File, c.File, "--restore", "--accept-revival"))
 	var broken error
 	if u.expect("designs", "k", nil) != nil {
 		must(t, u.expect("designs", "k", []byte("saved")))
@@ -90,9 +91,27 @@ func TestTheMirrorCopiesAHeaderThatEndsInANoBreakSpace(t *testing.T) {
 	r.Header.Set("Content-Disposition", "attachment; filename=a\u00a0")
 	status, _ := send(r)
 	same(t, "the upload's status", status, http.StatusOK)
-	err := mirrorError(t, c, vault)
+	err := mirrorError(t, c.File, vault.File)
 	if err != nil && !strings.Contains(err.Error(), "SignatureDoesNotMatch") {
 		t.Fatal(err)
 	}
 	known.Bug(t, err)
+}
+
+// A proxy stands for the salvage: it sets the mark that a salvaged cluster sends.
+func TestARestoreReplacesOrNamesAVersionThatASalvageHasUndone(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", []byte("old"))))
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	salvaged := c.behind(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set(extension.SalvagedHeader, "7")
+		return false
+	})
+	var broken error
+	if mirrorError(t, vault.File, salvaged, "--restore", "--accept-revival") == nil && u.expect("designs", "k", []byte("old")) == nil {
+		broken = errors.New("the restore has succeeded, and left the older version")
+	}
+	known.Bug(t, broken)
 }

@@ -268,3 +268,33 @@ func TestADownloadOfADeletedBucketOutlastsAPartition(t *testing.T) {
 	}
 	known.Bug(t, err)
 }
+
+// The first call has timed out, and no attempt of it has stored the part.
+func TestAStalledAttemptAtAPartUndoesNoLaterSending(t *testing.T) {
+	s := newScript(t)
+	u, n := s.sendUpload(), s.outsider()
+	var slow object.Staged
+	s.do(t, n, func(c *object.Service) error {
+		reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))
+		if err != nil {
+			return err
+		}
+		upload, err := c.Resume(filesBucket, u.Upload)
+		if err == nil {
+			slow, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("old")), Size: 3, Reserved: &reserved})
+		}
+		return err
+	})
+	s.do(t, n, sendPartOf(u, "new", nil))
+	var broken error
+	s.do(t, n, func(c *object.Service) error {
+		defer slow.Close()
+		_, _ = slow.Commit(record.Meta{ETag: "old"}) // it may be refused
+		parts, _, err := c.Parts(filesBucket, u.Upload, 99, 1)
+		if err == nil && parts[0].Meta.ETag != "new" {
+			broken = fmt.Errorf("%q counts", parts[0].Meta.ETag)
+		}
+		return err
+	})
+	known.Bug(t, broken)
+}

@@ -28,3 +28,23 @@ func TestADiskThatGoesBackByUnderASecondIsAFault(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+func TestADrainLongAfterASalvageWaitsForNoReleasedBlob(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.salvagedWithout(a, b, c)
+	leaver, stayers := r.servers[3], []*server{c, r.servers[4], r.servers[5]}
+	released := r.put(r.servers[3:6]...)
+	r.wait(aWhile)
+	r.kill(leaver)
+	r.move(stayers...)
+	r.awaitComplete()
+	r.release(released, stayers...)
+	released.undecided = true
+	r.boot(leaver)
+	r.wait(aWhile)
+	var broken error
+	if leaver.holder.HasStrays() {
+		broken = errors.New("a drain would wait until the next renewal")
+	}
+	known.Bug(t, broken)
+}

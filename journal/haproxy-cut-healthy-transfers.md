@@ -1,0 +1,11 @@
+# K8: HAProxy cut healthy transfers
+
+**Found by** a tester (a model). The shipped file cut transfers on a busy server, and the end of a download at a graceful stop. It failed with TLS servers and with 100 metadata headers.
+
+**Cause.** A server that failed a quick check lost its connections.
+
+**Fix.** Such a server only gets no new requests. The file takes TLS servers and hundreds of headers, and answers in S3's errors.
+
+**Cost.** A call that has reached a paused server [waits for up to 50 s](haproxy-cut-a-pausing-upload.md). That is open.
+
+**Test.** `TestHAProxyEndsADownloadFromAServerThatHasStopped`, `TestTheAWSCLIWorksThroughHAProxyWithTLS`. `TestHAProxySendsAReadElsewhereIfItsServerFreezes` is expected to fail.

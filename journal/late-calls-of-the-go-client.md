@@ -1,0 +1,9 @@
+# Late calls of the Go client undo later ones (open)
+
+**Found by** two testers (models), with a relay that held a call back past its deadline. A late PutBucketCors replaced newer rules, a late CreateBucket brought back a deleted bucket, and a late UploadPart replaced a later sending of its part.
+
+**Cause.** A call on a bucket carries a date, which is compared only with the bucket's creation. An attempt at a part gives up its reservation before its body is read, so that the sending that ends last counts. [An earlier fix](a-slow-attempt-at-a-part.md) covers only a call of which another attempt has landed.
+
+**Fix.** None yet.
+
+**Test.** `TestALateCallOnABucketUndoesNoLaterOne` and `TestAStalledAttemptAtAPartUndoesNoLaterSending` are expected to fail.
