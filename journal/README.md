@@ -150,8 +150,10 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K5: a drained server took files again once it was wiped](a-wiped-drained-server.md)
 - [A small file with three damaged copies (K6)](a-lost-small-file.md)
 - [The documented backup dropped files (K7)](a-backup-that-dropped-files.md)
+- [K8: HAProxy cut healthy transfers](haproxy-cut-healthy-transfers.md)
 - [K9: one zone in several spellings](zones-as-typed.md)
 - [An import revived revoked keys (K10)](an-import-that-revived-keys.md)
+- [K11: a slow PUT landed in a bucket that was made again](a-slow-put-into-a-new-bucket.md)
 - [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
 - [False alarms of lost and unreachable files (K13)](false-alarms-of-lost-files.md)
 - [K14: a reservation from before a rotation got 400](a-reservation-from-before-a-rotation.md)
@@ -168,11 +170,13 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Large requests killed a console (K24)](a-console-out-of-memory.md)
 - [K25: a server that reached few others stayed ready](a-stranded-server.md)
 - [A late disk's group waited for a dead disk (K26)](a-late-disk-awaited-a-dead-one.md)
+- [K27, K28 and K45: stalls under overload (open)](stalls-under-overload.md)
 - [A vouch for a disk that went back unseen (K30)](a-vouch-for-a-disk-that-went-back.md)
 - [A disk of pieces went back by under a second (K31)](a-disk-that-went-back-by-under-a-second.md)
 - [A returning holder dropped the last good copy (K32)](the-last-good-copy-was-dropped.md)
 - [K33: a write that was held up undid a later one](a-write-that-was-held-up.md)
 - [K34: the Go client wrote with no reservation](writes-with-no-reservation.md)
+- [K35: forked workers both win a lock (open)](forked-workers.md)
 - [A whole read that never ended (K36)](a-whole-read-that-never-ended.md)
 - [K37: servers that were cut off together honoured a revoked key](a-revoked-key-in-a-partition.md)
 - [K39: erasing could be late while status said nothing](erasing-late-in-silence.md)
@@ -180,10 +184,12 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K41: racing Completes got 500](racing-completes.md)
 - [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
 - [K43: a server that had turned records away counted as a copy](records-turned-away.md)
+- [K44: a group waits for a needless salvage (open)](a-needless-salvage.md)
 - [K46: ErrIndeterminate with no fault](a-hedge-that-was-dropped-too-late.md)
 - [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)
 - [A stranger's disk of 0.2.0 had its pieces deleted (K48)](a-strangers-disk-of-0.2.0.md)
 - [K49: a late command stopped a server whose routes were back](a-late-restart-command.md)
+- [K50: a download is cut, and a listing is slow, beside a dead server (open)](a-download-and-a-listing-beside-a-dead-server.md)
 - [Nothing served after every process got a new address (K51)](new-addresses-for-everyone.md)
 - [An older data file of the same size was no fault (K52)](an-older-data-file-of-the-same-size.md)
 - [K54: HAProxy hid a close](a-close-that-haproxy-hid.md)
@@ -200,6 +206,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A new server emptied part of another cluster's disk (K65)](a-strangers-disk-was-emptied.md)
 - [One failed read erased a sound piece (K66)](a-failed-read-erased-a-piece.md)
 - [K67: a drain let go of the only copies](draining-a-salvaged-server.md)
+- [K68: the manual had files deleted that the backup had](unreachable-files-in-a-restore.md)
 - [Intact files were called lost after a salvage from backups (K69)](intact-files-called-lost-after-a-salvage.md)
 - [Restored copies of 0.1.0 were called lost (K70)](restored-copies-of-0.1.0-called-lost.md)
 - [A journal of records that was cut short (K71)](a-journal-that-was-cut-short.md)
@@ -267,6 +274,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A steady slow download was cut (K133)](a-steady-download-was-cut.md)
 - [A Complete acknowledged a file whose parts were lost](a-complete-of-lost-parts.md)
 - [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
+- [A condemned bucket refuses while the control plane is down (open)](a-condemned-bucket-with-no-control-plane.md)
 - [A controller whose disk hung stopped the control plane](a-controller-whose-disk-hung.md)
 - [A crash loop made a server throw away its sound disks](too-many-starts.md)
 - [A daily backup deleted what a salvage had lost](a-backup-after-a-salvage.md)
@@ -283,9 +291,11 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
 - [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
+- [A server cannot start with no inode at all (open)](no-inode-at-all.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
+- [After a salvage, drains still wait for a renewal (open)](a-drain-long-after-a-salvage.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
 - [Calls of the Go client waited on a paused server for ever](calls-that-waited-on-a-paused-server.md)
@@ -293,12 +303,16 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
+- [Late calls of the Go client undo later ones (open)](late-calls-of-the-go-client.md)
+- [Long writes are taken for late ones (open)](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
+- [One member's reboot stops the control plane while a zone is down (open)](a-reboot-while-a-zone-is-down.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
 - [Racing overwrites pass a quota (open)](racing-overwrites-and-a-quota.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
+- [What a restore and an import still get wrong (open)](what-a-restore-gets-wrong.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
 
