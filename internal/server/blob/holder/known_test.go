@@ -32,13 +32,10 @@ func TestADiskThatGoesBackByUnderASecondIsAFault(t *testing.T) {
 func TestADrainLongAfterASalvageWaitsForNoReleasedBlob(t *testing.T) {
 	r, a, b, c := newRig(t)
 	r.salvagedWithout(a, b, c)
-	leaver, stayers := r.servers[3], []*server{c, r.servers[4], r.servers[5]}
 	released := r.put(r.servers[3:6]...)
 	r.wait(aWhile)
-	r.kill(leaver)
-	r.move(stayers...)
-	r.awaitComplete()
-	r.release(released, stayers...)
+	leaver := r.giveUp(1)[0]
+	wideRig{rig: r}.release(released, slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return s == leaver })...)
 	released.undecided = true
 	r.boot(leaver)
 	r.wait(aWhile)
