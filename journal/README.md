@@ -286,6 +286,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A drain took the cluster's domain with it](a-drain-that-took-a-domain.md)
 - [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
+- [A file's second is marked wrongly (open)](seconds-that-are-marked-wrongly.md)
 - [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
@@ -308,6 +309,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
 - [One member's reboot stops the control plane while a zone is down (open)](a-reboot-while-a-zone-is-down.md)
+- [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
 - [Racing overwrites pass a quota (open)](racing-overwrites-and-a-quota.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)

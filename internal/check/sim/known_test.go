@@ -298,3 +298,53 @@ func TestAStalledAttemptAtAPartUndoesNoLaterSending(t *testing.T) {
 	})
 	known.Bug(t, broken)
 }
+
+// datedK saves the key "k", and returns what its record says of its date.
+func (s *sim) datedK(t *testing.T) (meta record.Meta) {
+	s.do(t, s.nodes[0], putOf("b", "k", 1))
+	s.do(t, s.nodes[0], func(c *object.Service) error {
+		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
+		if err == nil {
+			meta = file.Meta
+		}
+		return err
+	})
+	return meta
+}
+
+func TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
+	first := s.datedK(t)
+	s.do(t, s.nodes[0], putOf("b", "k", -1))
+	s.do(t, s.nodes[0], deleteB)
+	s.do(t, s.nodes[0], createB)
+	second := s.datedK(t)
+	if first.Modified/int64(time.Second) != second.Modified/int64(time.Second) {
+		t.Fatal("the two saves are not in one second")
+	}
+	var broken error
+	if !second.SharedSecond {
+		broken = errors.New("If-Modified-Since would take the new file for the old one")
+	}
+	known.Bug(t, broken)
+}
+
+func TestPartsOfOtherKeysShareNoFilesSecond(t *testing.T) {
+	s, u := scripted(t, 4, time.Hour, "b"), record.Upload{File: "other"}
+	s.do(t, s.nodes[0], func(c *object.Service) (err error) { u.ID, err = c.CreateUpload("b", u.File, nil, nil); return err })
+	s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
+	for number := range uint16(300) {
+		s.on(s.nodes[1], func(c *object.Service) {
+			if err := s3test.WritePart(c, "b", u, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"}); err != nil {
+				s.Fail(err)
+			}
+		})
+	}
+	s.Run(500 * ms)
+	var broken error
+	if s.datedK(t).SharedSecond {
+		broken = errors.New("a file that was saved once would fail If-Unmodified-Since with its own date")
+	}
+	known.Bug(t, broken)
+}

@@ -1,0 +1,11 @@
+# A file's second is marked wrongly (open)
+
+**Found by** a tester (a model), in [the fix for two saves in one second](two-saves-in-one-second.md).
+
+**How it showed.** Beside 400 parts a second to other keys, half of the files that were saved once got 412 for their own date, for good. That is new since 0.3.0. And a file got a false 304 after its bucket had been deleted and made again within the second.
+
+**Cause.** The proposals that do not fit an owner's list stand for every key of the route, and count as a rival. A new bucket has none of the old one's records.
+
+**Fix.** None yet.
+
+**Test.** `TestPartsOfOtherKeysShareNoFilesSecond` and `TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared` are expected to fail.
