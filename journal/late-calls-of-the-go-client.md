@@ -1,9 +1,9 @@
-# Late calls of the Go client undo later ones (open)
+# Late calls of the Go client undo later ones (partly open)
 
 **Found by** two testers (models), with a relay that held a call back past its deadline. A late PutBucketCors replaced newer rules, a late CreateBucket brought back a deleted bucket, and a late UploadPart replaced a later sending of its part.
 
 **Cause.** A call on a bucket carries a date, which is compared only with the bucket's creation. An attempt at a part gives up its reservation before its body is read, so that the sending that ends last counts. [An earlier fix](a-slow-attempt-at-a-part.md) covers only a call of which another attempt has landed.
 
-**Fix.** None yet.
+**Fix.** An attempt at a part that finds other bytes sent since its reservation gets 410, so it counts only if its client is still there to send it again. A body that cannot be resent would fail for good, so that one still counts. The calls on buckets are open.
 
-**Test.** `TestALateCallOnABucketUndoesNoLaterOne` and `TestAStalledAttemptAtAPartUndoesNoLaterSending` are expected to fail.
+**Test.** `TestAStalledAttemptAtAPartUndoesNoLaterSending`. `TestALateCallOnABucketUndoesNoLaterOne` and `TestAStalledPartThatCannotBeResentUndoesNoLaterSending` are expected to fail.

@@ -1,4 +1,4 @@
-# A file's second is marked wrongly (open)
+# A file's second is marked wrongly (partly open)
 
 **Found by** a tester (a model), in [the fix for two saves in one second](two-saves-in-one-second.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The proposals that do not fit an owner's list stand for every key of the route, and count as a rival. A new bucket has none of the old one's records.
 
-**Fix.** None yet.
+**Fix.** Proposals of parts, which stay after their commit, no longer count. Those of files still do, and the new bucket is not mended.
 
-**Test.** `TestPartsOfOtherKeysShareNoFilesSecond` and `TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared` are expected to fail.
+**Test.** `TestPartsOfOtherKeysShareNoFilesSecond`, `TestPartsThatOverflowAreNoRivalsOfAFile`. `TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared` is expected to fail.

@@ -184,14 +184,6 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 		if err := q.refuseEarly(&write); err != nil {
 			return none, err
 		}
-		// Its own work makes such a copy late, and it must still succeed on a key that others keep saving.
-		if write.If == nil && write.Reserved == nil && write.Since == nil && !q.copiesOntoItself() {
-			began, err := q.Backend.ReserveSwap(q.bucket, q.key, nil)
-			if err != nil {
-				return none, err
-			}
-			write.Began = &began
-		}
 	}
 	if q.copiesOntoItself() {
 		changed := errSourceChanged
@@ -199,6 +191,11 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 			changed = coord.ErrReservationExpired // so it is the client that copies again
 		}
 		write.If = ifStill(from.Origin, changed, write.If)
+	}
+	if b.size > record.MaxBlobSize {
+		if err := q.noteStart(&write); err != nil {
+			return none, err
+		}
 	}
 	original := from.Meta
 	sum := storedChecksum(original.Headers)

@@ -15,6 +15,8 @@ const (
 	dryRead, dryReads = 2 * coord.Prompt, time.Second
 	// smallBody fits into any socket, so the kernel knows when it came.
 	smallBody = 16 << 10
+	// bufferedMiB is more than the sockets of a client, a proxy and this server hold between them.
+	bufferedMiB = 24
 )
 
 // holdup knows since when this server has kept a body waiting. The client may have sent all of it then, into its own
@@ -27,6 +29,9 @@ type holdup struct {
 	// read is when the last read ended, and beat when the process was last seen to run.
 	read, beat time.Time
 	timer      *time.Timer // nil once it is stopped
+	// passed says when each of the last whole MiBs of got had been read. The client was still sending at the oldest.
+	got    int64
+	passed [bufferedMiB + 1]time.Time
 }
 
 // newHoldup begins to watch a body whose request came at some time. It must be stopped.
@@ -87,6 +92,7 @@ func (h *holdup) readFrom(body io.Reader, p []byte) (int, error) {
 	h.mu.Lock()
 	h.running()
 	h.read = time.Now()
+	h.count(n)
 	took := min(h.read.Sub(began), h.read.Sub(h.woke))
 	h.dry += took
 	if took > dryRead || h.dry > dryReads {
@@ -97,6 +103,17 @@ func (h *holdup) readFrom(body io.Reader, p []byte) (int, error) {
 		h.stop()
 	}
 	return n, err
+}
+
+func (h *holdup) count(n int) {
+	for mib := h.got>>20 + 1; mib <= (h.got+int64(n))>>20; mib++ {
+		copy(h.passed[:], h.passed[1:])
+		h.passed[bufferedMiB] = h.read
+	}
+	h.got += int64(n)
+	if !h.since.IsZero() && h.since.Before(h.passed[0]) {
+		h.since = h.passed[0]
+	}
 }
 
 // waited returns how long ago the client may have sent its last byte, if that has been held up.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,10 +32,17 @@ func TestABodyThatTheServerHasHeldUpDatesFromThen(t *testing.T) {
 			read(h, func() { time.Sleep(heartbeat) })
 		}
 	}
+	backPressure := func(h *holdup) {
+		for range 4 * bufferedMiB {
+			time.Sleep(time.Second)
+			_, _ = h.readFrom(bytes.NewReader(make([]byte, 1<<20)), make([]byte, 1<<20))
+		}
+	}
 	for name, test := range map[string]struct {
 		steps []func(*holdup)
 		want  time.Duration
 	}{
+		"more than any buffer holds":     {[]func(*holdup){backPressure}, bufferedMiB * time.Second},
 		"a slow client":                  {[]func(*holdup){prompt, slowClient}, 0},
 		"before the first read":          {[]func(*holdup){slowServer}, long},
 		"between reads, twice":           {[]func(*holdup){prompt, slowServer, prompt, slowServer}, 2 * long},

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"baton.example/baton/internal/check/known"
@@ -26,24 +25,4 @@ func TestAnEndlessHeaderIsRefusedOnceItHasTooManyNames(t *testing.T) {
 		broken = errors.New("the server holds the header, and waits for more")
 	}
 	known.Bug(t, broken)
-}
-
-// No buffer holds a gigabyte, so the client cannot have left before the last few reads.
-func TestAHugeBodyOnSlowDisksDoesNotDateFromItsStart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		began, chunk := time.Now(), make([]byte, 1<<20)
-		h := newHoldup(began)
-		defer h.stop()
-		for range 1024 {
-			time.Sleep(150 * time.Millisecond)
-			if _, err := h.readFrom(readThat(func() {}), chunk); err != nil {
-				t.Fatal(err)
-			}
-		}
-		var broken error
-		if h.waited() > time.Since(began)/2 {
-			broken = fmt.Errorf("it counts as held up for %v, and so yields to any write since", h.waited())
-		}
-		known.Bug(t, broken)
-	})
 }

@@ -138,7 +138,7 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 	if err != nil {
 		return meta, err
 	}
-	reserved, err := q.reservation()
+	reserved, once, err := q.reservationOfFile()
 	if err != nil {
 		return meta, err
 	}
@@ -157,7 +157,7 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 		}
 	}
 	stage := func(w object.Write) (object.Staged, error) { return upload.Stage(number, w) }
-	_, err = q.store(stage, object.Write{Abandoned: q.abandoned, Reserved: reserved}, b, &meta)
+	_, err = q.store(stage, object.Write{Abandoned: q.abandoned, Reserved: reserved, Since: once}, b, &meta)
 	return meta, err
 }
 

@@ -232,7 +232,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	s.do(t, n, func(c *object.Service) error {
 		upload, err := c.Resume(filesBucket, u.Upload)
 		if err == nil {
-			staged, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("slow")), Size: 4, Reserved: slow})
+			staged, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("slow")), Size: 4, Since: slow})
 		}
 		return err
 	})

@@ -1,8 +1,14 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"baton.example/baton/internal/check/s3test"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/object"
 )
 
 // startOfASecond waits until a second has just begun.
@@ -48,5 +54,22 @@ func TestAFileSaysWhetherItsSecondIsShared(t *testing.T) {
 				t.Errorf("got %v", got)
 			}
 		})
+	}
+}
+
+func TestPartsOfOtherKeysShareNoFilesSecond(t *testing.T) {
+	s, u := scripted(t, 4, time.Hour, "b"), record.Upload{File: "other"}
+	s.do(t, s.nodes[0], func(c *object.Service) (err error) { u.ID, err = c.CreateUpload("b", u.File, nil, nil); return err })
+	s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
+	for number := range uint16(300) {
+		s.on(s.nodes[1], func(c *object.Service) {
+			if err := s3test.WritePart(c, "b", u, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"}); err != nil {
+				s.Fail(err)
+			}
+		})
+	}
+	s.Run(500 * ms)
+	if s.datedK(t).SharedSecond {
+		t.Error("a file that was saved once would fail If-Unmodified-Since with its own date")
 	}
 }

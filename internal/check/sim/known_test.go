@@ -269,34 +269,8 @@ func TestADownloadOfADeletedBucketOutlastsAPartition(t *testing.T) {
 	known.Bug(t, err)
 }
 
-// The first call has timed out, and no attempt of it has stored the part.
-func TestAStalledAttemptAtAPartUndoesNoLaterSending(t *testing.T) {
-	s := newScript(t)
-	u, n := s.sendUpload(), s.outsider()
-	var slow object.Staged
-	s.do(t, n, func(c *object.Service) error {
-		reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))
-		if err != nil {
-			return err
-		}
-		upload, err := c.Resume(filesBucket, u.Upload)
-		if err == nil {
-			slow, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("old")), Size: 3, Reserved: &reserved})
-		}
-		return err
-	})
-	s.do(t, n, sendPartOf(u, "new", nil))
-	var broken error
-	s.do(t, n, func(c *object.Service) error {
-		defer slow.Close()
-		_, _ = slow.Commit(record.Meta{ETag: "old"}) // it may be refused
-		parts, _, err := c.Parts(filesBucket, u.Upload, 99, 1)
-		if err == nil && parts[0].Meta.ETag != "new" {
-			broken = fmt.Errorf("%q counts", parts[0].Meta.ETag)
-		}
-		return err
-	})
-	known.Bug(t, broken)
+func TestAStalledPartThatCannotBeResentUndoesNoLaterSending(t *testing.T) {
+	known.Bug(t, stallAPart(t, func(r *coord.Reservation) object.Write { return object.Write{Since: r} }))
 }
 
 // datedK saves the key "k", and returns what its record says of its date.
@@ -326,25 +300,6 @@ func TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared(t *testing.T) {
 	var broken error
 	if !second.SharedSecond {
 		broken = errors.New("If-Modified-Since would take the new file for the old one")
-	}
-	known.Bug(t, broken)
-}
-
-func TestPartsOfOtherKeysShareNoFilesSecond(t *testing.T) {
-	s, u := scripted(t, 4, time.Hour, "b"), record.Upload{File: "other"}
-	s.do(t, s.nodes[0], func(c *object.Service) (err error) { u.ID, err = c.CreateUpload("b", u.File, nil, nil); return err })
-	s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
-	for number := range uint16(300) {
-		s.on(s.nodes[1], func(c *object.Service) {
-			if err := s3test.WritePart(c, "b", u, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"}); err != nil {
-				s.Fail(err)
-			}
-		})
-	}
-	s.Run(500 * ms)
-	var broken error
-	if s.datedK(t).SharedSecond {
-		broken = errors.New("a file that was saved once would fail If-Unmodified-Since with its own date")
 	}
 	known.Bug(t, broken)
 }

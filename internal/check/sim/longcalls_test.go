@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -65,4 +66,42 @@ func TestALongCopySucceedsBehindASaveThatCameMeanwhile(t *testing.T) {
 		return err
 	})
 	s.mustRead(saved)
+}
+
+// stallAPart holds an attempt at a part back until the part has been sent anew. It returns an error if the attempt then counts.
+func stallAPart(t *testing.T, write func(*coord.Reservation) object.Write) error {
+	s := newScript(t)
+	u, n := s.sendUpload(), s.outsider()
+	var slow object.Staged
+	s.do(t, n, func(c *object.Service) error {
+		reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))
+		if err != nil {
+			return err
+		}
+		upload, err := c.Resume(filesBucket, u.Upload)
+		if err == nil {
+			w := write(&reserved)
+			w.Body, w.Size = blob.From(strings.NewReader("old")), 3
+			slow, err = upload.Stage(99, w)
+		}
+		return err
+	})
+	s.do(t, n, sendPartOf(u, "new", nil))
+	var broken error
+	s.do(t, n, func(c *object.Service) error {
+		defer slow.Close()
+		_, _ = slow.Commit(record.Meta{ETag: "old"}) // it may be refused
+		parts, _, err := c.Parts(filesBucket, u.Upload, 99, 1)
+		if err == nil && parts[0].Meta.ETag != "new" {
+			broken = fmt.Errorf("%q counts", parts[0].Meta.ETag)
+		}
+		return err
+	})
+	return broken
+}
+
+func TestAStalledAttemptAtAPartUndoesNoLaterSending(t *testing.T) {
+	if err := stallAPart(t, func(r *coord.Reservation) object.Write { return object.Write{Reserved: r} }); err != nil {
+		t.Error(err)
+	}
 }

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -137,12 +138,15 @@ func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
 
 func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 	var shared *coord.Reservation
-	if r := req.Reserved; r != nil {
+	if r, resendable := cmp.Or(req.Reserved, req.Since), req.Reserved != nil; r != nil {
+		req.Reserved, req.Since = r, nil
 		// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
 		if followed, err := u.hasPart(u.NumberPrefix(number), func(origin record.Version) bool { return origin.Above(r.Version) }); err != nil {
 			return nil, err
-		} else if !followed {
+		} else if !followed && resendable {
 			shared, req.Reserved = r, nil
+		} else if !followed {
+			req.Reserved = nil
 		}
 	}
 	p := &stagedPart{of: u.multipart, number: number, shared: shared, stopRenewing: u.keepAlive(u.found)}
@@ -183,14 +187,22 @@ func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
 }
 
 // twin returns the origin of a sending of the same bytes since the reservation, or zero. The call has then taken effect,
-// and its client may have sent the part anew.
+// and its client may have sent the part anew. If there are only other bytes, the client may have given up on this call:
+// it must say by a new reservation that it has not.
 func (p *stagedPart) twin(etag string) (origin record.Version, err error) {
+	followed := false
 	err = p.of.eachPart(p.of.NumberPrefix(p.number), "", func(other Part) bool {
-		if other.Meta.ETag == etag && other.Origin.Above(p.shared.Version) {
-			origin = other.Origin
+		if other.Origin.Above(p.shared.Version) {
+			followed = true
+			if other.Meta.ETag == etag {
+				origin = other.Origin
+			}
 		}
 		return origin.IsZero()
 	})
+	if err == nil && followed && origin.IsZero() {
+		err = coord.ErrReservationExpired
+	}
 	return origin, err
 }
 

@@ -27,6 +27,7 @@ const (
 type proposal struct {
 	// subject is the hash of the name whose later writes must count past the version.
 	subject uint64
+	ofPart  bool
 	version record.Version
 	// over opens once no round needs to wait for the proposal any longer.
 	over *env.Latch
@@ -42,11 +43,16 @@ type proposals struct {
 	open []proposal
 	// overflow stands for all the proposals that did not fit. It has their highest window and their highest counter.
 	overflow record.Version
+	// overflowOfFiles is the highest counter of those that are not of parts. Those of parts stay, and so overflow under any load.
+	overflowOfFiles uint64
 }
 
 // highest returns the highest counter that may have been proposed for a subject, in a version that is not the asker's own.
 func (p *proposals) highest(subject uint64, own func(record.Version) bool) uint64 {
-	counter := p.overflow.Counter
+	return max(p.overflow.Counter, p.highestOpen(subject, own))
+}
+
+func (p *proposals) highestOpen(subject uint64, own func(record.Version) bool) (counter uint64) {
 	for _, other := range p.open {
 		if other.subject == subject && !own(other.version) {
 			counter = max(counter, other.version.Counter)
@@ -56,7 +62,7 @@ func (p *proposals) highest(subject uint64, own func(record.Version) bool) uint6
 }
 
 // add remembers a proposal. It takes the place of the same attempt's lower one.
-func (p *proposals) add(subject uint64, v record.Version, now time.Duration) {
+func (p *proposals) add(subject uint64, ofPart bool, v record.Version, now time.Duration) {
 	sameAttempt := func(q proposal) bool {
 		return q.subject == subject && q.version.Write == v.Write && q.version.Attempt == v.Attempt
 	}
@@ -68,7 +74,7 @@ func (p *proposals) add(subject uint64, v record.Version, now time.Duration) {
 	if len(p.open) == maxProposals {
 		p.spill()
 	}
-	p.open = append(p.open, proposal{subject, v, new(env.Latch), now})
+	p.open = append(p.open, proposal{subject, ofPart, v, new(env.Latch), now})
 }
 
 // spill folds the lower half of the proposals into overflow.
@@ -77,6 +83,9 @@ func (p *proposals) spill() {
 	for _, low := range p.open[maxProposals/2:] {
 		p.overflow.Window = max(p.overflow.Window, low.version.Window)
 		p.overflow.Counter = max(p.overflow.Counter, low.version.Counter)
+		if !low.ofPart {
+			p.overflowOfFiles = max(p.overflowOfFiles, low.version.Counter)
+		}
 		low.over.Open()
 	}
 	p.open = slices.Delete(p.open, maxProposals/2, maxProposals)
@@ -110,11 +119,13 @@ func (p *proposals) drop(match func(proposal) bool) {
 func (p *proposals) dropBefore(floor record.WindowNum) {
 	p.drop(func(q proposal) bool { return q.version.Window < floor })
 	if p.overflow.Window < floor {
-		p.overflow = record.Version{}
+		p.overflow, p.overflowOfFiles = record.Version{}, 0
 	}
 }
 
-func (p *proposals) clone() proposals { return proposals{slices.Clone(p.open), p.overflow} }
+func (p *proposals) clone() proposals {
+	return proposals{slices.Clone(p.open), p.overflow, p.overflowOfFiles}
+}
 
 // hearProposal notes what an admitted query proposes, and returns the highest counter that others have proposed.
 // The caller holds the lock.
@@ -134,7 +145,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	subject := subjectOf(q.Key)
 	highest := a.held.proposals.highest(subject, func(v record.Version) bool { return v == q.Version })
 	if !q.Version.IsZero() {
-		a.held.proposals.add(subject, q.Version, o.Runtime.Elapsed())
+		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Version, o.Runtime.Elapsed())
 	}
 	return highest
 }
@@ -175,7 +186,7 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 func (o *Owner) rival(q *wire.Query) (counter uint64) {
 	if q.Write != 0 {
 		o.withProposals(q.Under.Route, func(p *proposals) {
-			counter = p.highest(subjectOf(q.Key), func(v record.Version) bool { return v.Write == q.Write })
+			counter = max(p.overflowOfFiles, p.highestOpen(subjectOf(q.Key), func(v record.Version) bool { return v.Write == q.Write }))
 		})
 	}
 	return counter

@@ -152,3 +152,22 @@ func TestAProposalThatWasLeftLongAgoHoldsUpNoRound(t *testing.T) {
 		t.Fatalf("%v after %v", reply.Status, took)
 	}
 }
+
+func TestPartsThatOverflowAreNoRivalsOfAFile(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	overflow := func(name func(int) string) uint64 {
+		for i := range maxProposals + 1 {
+			r.propose(u, name(i), 50)
+		}
+		var reply *wire.Reply
+		r.do(func() { reply = r.Query(&wire.Query{Under: u, Key: key("a"), Intent: wire.Propose, Write: 7}) })
+		return r.want(reply, wire.OK).Rival
+	}
+	if got := overflow(func(i int) string { return record.Upload{File: "a"}.PartName(record.Part{Number: uint16(i + 1)}) }); got != 0 {
+		t.Errorf("behind parts, the rival is %d", got)
+	}
+	if got := overflow(func(i int) string { return fmt.Sprint("file", i) }); got != 50 {
+		t.Errorf("behind files, the rival is %d", got)
+	}
+}
