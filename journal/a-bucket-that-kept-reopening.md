@@ -8,4 +8,6 @@
 
 **Fix.** From format 4 the deleter tells the controller every second that it is still listing. Other requests still wait 2 s at most.
 
-**Test.** `TestABucketThatTakesLongToListIsDeleted`.
+**Still open.** A second tester (a model) found that any request which has waited so long reopens the bucket, even a read, and the listing starts again.
+
+**Test.** `TestABucketThatTakesLongToListIsDeleted`. `TestABucketThatTakesLongToListIsDeletedBesideAReader` is expected to fail.

@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/env"
 )
 
 // only returns an outcome that is nil or the bug's own error. Any other fails the test.
@@ -302,4 +303,18 @@ func TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared(t *testing.T) {
 		broken = errors.New("If-Modified-Since would take the new file for the old one")
 	}
 	known.Bug(t, broken)
+}
+
+func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
+	f := emptiedWithAnOwnerDown(t)
+	n, reading := f.outsider(), true
+	f.on(n, func(c *object.Service) {
+		for reading {
+			_ = c.HeadBucket("b") // it may be refused, or find no bucket
+			env.Sleep(n.process, time.Second)
+		}
+	})
+	err := f.try(n, deleteB)
+	reading = false
+	known.Bug(t, only(t, coord.ErrUnavailable, err))
 }
