@@ -286,7 +286,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A drain took the cluster's domain with it](a-drain-that-took-a-domain.md)
 - [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
-- [A file's second is marked wrongly (open)](seconds-that-are-marked-wrongly.md)
+- [A file's second is marked wrongly (partly open)](seconds-that-are-marked-wrongly.md)
 - [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
@@ -296,6 +296,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
+- [A write of over 24 MiB that was held up undoes a later one (open)](a-held-up-write-of-over-24-mib.md)
 - [After a salvage, drains still wait for a renewal (open)](a-drain-long-after-a-salvage.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
@@ -304,8 +305,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
-- [Late calls of the Go client undo later ones (open)](late-calls-of-the-go-client.md)
-- [Long writes are taken for late ones (open)](long-writes-taken-for-late.md)
+- [Late calls of the Go client undo later ones (partly open)](late-calls-of-the-go-client.md)
+- [Long writes are taken for late ones (partly open)](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
 - [One member's reboot stops the control plane while a zone is down (open)](a-reboot-while-a-zone-is-down.md)

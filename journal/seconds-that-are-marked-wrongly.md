@@ -6,6 +6,6 @@
 
 **Cause.** The proposals that do not fit an owner's list stand for every key of the route, and count as a rival. A new bucket has none of the old one's records.
 
-**Fix.** Proposals of parts, which stay after their commit, no longer count. Those of files still do, and the new bucket is not mended.
+**Fix.** Proposals of parts, which stay after their commit, no longer count. Those of files still do, and the new bucket is not mended. A second tester (a model) found that parts can also push a file's own reservation out of the list, which then counts as its rival. That is open too.
 
-**Test.** `TestPartsOfOtherKeysShareNoFilesSecond`, `TestPartsThatOverflowAreNoRivalsOfAFile`. `TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared` is expected to fail.
+**Test.** `TestPartsOfOtherKeysShareNoFilesSecond`, `TestPartsThatOverflowAreNoRivalsOfAFile`. `TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared` and `TestPartsOfOtherKeysShareNoReservedFilesSecond` are expected to fail.

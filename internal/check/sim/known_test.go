@@ -318,3 +318,31 @@ func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
 	reading = false
 	known.Bug(t, only(t, coord.ErrUnavailable, err))
 }
+
+// The parts push the file's own reservation out of the owners' lists.
+func TestPartsOfOtherKeysShareNoReservedFilesSecond(t *testing.T) {
+	s, u := newSlowWriter(t), &upload{Upload: record.Upload{File: "other"}}
+	var reserved coord.Reservation
+	s.do(t, s.n, func(c *object.Service) (err error) {
+		if u.ID, err = c.CreateUpload("b", u.File, nil, nil); err == nil {
+			reserved, err = c.Reserve("b", "k")
+		}
+		return err
+	})
+	for number := range uint16(1200) {
+		s.do(t, s.n, func(c *object.Service) error {
+			return s3test.WritePart(c, "b", u.Upload, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"})
+		})
+	}
+	s.Run(4 * time.Second)
+	s.do(t, s.n, writeK(object.Write{Reserved: &reserved}))
+	var broken error
+	s.do(t, s.n, func(c *object.Service) error {
+		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
+		if err == nil && file.Meta.SharedSecond {
+			broken = errors.New("a file that was saved once would fail If-Unmodified-Since with its own date")
+		}
+		return err
+	})
+	known.Bug(t, broken)
+}
