@@ -296,7 +296,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
-- [A write of over 24 MiB that was held up undoes a later one (open)](a-held-up-write-of-over-24-mib.md)
+- [A write of over 24 MiB that was held up undoes a later one](a-held-up-write-of-over-24-mib.md)
 - [After a salvage, drains still wait for a renewal (open)](a-drain-long-after-a-salvage.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)

@@ -7,6 +7,6 @@ A copy or such a PUT to a new key got 503 if it outlasted `grace` and a handover
 
 **Cause.** A copy's own work counts as being held up, and so does all of a body that the server reads slowly. Such a write, or one that is sent only once, yields to whatever came since. Only [a plain rival](a-copy-onto-a-busy-key.md) lets it succeed as replaced.
 
-**Fix.** A body counts as held up only for its last 24 MiB, which is more than the sockets on its way hold. A PUT of over 8 MiB notes the key's state as it begins, as a copy does, at the cost of one read. The rest is open.
+**Fix.** A body counts as held up only for its last 128 MiB, which is more than the sockets on its way hold. A PUT of over 8 MiB notes the key's state as it begins, as a copy does, at the cost of one read. The rest is open.
 
 **Test.** `TestABodyThatTheServerHasHeldUpDatesFromThen` shows the bound. `TestALongCopyOutlastsAConditionalWriteAndAHandover`, `TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause` and `TestAStreamedUploadOutlastsAConditionalWrite` are expected to fail.

@@ -16,7 +16,8 @@ const (
 	// smallBody fits into any socket, so the kernel knows when it came.
 	smallBody = 16 << 10
 	// bufferedMiB is more than the sockets of a client, a proxy and this server hold between them.
-	bufferedMiB = 24
+	// Linux lets each that receives grow to 32 MiB, and each that sends to 4.
+	bufferedMiB = 128
 )
 
 // holdup knows since when this server has kept a body waiting. The client may have sent all of it then, into its own
@@ -29,9 +30,9 @@ type holdup struct {
 	// read is when the last read ended, and beat when the process was last seen to run.
 	read, beat time.Time
 	timer      *time.Timer // nil once it is stopped
-	// passed says when each of the last whole MiBs of got had been read. The client was still sending at the oldest.
+	// passed says when each of the last bufferedMiB whole MiBs of got had been read.
 	got    int64
-	passed [bufferedMiB + 1]time.Time
+	passed []time.Time
 }
 
 // newHoldup begins to watch a body whose request came at some time. It must be stopped.
@@ -105,15 +106,18 @@ func (h *holdup) readFrom(body io.Reader, p []byte) (int, error) {
 	return n, err
 }
 
+// count moves since up to when the client must still have been sending.
 func (h *holdup) count(n int) {
-	for mib := h.got>>20 + 1; mib <= (h.got+int64(n))>>20; mib++ {
-		copy(h.passed[:], h.passed[1:])
-		h.passed[bufferedMiB] = h.read
+	for range (h.got+int64(n))>>20 - h.got>>20 {
+		if len(h.passed) == bufferedMiB {
+			if !h.since.IsZero() && h.since.Before(h.passed[0]) {
+				h.since = h.passed[0]
+			}
+			h.passed = h.passed[1:]
+		}
+		h.passed = append(h.passed, h.read)
 	}
 	h.got += int64(n)
-	if !h.since.IsZero() && h.since.Before(h.passed[0]) {
-		h.since = h.passed[0]
-	}
 }
 
 // waited returns how long ago the client may have sent its last byte, if that has been held up.

@@ -62,3 +62,21 @@ func TestABodyThatTheServerHasHeldUpDatesFromThen(t *testing.T) {
 		})
 	}
 }
+
+// The body fills the sockets on both sides of a proxy.
+func TestALargeBodyThatLayInTheSocketsDatesFromThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause = 5 * time.Second
+		h, chunk := newHoldup(time.Now()), make([]byte, 1<<20)
+		defer h.stop()
+		time.Sleep(pause)
+		for range 2 * (32 + 4) {
+			if _, err := h.readFrom(readThat(func() {}), chunk); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if h.waited() < pause {
+			t.Errorf("it counts as held up for %v, and so replaces what was saved in the pause", h.waited())
+		}
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"baton.example/baton/internal/check/known"
@@ -26,24 +25,4 @@ func TestAnEndlessHeaderIsRefusedOnceItHasTooManyNames(t *testing.T) {
 		broken = errors.New("the server holds the header, and waits for more")
 	}
 	known.Bug(t, broken)
-}
-
-// Linux lets one receiving socket grow to 32 MiB, so the whole body can have lain in it.
-func TestALargeBodyThatLayInTheSocketsDatesFromThen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const pause = 5 * time.Second
-		h, chunk := newHoldup(time.Now()), make([]byte, 1<<20)
-		defer h.stop()
-		time.Sleep(pause)
-		for range 28 {
-			if _, err := h.readFrom(readThat(func() {}), chunk); err != nil {
-				t.Fatal(err)
-			}
-		}
-		var broken error
-		if h.waited() < pause {
-			broken = fmt.Errorf("it counts as held up for %v, and so replaces what was saved in the pause", h.waited())
-		}
-		known.Bug(t, broken)
-	})
 }
