@@ -287,6 +287,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
 - [A file's second is marked wrongly (partly open)](seconds-that-are-marked-wrongly.md)
+- [A hedged reservation marks a file's second as shared (open)](a-hedged-reservation-shared-a-second.md)
 - [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
