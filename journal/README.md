@@ -296,6 +296,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A server cannot start with no inode at all (open)](no-inode-at-all.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
+- [A slow part is refused for its earlier sending (open)](a-part-refused-for-its-earlier-sending.md)
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
 - [A write of over 24 MiB that was held up undoes a later one](a-held-up-write-of-over-24-mib.md)
 - [After a salvage, drains still wait for a renewal (open)](a-drain-long-after-a-salvage.md)

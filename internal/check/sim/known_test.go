@@ -346,3 +346,32 @@ func TestPartsOfOtherKeysShareNoReservedFilesSecond(t *testing.T) {
 	})
 	known.Bug(t, broken)
 }
+
+// The first sending has been acknowledged before the second begins, but is dated by a time that runs ahead.
+func TestASlowPartIsNotRefusedForItsEarlierSending(t *testing.T) {
+	s := newScript(t)
+	u, n := s.sendUpload(), s.outsider()
+	n.coord.Records.Now = func() time.Time { return s.Now().Add(200 * ms) }
+	s.do(t, n, sendPartOf(u, "first", nil))
+	n.coord.Records.Now = s.Now
+	start := s.Now()
+	var slow object.Staged
+	s.do(t, n, func(c *object.Service) error {
+		upload, err := c.For(object.Caller{Waited: func() time.Duration { return s.Now().Sub(start) }}).Resume(filesBucket, u.Upload)
+		if err == nil {
+			slow, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("second")), Size: 6})
+		}
+		return err
+	})
+	s.wait(500 * ms)
+	var broken error
+	s.do(t, n, func(*object.Service) error {
+		defer slow.Close()
+		_, err := slow.Commit(record.Meta{ETag: "second"})
+		if errors.Is(err, coord.ErrLate) {
+			broken, err = err, nil
+		}
+		return err
+	})
+	known.Bug(t, broken)
+}

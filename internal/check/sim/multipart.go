@@ -49,10 +49,13 @@ func (s *sim) step(u *upload, what string, request func(*node, *object.Service) 
 	s.on(n, func(co *object.Service) {
 		err := request(n, co)
 		s.Logf("%s: %v: %s: %v", n.name, u, what, err)
+		again := func() { s.step(u, what, request, next) }
 		if err == nil {
 			next()
+		} else if s.preparing && s.ownClocks && s.skew > 0 && errors.Is(err, coord.ErrLate) {
+			s.After(retryAfter, again) // by another's clock, the part's earlier sending seems to be a later one
 		} else if !errors.Is(err, object.ErrNoSuchUpload) {
-			s.during(retryAfter, func() { s.step(u, what, request, next) })
+			s.during(retryAfter, again)
 		}
 	})
 }
