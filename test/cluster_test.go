@@ -22,7 +22,7 @@ import (
 const patience = 2 * time.Minute
 
 // room bounds the clusters that run at once, so that an overloaded machine is not mistaken for a stalled store.
-var room = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
+var room = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))
 
 // share lets a test run beside others.
 func share(t *testing.T) {
