@@ -192,11 +192,7 @@ func (q *request) storeCopy(meta *record.Meta) (none record.Version, err error) 
 		}
 		write.If = ifStill(from.Origin, changed, write.If)
 	}
-	if b.size > record.MaxBlobSize {
-		if err := q.noteStart(&write); err != nil {
-			return none, err
-		}
-	}
+	write.Long = b.size > record.MaxBlobSize
 	original := from.Meta
 	sum := storedChecksum(original.Headers)
 	if directive != "REPLACE" {

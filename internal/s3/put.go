@@ -59,11 +59,7 @@ func (q *request) storeFile(content io.Reader) (etag string, _ error) {
 	if content != nil {
 		b.source = content
 	}
-	if b.size > longUpload {
-		if err := q.noteStart(&write); err != nil {
-			return "", err
-		}
-	}
+	write.Long = b.size > longUpload
 	version, err := q.store(q.Backend.Stage, write, b, &meta)
 	if err != nil {
 		return "", err
@@ -76,16 +72,6 @@ func (q *request) storeFile(content io.Reader) (etag string, _ error) {
 
 // longUpload is the size from which slow disks alone can make an upload late.
 const longUpload = 8 << 20
-
-// noteStart is for a write that its own work may make late. It must still succeed on a key that others keep saving.
-func (q *request) noteStart(write *object.Write) error {
-	if write.If != nil || write.Reserved != nil || write.Since != nil {
-		return nil
-	}
-	began, err := q.Backend.ReserveSwap(q.bucket, q.key, nil)
-	write.Began = &began
-	return err
-}
 
 // store stages a write with a body, checks the body against what the client said of it, and commits. It completes meta.
 func (q *request) store(stage func(object.Write) (object.Staged, error), write object.Write, b *body, meta *record.Meta) (none record.Version, _ error) {

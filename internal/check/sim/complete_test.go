@@ -26,12 +26,13 @@ func (s *script) sendUpload() (u *upload) {
 	return u
 }
 
-// holdWrite blocks a server's writes of the key, and lets its reads pass. held reports whether it has begun one.
+// holdWrite blocks a server's writes of the key once it has claimed the upload, and lets its reads pass. held reports whether it has begun one.
 func (s *script) holdWrite(n *node) (held func() bool, lift func()) {
-	begun := false
+	claimed, begun := false, false
 	lift = s.block(func(p *world.Packet) bool {
 		q := p.Request.Query
-		writes := p.From == n.name && q != nil && q.Key == s.storedKey() && q.Intent != wire.Look
+		claimed = claimed || p.From == n.name && p.Request.Commit != nil && record.Internal(p.Request.Commit.Key.Name)
+		writes := claimed && p.From == n.name && q != nil && q.Key == s.storedKey() && q.Intent != wire.Look
 		begun = begun || writes
 		return writes
 	})

@@ -142,12 +142,6 @@ func newSlowWriter(t *testing.T) slowWriter {
 	return slowWriter{s, t, s.nonOwners()[0]}
 }
 
-func (s slowWriter) place() *coord.Reservation {
-	var r coord.Reservation
-	s.do(s.t, s.n, func(c *object.Service) (err error) { r, err = c.ReserveSwap("b", "k", nil); return err })
-	return &r
-}
-
 func (s slowWriter) rivalCreates() {
 	s.Run(time.Second)
 	s.do(s.t, s.nodes[0], writeK(object.Write{If: func(*record.Record) error { return nil }}))
@@ -162,61 +156,12 @@ func writeK(w object.Write) func(*object.Service) error {
 	}
 }
 
-// A copy has no body, so all its work counts as waiting.
-func TestALongCopyOutlastsAConditionalWriteAndAHandover(t *testing.T) {
-	for name, meanwhile := range map[string]func(slowWriter){
-		"a conditional write": slowWriter.rivalCreates,
-		"a handover": func(s slowWriter) {
-			s.commandAndRun(s.t, 2*s.config.Settings.GracePeriod()+time.Minute, func(c *admin.Client) error {
-				_, err := c.Move(api.Move{Bucket: "b", Replace: 1})
-				return err
-			})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSlowWriter(t)
-			caller, began := s.arrive(s.n, nil), s.place()
-			meanwhile(s)
-			known.Bug(t, only(t, coord.ErrLate, s.tryFor(s.n, caller, writeK(object.Write{Began: began}))))
-		})
-	}
-}
-
 func TestAStreamedUploadOutlastsAConditionalWrite(t *testing.T) {
 	s := newSlowWriter(t)
 	var since coord.Reservation
 	s.do(t, s.n, func(c *object.Service) (err error) { since, err = c.Reserve("b", "k"); return err })
 	s.rivalCreates()
 	known.Bug(t, only(t, coord.ErrReservationExpired, s.tryFor(s.n, s.arrive(s.n, nil), writeK(object.Write{Since: &since}))))
-}
-
-func TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause(t *testing.T) {
-	s, u := newSlowWriter(t), &upload{Upload: record.Upload{File: "k"}}
-	s.do(t, s.n, func(c *object.Service) (err error) {
-		if u.ID, err = c.CreateUpload("b", "k", nil, nil); err != nil {
-			return err
-		}
-		return s3test.WritePart(c, "b", u.Upload, 1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"})
-	})
-	saving := true
-	s.on(s.nodes[0], func(c *object.Service) {
-		for saving {
-			if err := putOf("b", "k", 1)(c); err != nil {
-				s.Fail(err)
-			}
-		}
-	})
-	err := s.tryFor(s.n, s.arrive(s.n, nil), func(c *object.Service) error {
-		_, err := c.Complete(object.Completion{
-			Bucket: "b", Upload: u.Upload, ETag: "assembled",
-			Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
-				return []record.Part{stored[0].Part}, record.Meta{ETag: "assembled"}, nil
-			},
-		})
-		return err
-	})
-	saving = false
-	known.Bug(t, only(t, coord.ErrLate, err))
 }
 
 func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
@@ -341,35 +286,6 @@ func TestPartsOfOtherKeysShareNoReservedFilesSecond(t *testing.T) {
 		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
 		if err == nil && file.Meta.SharedSecond {
 			broken = errors.New("a file that was saved once would fail If-Unmodified-Since with its own date")
-		}
-		return err
-	})
-	known.Bug(t, broken)
-}
-
-// The first sending has been acknowledged before the second begins, but is dated by a time that runs ahead.
-func TestASlowPartIsNotRefusedForItsEarlierSending(t *testing.T) {
-	s := newScript(t)
-	u, n := s.sendUpload(), s.outsider()
-	n.coord.Records.Now = func() time.Time { return s.Now().Add(200 * ms) }
-	s.do(t, n, sendPartOf(u, "first", nil))
-	n.coord.Records.Now = s.Now
-	start := s.Now()
-	var slow object.Staged
-	s.do(t, n, func(c *object.Service) error {
-		upload, err := c.For(object.Caller{Waited: func() time.Duration { return s.Now().Sub(start) }}).Resume(filesBucket, u.Upload)
-		if err == nil {
-			slow, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("second")), Size: 6})
-		}
-		return err
-	})
-	s.wait(500 * ms)
-	var broken error
-	s.do(t, n, func(*object.Service) error {
-		defer slow.Close()
-		_, err := slow.Commit(record.Meta{ETag: "second"})
-		if errors.Is(err, coord.ErrLate) {
-			broken, err = err, nil
 		}
 		return err
 	})

@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/s3test"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -40,32 +44,6 @@ func TestASlowAttemptAtAPartThatHasLandedUndoesNoLaterSending(t *testing.T) {
 		}
 		return err
 	})
-}
-
-func TestALongCopySucceedsBehindASaveThatCameMeanwhile(t *testing.T) {
-	s := newScript(t)
-	n := s.outsider()
-	s.put()
-	start := s.Now()
-	var began coord.Reservation
-	s.do(t, n, func(c *object.Service) (err error) {
-		began, err = c.ReserveSwap(filesBucket, s.key.Name, nil)
-		return err
-	})
-	s.wait(500 * ms)
-	saved := s.put()
-	s.wait(500 * ms)
-	s.do(t, n, func(c *object.Service) error {
-		copying := c.For(object.Caller{Waited: func() time.Duration { return s.Now().Sub(start) }})
-		staged, err := copying.Stage(object.Write{Bucket: filesBucket, Key: s.key.Name, Body: blob.From(strings.NewReader("copy")), Size: 4, Began: &began})
-		if err != nil {
-			return err
-		}
-		defer staged.Close()
-		_, err = staged.Commit(record.Meta{ETag: "copy"})
-		return err
-	})
-	s.mustRead(saved)
 }
 
 // stallAPart holds an attempt at a part back until the part has been sent anew. It returns an error if the attempt then counts.
@@ -103,5 +81,165 @@ func stallAPart(t *testing.T, write func(*coord.Reservation) object.Write) error
 func TestAStalledAttemptAtAPartUndoesNoLaterSending(t *testing.T) {
 	if err := stallAPart(t, func(r *coord.Reservation) object.Write { return object.Write{Reserved: r} }); err != nil {
 		t.Error(err)
+	}
+}
+
+// The first sending has been acknowledged before the second begins, but is dated by a time that runs ahead.
+func TestASlowPartIsNotRefusedForItsEarlierSending(t *testing.T) {
+	s := newScript(t)
+	u, n := s.sendUpload(), s.outsider()
+	n.coord.Records.Now = func() time.Time { return s.Now().Add(200 * ms) }
+	s.do(t, n, sendPartOf(u, "first", nil))
+	n.coord.Records.Now = s.Now
+	start := s.Now()
+	var slow object.Staged
+	s.do(t, n, func(c *object.Service) error {
+		upload, err := c.For(object.Caller{Waited: func() time.Duration { return s.Now().Sub(start) }}).Resume(filesBucket, u.Upload)
+		if err == nil {
+			slow, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("second")), Size: 6})
+		}
+		return err
+	})
+	s.wait(500 * ms)
+	s.do(t, n, func(*object.Service) error {
+		defer slow.Close()
+		_, err := slow.Commit(record.Meta{ETag: "second"})
+		return err
+	})
+}
+
+// copyK begins a copy to the key "k". It has no body, so all its work counts as waiting. The result ends it.
+func (s slowWriter) copyK() (end func() error) {
+	var staged object.Staged
+	caller := s.arrive(s.n, nil)
+	s.do(s.t, s.n, func(c *object.Service) (err error) {
+		staged, err = c.For(caller).Stage(object.Write{Bucket: "b", Key: "k", Body: blob.From(strings.NewReader("copy")), Size: 4, Long: true})
+		return err
+	})
+	return func() error {
+		return s.try(s.n, func(*object.Service) error {
+			defer staged.Close()
+			_, err := staged.Commit(record.Meta{ETag: "copy"})
+			return err
+		})
+	}
+}
+
+// etagOfK returns "" if there is no such file.
+func (s slowWriter) etagOfK() (etag string) {
+	s.do(s.t, s.nodes[0], func(c *object.Service) error {
+		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
+		if err == nil {
+			etag = file.Meta.ETag
+		} else if !errors.Is(err, object.ErrNoSuchKey) {
+			return err
+		}
+		return nil
+	})
+	return etag
+}
+
+// saveK saves the key "k" with an ETag, in a single request.
+func saveK(etag string, condition func(*record.Record) error) func(*object.Service) error {
+	return func(c *object.Service) error {
+		staged, err := c.Stage(object.Write{Bucket: "b", Key: "k", Body: blob.From(strings.NewReader("x")), Size: 1, If: condition})
+		if err == nil {
+			defer staged.Close()
+			_, err = staged.Commit(record.Meta{ETag: etag})
+		}
+		return err
+	}
+}
+
+// saveKInParts saves the key "k" with an ETag, by a multipart upload.
+func saveKInParts(etag string) func(*object.Service) error {
+	return func(c *object.Service) (err error) {
+		u := record.Upload{File: "k"}
+		if u.ID, err = c.CreateUpload("b", "k", nil, nil); err != nil {
+			return err
+		}
+		if err := s3test.WritePart(c, "b", u, 1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"}); err != nil {
+			return err
+		}
+		_, err = c.Complete(object.Completion{
+			Bucket: "b", Upload: u, ETag: etag,
+			Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
+				return []record.Part{stored[0].Part}, record.Meta{ETag: etag}, nil
+			},
+		})
+		return err
+	}
+}
+
+func TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile(t *testing.T) {
+	accept := func(*record.Record) error { return nil }
+	for name, test := range map[string]struct {
+		meanwhile func(*object.Service) error
+		handover  bool
+		refusal   error
+		want      string
+	}{
+		"a save":              {meanwhile: saveK("saved", nil), want: "saved"},
+		"a save in parts":     {meanwhile: saveKInParts("saved"), want: "saved"},
+		"a handover":          {handover: true, want: "copy"},
+		"a forgotten delete":  {meanwhile: putOf("b", "k", -1), handover: true},
+		"a conditional write": {meanwhile: saveK("saved", accept), refusal: coord.ErrLate, want: "saved"}, // it cannot go before or after that
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSlowWriter(t)
+			end := s.copyK()
+			s.Run(time.Second)
+			if test.meanwhile != nil {
+				s.do(t, s.nodes[0], test.meanwhile)
+			}
+			s.Run(time.Second)
+			if test.handover {
+				s.commandAndRun(t, 2*s.config.Settings.GracePeriod()+time.Minute, func(c *admin.Client) error {
+					_, err := c.Move(api.Move{Bucket: "b", Replace: 1})
+					return err
+				})
+			}
+			if err := end(); !errors.Is(err, test.refusal) {
+				t.Errorf("the copy ends with %v, want %v", err, test.refusal)
+			}
+			if got := s.etagOfK(); got != test.want {
+				t.Errorf("a read finds %q, want %q", got, test.want)
+			}
+		})
+	}
+}
+
+// The client of the first has given up unseen, and has begun the second.
+func TestALongCopyGoesOnTopOfAWriteThatWasHeldUpSinceBeforeIt(t *testing.T) {
+	s := newSlowWriter(t)
+	old := s.arrive(s.nodes[0], nil)
+	s.Run(time.Second)
+	end := s.copyK()
+	s.Run(time.Second)
+	succeeds(t, s.tryFor(s.nodes[0], old, saveK("old", nil)))
+	succeeds(t, end())
+	if got := s.etagOfK(); got != "copy" {
+		t.Errorf("the copy was acknowledged, and a read finds %q", got)
+	}
+}
+
+func TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause(t *testing.T) {
+	for name, rival := range map[string]func(*object.Service) error{"by PUT": saveK("rival", nil), "in parts": saveKInParts("rival")} {
+		t.Run(name, func(t *testing.T) {
+			s, saving := newSlowWriter(t), true
+			for _, n := range s.nodes[:3] {
+				s.on(n, func(c *object.Service) {
+					for saving {
+						if err := rival(c); err != nil {
+							s.Fail(err)
+						}
+					}
+				})
+			}
+			for range 20 {
+				s.do(t, s.n, saveKInParts("assembled"))
+			}
+			saving = false
+		})
 	}
 }

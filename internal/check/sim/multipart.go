@@ -49,13 +49,10 @@ func (s *sim) step(u *upload, what string, request func(*node, *object.Service) 
 	s.on(n, func(co *object.Service) {
 		err := request(n, co)
 		s.Logf("%s: %v: %s: %v", n.name, u, what, err)
-		again := func() { s.step(u, what, request, next) }
 		if err == nil {
 			next()
-		} else if s.preparing && s.ownClocks && s.skew > 0 && errors.Is(err, coord.ErrLate) {
-			s.After(retryAfter, again) // by another's clock, the part's earlier sending seems to be a later one
 		} else if !errors.Is(err, object.ErrNoSuchUpload) {
-			s.during(retryAfter, again)
+			s.during(retryAfter, func() { s.step(u, what, request, next) })
 		}
 	})
 }
@@ -174,6 +171,10 @@ func (s *sim) complete(n *node, u *upload) {
 			return
 		}
 		u.completed = true
+		if file.Origin.IsZero() { // a concurrent write has replaced it unseen
+			s.answerWrite(c, file.Origin, nil)
+			return
+		}
 		if file.Manifest == nil { // another attempt wrote the file, and it has been replaced
 			s.answer(c, history.Refused, record.Version{})
 			return

@@ -59,12 +59,10 @@ type sim struct {
 	calls    []*call
 	uploads  []*upload
 	prepared []*upload // before the storm
-	// preparing is set while those are being sent.
-	preparing bool
-	drained   *node
-	requests  int
-	puts      map[string]*call // by ETag
-	facts     map[record.Key]*fact
+	drained  *node
+	requests int
+	puts     map[string]*call // by ETag
+	facts    map[record.Key]*fact
 	// changed is set when a disk or the config has changed since the invariants were last checked.
 	changed bool
 	reached Reached
@@ -125,12 +123,10 @@ func (s *sim) begin() {
 		p.everyKey(p.put)
 	}
 	if s.pMultipart > 0 && !s.isDrill { // in a storm, few uploads get as far as their last part
-		s.preparing = true
 		for range 4 {
 			s.beginUpload(world.Pick(s.World, s.keys...), func(u *upload) { s.prepared = append(s.prepared, u) })
 		}
 		s.await("sending parts", refusalLimit, func() bool { return len(s.prepared) == len(s.uploads) })
-		s.preparing = false
 	}
 }
 

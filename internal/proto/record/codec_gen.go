@@ -1184,8 +1184,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1237,6 +1237,8 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Blobs[za0004].Size)
 	}
 	o = msgp.AppendBool(o, z.Lost)
+	o = msgp.AppendUint64(o, z.Began)
+	o = msgp.AppendBool(o, z.Blind)
 	return
 }
 
@@ -1474,6 +1476,22 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Began, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Blind, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1498,7 +1516,7 @@ func (z *Record) Msgsize() (s int) {
 	} else {
 		s += z.Manifest.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size)) + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

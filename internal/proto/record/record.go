@@ -131,7 +131,7 @@ type Record struct {
 	Version Version
 	// Origin is the version under which the value was first written. A round commits it again under a higher Version.
 	Origin Version
-	// Lineage is set only by a conditional write: the Origin of the value that it replaced (zero for "absent"),
+	// Lineage is set only by a round: the Origin of the value that it replaced (zero for "absent"),
 	// then as much of that value's Lineage as is kept. It lets an overtaken writer learn whether it took effect.
 	Lineage []Version
 	// Stamp is the window in which a coordinator committed this copy.
@@ -150,6 +150,12 @@ type Record struct {
 	// Lost marks a file of which some bytes were found on no server (rule D6). It is for counting, and forbids nothing.
 	// An inline record that is marked has no body.
 	Lost bool
+
+	// The coordinator sets these from format 4. They tell a late write how it stands to this value.
+	// Began is when the value's call began, as a counter, if that was well before Origin was chosen.
+	Began uint64
+	// Blind marks a value with a Lineage whose client gave no condition, so it would have replaced any other as well.
+	Blind bool
 }
 
 // IsInline reports whether the record's body, which may be empty, is part of it.

@@ -58,9 +58,10 @@ type Write struct {
 	Waited func() time.Duration
 	// Since, when set, was made for a write that is sent only once. It replaces nothing that began since, and never expires.
 	Since *Reservation
-	// Began, when set, is a swap that was reserved as a long call began. If the write is then late, any plain write that has
-	// come since has replaced it.
-	Began *Reservation
+	// Watch, when set, has followed the key since the call began.
+	Watch *Watch
+	// Blind says that If is the caller's own, and that the client gave no condition.
+	Blind bool
 	Call  Call
 	// ID, when set, is the write's, whatever its Call or reservation. Above is a version that a conditional write's must lie above.
 	ID    record.WriteID

@@ -22,10 +22,11 @@ package coord
 // # Late writes
 //
 // A proxy or a partition can hide that a client has gone. So a write keeps the first version that it has announced, if it can.
-// One that has to choose a version after it has waited for 100 ms is late. It is refused if the key's value dates from after
-// its arrival. If a write from then on is still under way, it goes through a round and gives its value a lineage, so that
-// the other does not take itself for replaced, and goes on top. A reserved write that needs a round does the same.
-// The cluster's time decides only whether to refuse.
+// One that has to choose a version after it has waited for 100 ms is late. It replaces no value whose call began after its own
+// arrival, and a late write's value says when its own did. If a write from then on is still under way, it goes through a round
+// and gives its value a lineage, so that the other does not take itself for replaced, and goes on top. A reserved write that needs
+// a round does the same. A late write with no condition succeeds if it can be put just before a concurrent one that had none
+// either. Otherwise it is refused. A call that its own work may make late keeps a Watch on its key from the start.
 //
 // # Turns
 //

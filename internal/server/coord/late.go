@@ -1,11 +1,14 @@
 package coord
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/env"
 )
@@ -18,6 +21,8 @@ const (
 	// replacementLooks is how often, replacementPause apart, a late write looks for one that has provably replaced it.
 	replacementLooks = 5
 	replacementPause = 20 * time.Millisecond
+	// beganFormat is the format from which a value says when its call began, and whether that had a condition.
+	beganFormat format.Level = 4
 )
 
 // ErrLate refuses a call that was held up, and would undo one that began after it arrived. Its client may have given up unseen.
@@ -51,32 +56,50 @@ func (w *writer) cameLater(counter uint64) bool {
 	return late && w.Within(waited, config.Time(counter))
 }
 
-// ceiling returns a version that is no lower than any that was confirmed before a query found a winner. If it found none,
-// some owner may still have a tombstone that the others have forgotten. That is from an earlier window.
-func (w *writer) ceiling(winner *record.Record) *record.Version {
-	if winner.Origin.IsZero() {
-		return new(winner.Version.Max(record.Version{Window: w.window.Num}))
-	}
-	return &winner.Version
+// counterAgo returns the counter of a version that was chosen some time ago.
+func (c *Coordinator) counterAgo(age time.Duration) uint64 {
+	return uint64(max(c.Now().Add(-age).UnixNano(), 0))
 }
 
-// atStart is a ceiling from the start of a long call, or nil.
-func (w *writer) atStart() *record.Version {
-	if w.Began == nil || w.Began.Bucket != w.key.Bucket {
+// began returns when the call began, as a counter. It is zero if a version that is chosen now would say so.
+func (w *writer) began() uint64 {
+	if r := cmp.Or(w.Reserved, w.Since); r != nil {
+		return uint64(max(r.At, 0))
+	}
+	if waited, late := w.waited(); late {
+		return w.counterAgo(waited)
+	}
+	return 0
+}
+
+// ceiling returns a version that is no lower than any that was confirmed or announced before a query.
+// That includes a tombstone which only some owners have forgotten, since it is from an earlier window.
+func (o *op) ceiling(t *findings) record.Version {
+	return record.Version{Window: o.window.Num, Counter: t.counter(), Write: math.MaxUint64, Attempt: math.MaxUint32}
+}
+
+// watch returns the write's Watch, unless that is of a bucket that has been deleted.
+func (w *writer) watch() *Watch {
+	if w.Watch == nil || w.Watch.key != w.key {
 		return nil
 	}
-	return &w.Began.Version
+	return w.Watch
 }
 
 // yieldTo returns nil if the write may replace a winner.
 func (w *writer) yieldTo(winner *record.Record) error {
-	if w.cameLater(winner.Origin.Counter) || w.Since != nil && (winner.Origin.Above(*w.before) || w.key.Bucket != w.Since.Bucket) {
+	waited, late := w.waited()
+	latest, unseen := *winner, waited
+	if watch := w.watch(); watch != nil && winner.Origin.IsZero() {
+		latest, unseen = watch.seen()
+	}
+	if w.cameLater(cmp.Or(latest.Began, latest.Origin.Counter)) || w.Since != nil && (latest.Origin.Above(*w.before) || w.key.Bucket != w.Since.Bucket) {
 		return ErrLate
 	}
 	// A delete that came later has left no trace, if the floor has passed it and grace is over.
 	// The owners may know of a higher floor than this server, but of none above the window that they have answered for.
-	waited, late := w.waited()
-	if late && w.Value.Live && winner.Origin.IsZero() && waited > w.config.Settings.GracePeriod() && w.Within(waited, w.window.Start) {
+	unseen = min(unseen, waited)
+	if late && w.Value.Live && winner.Origin.IsZero() && unseen > w.config.Settings.GracePeriod() && w.Within(unseen, w.window.Start) {
 		return ErrLate
 	}
 	return nil
@@ -104,21 +127,42 @@ func (w *writer) mayHideLaterWrites() bool {
 	return late || w.Reserved != nil || w.Since != nil
 }
 
-// awaitReplacement ends a late write with no condition, which has had no effect and can have none. It has succeeded all
-// the same if it can be put just before a concurrent write, or if it is a delete and finds no file. That takes no clock,
-// and on a busy key it soon happens.
-func (w *writer) awaitReplacement() error {
-	for range replacementLooks {
-		winner, err := (&reader{op: w.newOp(ByID(w.key))}).resolve()
-		if err != nil {
-			break
+// replaces reports whether a call with no condition can be put just before a confirmed value. That value must be concurrent
+// with the call, whose ceiling is before, and must be from no call that began earlier, whose client may have gone.
+func replaces(v *record.Record, before record.Version, began uint64) bool {
+	return (len(v.Lineage) == 0 || v.Blind) && v.Origin.Above(before) && (v.Began == 0 || v.Began > began)
+}
+
+// awaitValue reads a key a few times, and reports whether its value was ever as wanted.
+func (c *Coordinator) awaitValue(k record.Key, looks int, wanted func(*record.Record) bool) bool {
+	for look := range looks {
+		if look > 0 {
+			env.Sleep(c.Runtime, replacementPause)
 		}
-		succession := successionOf(&winner)
-		concurrent := len(winner.Lineage) < keptLineage && succession[len(succession)-1].Above(*w.before)
-		if concurrent || !w.Value.Live && !winner.Live {
+		winner, err := (&reader{op: c.newOp(ByID(k))}).resolve()
+		if err != nil || wanted(&winner) {
+			return err == nil
+		}
+	}
+	return false
+}
+
+// awaitReplacement ends a late write with no condition, which has had no effect and can have none. It has succeeded all
+// the same if it can be put just before a concurrent write, or if it is a delete and finds no file. On a busy key that soon happens.
+func (w *writer) awaitReplacement() error {
+	began, watch := w.began(), w.watch()
+	if watch != nil {
+		if last, _ := watch.seen(); replaces(&last, watch.before, began) {
 			return errReplaced
 		}
-		env.Sleep(w.Runtime, replacementPause)
+	}
+	replaced := w.awaitValue(w.key, replacementLooks, func(v *record.Record) bool {
+		// A whole lineage ends in a plain write. One that began before this write has seen its announcement, and so has a lineage.
+		followsOne := len(v.Lineage) > 0 && len(v.Lineage) < keptLineage && v.Lineage[len(v.Lineage)-1].Above(*w.before)
+		return followsOne || replaces(v, *w.before, began) || watch != nil && replaces(v, watch.before, began) || !w.Value.Live && !v.Live
+	})
+	if replaced {
+		return errReplaced
 	}
 	return ErrLate
 }

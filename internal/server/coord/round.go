@@ -199,6 +199,7 @@ func (w *writer) propose(ballot record.Version, succession []record.Version) err
 	w.originate(ballot)
 	if w.If != nil || w.mayHideLaterWrites() {
 		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
+		w.Value.Blind = (w.If == nil || w.Blind) && w.config.Format >= beganFormat
 	}
 	return w.commit()
 }

@@ -191,7 +191,7 @@ func (w *writer) plainQuery() (*findings, error) {
 	version, t, err := w.announce(w.id, w.attempt, q)
 	w.originate(version)
 	if err == nil {
-		w.before = cmp.Or(w.before, w.atStart(), w.ceiling(&t.winner))
+		w.before = cmp.Or(w.before, new(w.ceiling(t)))
 		err = w.yieldTo(&t.winner)
 	}
 	if err == nil && (w.cameLater(t.counter()) || w.Since != nil) {
@@ -209,6 +209,9 @@ func (w *writer) originate(v record.Version) {
 	w.Value.Version, w.Value.Origin = v, v
 	if w.Value.Live {
 		w.Value.Meta.Modified = v.Date()
+	}
+	if w.config != nil && w.config.Format >= beganFormat { // there is no config yet for a reserved version, which dates its call
+		w.Value.Began = w.began()
 	}
 }
 

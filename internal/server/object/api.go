@@ -77,7 +77,9 @@ type Write struct {
 	Call      coord.Call
 	Reserved  *coord.Reservation
 	Since     *coord.Reservation
-	Began     *coord.Reservation
+
+	// Long says that its own work may make the write late, so that it needs a coord.Watch.
+	Long bool
 }
 
 // Staged is a write whose bytes are stored, and which no record names yet. It must be closed.

@@ -35,13 +35,18 @@ var (
 
 // Complete claims the upload, writes the file and ends the upload. It moves no bytes, and returns the file's record.
 // It takes effect once. It may be repeated until a write with no condition has replaced the file. If others have,
-// the record has only its Origin and ETag.
+// the record has only its Origin and ETag. As with a Write, it has no Origin if a concurrent write has replaced it unseen.
 func (s *Service) Complete(req Completion) (file record.Record, err error) {
 	waited := s.waited()
 	m, _, err := s.findUpload(req.Bucket, req.Upload)
+	var watch *coord.Watch
+	if err == nil {
+		watch, err = s.Records.Watch(m.ref(m.File), waited)
+		defer watch.Stop()
+	}
 	if err == nil {
 		err = m.untilSteady(func() (err error) {
-			file, err = m.complete(&req, waited)
+			file, err = m.complete(&req, watch, waited)
 			return err
 		})
 	}
@@ -73,12 +78,13 @@ func (m *multipart) untilSteady(step func() error) error {
 }
 
 // complete is one try under one claim. errPassed means that the upload has ended, since a rival attempt may have made the file.
-func (m *multipart) complete(req *Completion, waited func() time.Duration) (record.Record, error) {
+func (m *multipart) complete(req *Completion, watch *coord.Watch, waited func() time.Duration) (record.Record, error) {
 	file, held, err := m.prepare(req)
 	if err != nil {
 		return record.Record{}, err
 	}
 	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.first, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
+	w.Watch, w.Blind = watch, req.If == nil
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
 	w.If = func(present *record.Record) error {
 		switch {
@@ -104,6 +110,16 @@ func (m *multipart) complete(req *Completion, waited func() time.Duration) (reco
 	if errors.Is(err, ErrNoSuchUpload) {
 		return record.Record{}, err
 	}
+	// While the claim is this call's alone, no other attempt has made the file, and none can once the upload has ended.
+	if w.Blind && held.alone && lostToRival(err) && watch.Replaced() {
+		switch _, err := m.swap(held.origin, m.gated(coord.Write{Abandoned: req.Abandoned})); {
+		case err == nil:
+			m.tidySoon()
+			return record.Record{Meta: file.Meta}, nil
+		case errors.Is(err, coord.ErrIndeterminate):
+			return record.Record{}, err
+		}
+	}
 	switch ended := m.giveBack(held, errors.Is(err, coord.ErrIndeterminate)); {
 	case errors.Is(err, coord.ErrIndeterminate):
 	case ended:
@@ -112,6 +128,12 @@ func (m *multipart) complete(req *Completion, waited func() time.Duration) (reco
 		err = errChanged
 	}
 	return record.Record{}, err
+}
+
+// lostToRival reports whether the write of a file has had no effect because of another write to its key.
+func lostToRival(err error) bool {
+	lost := errors.Is(err, errPassed) || errors.Is(err, coord.ErrConflict) || errors.Is(err, coord.ErrReservationExpired)
+	return lost && !errors.Is(err, coord.ErrIndeterminate)
 }
 
 // end ends an upload whose file is stored. If that fails, the next call on the upload or Tidy does it.
@@ -175,7 +197,7 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 				return err
 			}
 		}
-		end := m.gated(coord.Write{}, func() error { return m.yieldToParts(m.PartsPrefix(), waited) })
+		end := m.gated(coord.Write{}, func() error { return m.yieldToParts(m.PartsPrefix(), record.Version{}, waited) })
 		if _, err := m.swap(state.Origin, end); err != nil {
 			return err
 		}

@@ -137,19 +137,21 @@ type resumed struct {
 func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
 
 func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
-	var shared *coord.Reservation
-	if r, resendable := cmp.Or(req.Reserved, req.Since), req.Reserved != nil; r != nil {
-		req.Reserved, req.Since = r, nil
-		// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
-		if followed, err := u.hasPart(u.NumberPrefix(number), func(origin record.Version) bool { return origin.Above(r.Version) }); err != nil {
-			return nil, err
-		} else if !followed && resendable {
-			shared, req.Reserved = r, nil
-		} else if !followed {
-			req.Reserved = nil
-		}
+	latest, err := u.latestPart(u.NumberPrefix(number))
+	if err != nil {
+		return nil, err
 	}
-	p := &stagedPart{of: u.multipart, number: number, shared: shared, stopRenewing: u.keepAlive(u.found)}
+	p := &stagedPart{of: u.multipart, number: number, stopRenewing: u.keepAlive(u.found)}
+	if !u.Records.Late(u.waited()()) {
+		p.earlier = latest
+	}
+	// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
+	if r := cmp.Or(req.Reserved, req.Since); r != nil && latest.Above(r.Version) {
+		req.Reserved = r
+	} else {
+		p.shared, req.Reserved = req.Reserved, nil
+	}
+	req.Since = nil
 	key := u.key(u.PartName(record.Part{Number: number, Attempt: u.rt.Uint64()}))
 	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
 	if err := p.store(); err != nil {
@@ -167,6 +169,8 @@ type stagedPart struct {
 	stopRenewing func()
 	// shared is the reservation of an attempt that takes a fresh version. Other attempts at its call do so too.
 	shared *coord.Reservation
+	// earlier, unless it is zero, is the origin of a sending that is known with no clock to have come before this one.
+	earlier record.Version
 }
 
 // Commit looks first whether the upload has ended, since the body may have taken hours.
@@ -181,7 +185,7 @@ func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
 		}
 	}
 	if p.req.Reserved == nil {
-		p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.number), waited) })
+		p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.number), p.earlier, waited) })
 	}
 	return p.content.Commit(meta)
 }
@@ -206,26 +210,30 @@ func (p *stagedPart) twin(etag string) (origin record.Version, err error) {
 	return origin, err
 }
 
-// yieldToParts refuses a late call if a part whose name has a prefix has been sent since it arrived.
+// yieldToParts refuses a late call if a part whose name has a prefix has been sent since it arrived. None up to earlier has.
 // Each sending has a key of its own, so no query shows that.
-func (m *multipart) yieldToParts(prefix string, waited func() time.Duration) error {
+func (m *multipart) yieldToParts(prefix string, earlier record.Version, waited func() time.Duration) error {
 	if !m.Records.Late(waited()) {
 		return nil
 	}
-	followed, err := m.hasPart(prefix, func(origin record.Version) bool { return m.Records.Within(waited(), config.Time(origin.Counter)) })
+	followed := false
+	err := m.eachPart(prefix, "", func(p Part) bool {
+		followed = p.Origin.Above(earlier) && m.Records.Within(waited(), config.Time(p.Origin.Counter))
+		return !followed
+	})
 	if followed {
 		return coord.ErrLate
 	}
 	return err
 }
 
-// hasPart reports whether the origin of some part whose name has a prefix matches.
-func (m *multipart) hasPart(prefix string, match func(record.Version) bool) (found bool, err error) {
+// latestPart returns the highest origin of the parts whose names have a prefix.
+func (m *multipart) latestPart(prefix string) (latest record.Version, err error) {
 	err = m.eachPart(prefix, "", func(p Part) bool {
-		found = match(p.Origin)
-		return !found
+		latest = latest.Max(p.Origin)
+		return true
 	})
-	return found, err
+	return latest, err
 }
 
 func (p *stagedPart) Close() {

@@ -26,7 +26,16 @@ func (s *Service) Stage(req Write) (Staged, error) {
 		return nil, err
 	}
 	c := &content{Service: s, req: req, ref: coord.Named(req.Bucket, req.Key), key: record.Key{Bucket: bucket.ID, Name: req.Key}}
-	return c, c.store()
+	if req.Long && req.Reserved == nil {
+		if c.watch, err = s.Records.Watch(c.ref, s.waited()); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.store(); err != nil {
+		c.watch.Stop()
+		return nil, err
+	}
+	return c, nil
 }
 
 // content is a Staged write.
@@ -39,10 +48,12 @@ type content struct {
 	upload *blob.Upload   // nil for a tombstone or an inline body
 	named  bool           // a record that names its blobs has been sent
 	checks []func() error // for the gate
+	watch  *coord.Watch   // nil unless the write is long
 }
 
 // Close implements Staged.
 func (c *content) Close() {
+	c.watch.Stop()
 	if c.upload != nil {
 		c.upload.End(c.named)
 	}
@@ -83,7 +94,7 @@ func (c *content) Commit(meta record.Meta) (record.Version, error) {
 		}
 		defer room.end()
 	}
-	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since, Began: req.Began}, c.checks...)
+	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since, Watch: c.watch}, c.checks...)
 	if !record.Internal(c.key.Name) { // any other is written once
 		w.Waited = waited
 	}

@@ -1,0 +1,98 @@
+package coord
+
+import (
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	// looksPerGrace is how often a Watch reads its key in the time for which a tombstone is certain to be kept.
+	looksPerGrace = 4
+	// watchTick is the longest that it goes by one setting of grace.
+	watchTick = 500 * time.Millisecond
+)
+
+// Watch follows a key for a call that its own work may make late. It knows which writes are concurrent with the call,
+// and remembers a delete that the owners may since have forgotten.
+type Watch struct {
+	c      *Coordinator
+	key    record.Key
+	waited func() time.Duration
+	// before is the key's ceiling as the call began.
+	before  record.Version
+	stopped env.Latch
+
+	mu sync.Mutex
+	// last is the latest value that a look has found, and looked is when the latest look began.
+	// It is confirmed if it is above before.
+	last   record.Record
+	looked time.Duration
+}
+
+// Watch begins to follow a key. waited is as in a Write. The Watch must be stopped.
+func (c *Coordinator) Watch(ref Ref, waited func() time.Duration) (*Watch, error) {
+	o := c.newOp(ref)
+	w := &Watch{c: c, waited: waited}
+	err := o.run(func() error {
+		w.looked = c.Runtime.Elapsed()
+		t, err := o.query(question{intent: wire.Propose})
+		w.key, w.before, w.last = o.key, o.ceiling(t), t.winner
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.Runtime.Go(w.follow)
+	return w, nil
+}
+
+// Stop ends the Watch, which may be nil.
+func (w *Watch) Stop() {
+	if w != nil {
+		w.stopped.Open()
+	}
+}
+
+// follow reads nothing for a call that is not waiting, such as one whose client is still sending.
+func (w *Watch) follow() {
+	interval := func() time.Duration { return max(w.c.Config().Settings.GracePeriod()/looksPerGrace, Prompt) }
+	for !w.stopped.Wait(w.c.Runtime, min(interval(), watchTick)) {
+		if _, unseen := w.seen(); min(unseen, w.waited()) < interval() {
+			continue
+		}
+		began := w.c.Runtime.Elapsed()
+		winner, err := (&reader{op: w.c.newOp(ByID(w.key))}).resolve()
+		_, unseen := w.seen()
+		if err != nil || winner.Origin.IsZero() && min(unseen, w.waited()) > w.c.Config().Settings.GracePeriod() {
+			continue // after so long, to find nothing says nothing
+		}
+		w.mu.Lock()
+		w.looked = began
+		if winner.Origin.Above(w.last.Origin) {
+			w.last = winner
+		}
+		w.mu.Unlock()
+	}
+}
+
+// seen returns the latest value that the key is known to have had, and for how long the key has not been read.
+func (w *Watch) seen() (last record.Record, unseen time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.last, w.c.Runtime.Elapsed() - w.looked
+}
+
+// Replaced reports whether the call can be put just before a concurrent write, where nobody could see it.
+// The call must have no condition, and must have had no effect.
+func (w *Watch) Replaced() bool {
+	looks := 1
+	if w.c.Late(w.waited()) {
+		looks = replacementLooks
+	}
+	arrived := w.c.counterAgo(w.waited())
+	return w.c.awaitValue(w.key, looks, func(v *record.Record) bool { return replaces(v, w.before, arrived) })
+}
