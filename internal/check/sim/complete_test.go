@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/history"
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
@@ -100,12 +99,23 @@ func TestARepeatedCompleteBringsNoFileBack(t *testing.T) {
 	succeeds(t, repeatAfterADelete(t, func(*script) {}))
 }
 
-func TestARepeatedCompleteBringsNoFileBackOnceItsDeleteIsForgotten(t *testing.T) {
-	known.Bug(t, repeatAfterADelete(t, func(s *script) {
-		s.plan(api.Move{})
-		s.awaitComplete()
-		s.wait(2 * aWhile)
-	}))
+func TestARepeatedCompleteBringsNoFileBackOnceItsDeleteIsOld(t *testing.T) {
+	for name, moves := range map[string][]api.Move{"a handover": {{}}, "three sets of owners": {{Replace: 3}, {Replace: 3}}} {
+		t.Run(name, func(t *testing.T) {
+			succeeds(t, repeatAfterADelete(t, func(s *script) {
+				for _, n := range s.nodes {
+					if !n.serving() {
+						s.boot(n) // it may be a new owner
+					}
+				}
+				for _, move := range moves {
+					s.plan(move)
+					s.awaitComplete()
+					s.wait(2 * aWhile)
+				}
+			}))
+		})
+	}
 }
 
 func TestThePartsOfADeletedFileGoThoughItsCompleteDied(t *testing.T) {

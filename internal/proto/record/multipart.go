@@ -82,10 +82,16 @@ type Upload struct {
 // UploadsPrefix starts the names of the uploads whose files have a prefix.
 func UploadsPrefix(prefix string) string { return uploadMark + escape(prefix) }
 
+// UploadsOf starts the names of one file's uploads.
+func UploadsOf(file string) string { return UploadsPrefix(file) + endOfFile }
+
+// Claimed reports whether an upload's record says that a Complete has claimed it.
+func Claimed(state *Record) bool { return state.Meta.ETag != "" }
+
 func escape(file string) string { return strings.ReplaceAll(file, "\x00", escapedZero) }
 
 // Name returns the name of the upload's record.
-func (u Upload) Name() string { return uploadMark + escape(u.File) + endOfFile + string(u.ID[:]) }
+func (u Upload) Name() string { return UploadsOf(u.File) + string(u.ID[:]) }
 
 // PartsPrefix starts the names of all the upload's parts.
 func (u Upload) PartsPrefix() string { return partMark + escape(u.File) + endOfFile + string(u.ID[:]) }

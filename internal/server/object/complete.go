@@ -149,7 +149,7 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 		return file, held, err
 	}
 	held = claimOf(&state)
-	if claimed(&state) && (held.etag != req.ETag || held.fenced) {
+	if record.Claimed(&state) && (held.etag != req.ETag || held.fenced) {
 		return file, held, m.awaitClaim(&state)
 	}
 	file = record.Record{Live: true, Manifest: &record.Manifest{Upload: m.ID}}
@@ -166,7 +166,7 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	case present.Manifest.Of(m.ID), !m.madeAs(&present, req.ETag).IsZero():
 		m.end()
 		return file, held, errCompleted
-	case claimed(&state) && present.Origin.Above(held.first) && m.settles():
+	case record.Claimed(&state) && present.Origin.Above(held.first) && m.settles():
 		return file, held, m.settleAndLookAgain(held)
 	case req.If != nil && req.Reserved == nil: // a reserved write must learn whether its refusal holds for every attempt
 		if err := req.If(&present); err != nil {
@@ -192,7 +192,7 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 		if err != nil {
 			return err
 		}
-		if claimed(&state) {
+		if record.Claimed(&state) {
 			if err := m.awaitClaim(&state); !errors.Is(err, errUnsettled) {
 				return err
 			}
@@ -202,7 +202,7 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 			return err
 		}
 		m.tidySoon()
-		if claimed(&state) {
+		if record.Claimed(&state) {
 			return fmt.Errorf("%w: the upload has ended, but a stalled Complete may have written its file", coord.ErrIndeterminate)
 		}
 		return nil

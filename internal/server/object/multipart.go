@@ -71,8 +71,6 @@ func (m *multipart) state() (record.Record, error) {
 	return r, err
 }
 
-func claimed(state *record.Record) bool { return state.Meta.ETag != "" }
-
 // bodiless is a write of a live record with no bytes.
 func bodiless(meta record.Meta) coord.Write {
 	return coord.Write{Value: record.Record{Live: true, Meta: meta}}
@@ -118,9 +116,9 @@ type UploadInProgress interface {
 // Resume finds an open upload. It waits for the outcome of a Complete that has claimed it.
 func (s *Service) Resume(bucket string, u record.Upload) (UploadInProgress, error) {
 	m, state, err := s.findUpload(bucket, u)
-	if err == nil && claimed(&state) {
+	if err == nil && record.Claimed(&state) {
 		err = m.untilSteady(func() (err error) {
-			if state, err = m.state(); err == nil && claimed(&state) {
+			if state, err = m.state(); err == nil && record.Claimed(&state) {
 				err = m.awaitClaim(&state)
 			}
 			return err

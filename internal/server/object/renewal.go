@@ -63,7 +63,7 @@ func (m *multipart) renewIfDue(seen *record.Record) {
 	seen.Meta.Modified = now.UnixNano()
 	// Another part may have renewed the upload, or a Complete may have claimed it.
 	state, err := m.state()
-	if err != nil || claimed(&state) {
+	if err != nil || record.Claimed(&state) {
 		return
 	}
 	if !m.ID.NeedsRenewal(&state, now, expiry) {

@@ -34,7 +34,7 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 	if err != nil {
 		return err
 	}
-	if state.Live && claimed(&state) && m.settles() {
+	if state.Live && record.Claimed(&state) && m.settles() {
 		state.Live, err = m.settleIfDue(claimOf(&state))
 		if state.Live {
 			return err

@@ -17,8 +17,7 @@ import (
 
 // A Complete claims its upload before it writes the file, so that no Abort can win. The claim's first version lies above the
 // key's value, and the file's lies above the claim. No attempt replaces a value from after the claim. So the file is made
-// once, and the key shows anybody whether it may have been, whoever has died. That lasts only until the key's tombstone is
-// forgotten. The write that replaces the file has the claim settled before then, unless its server fails too.
+// once, and the key shows anybody whether it may have been, whoever has died. Owners keep the key's tombstone until the claim ends.
 
 const (
 	// claimWait is how long a claim is left to its Complete.

@@ -213,6 +213,7 @@ func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 		if inDoubt || err != nil && !LacksOnlyBody(&e, err) {
 			return Failure(err)
 		}
+		s.passOnIfClaimed(&e)
 		entries, size = append(entries, e), size+e.Msgsize()
 		if e.Record.LacksInline() {
 			size += int(e.Record.Size)
