@@ -292,6 +292,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
 - [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
+- [A restore succeeded, and left what a salvage had undone](a-restore-after-a-salvage.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A server cannot start with no inode at all (open)](no-inode-at-all.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)

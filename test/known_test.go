@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
@@ -79,39 +78,6 @@ func TestAnImportBringsBackNothingThatWasRemoved(t *testing.T) {
 	}
 	if root.deleteBucket("former") == nil {
 		broken = errors.Join(broken, errors.New("the bucket is back"))
-	}
-	known.Bug(t, broken)
-}
-
-func TestTheMirrorCopiesAHeaderThatEndsInANoBreakSpace(t *testing.T) {
-	share(t)
-	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
-	must(t, c.user("s1").createBucket("designs"))
-	r := c.signed("s1", http.MethodPut, "designs/k", strings.NewReader("saved"))
-	r.Header.Set("Content-Disposition", "attachment; filename=a\u00a0")
-	status, _ := send(r)
-	same(t, "the upload's status", status, http.StatusOK)
-	err := mirrorError(t, c.File, vault.File)
-	if err != nil && !strings.Contains(err.Error(), "SignatureDoesNotMatch") {
-		t.Fatal(err)
-	}
-	known.Bug(t, err)
-}
-
-// A proxy stands for the salvage: it sets the mark that a salvaged cluster sends.
-func TestARestoreReplacesOrNamesAVersionThatASalvageHasUndone(t *testing.T) {
-	share(t)
-	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
-	u, v := c.user("s1"), vault.user("s1")
-	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", []byte("old"))))
-	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
-	salvaged := c.behind(func(w http.ResponseWriter, _ *http.Request) bool {
-		w.Header().Set(extension.SalvagedHeader, "7")
-		return false
-	})
-	var broken error
-	if mirrorError(t, vault.File, salvaged, "--restore", "--accept-revival") == nil && u.expect("designs", "k", []byte("old")) == nil {
-		broken = errors.New("the restore has succeeded, and left the older version")
 	}
 	known.Bug(t, broken)
 }

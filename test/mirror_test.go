@@ -15,10 +15,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/mirror"
 )
@@ -242,4 +244,31 @@ func TestABackupKeepsAVersionThatASalvageInMidRunHasUndone(t *testing.T) {
 	undone.Store(true)
 	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
 	must(t, vault.user("s1").expect("designs", "k", []byte("saved")))
+}
+
+func TestTheMirrorCopiesEveryHeaderThatBatonTakes(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	must(t, c.user("s1").createBucket("designs"))
+	files := map[string]map[string]string{
+		"space": {"Content-Disposition": "attachment; filename=a\u00a0", "Content-Type": "text/plain\u00a0"},
+		"long":  {"Content-Disposition": strings.Repeat("a", 6000), "X-Amz-Meta-Title": strings.Repeat("\u00e9", 1000)},
+	}
+	for key, headers := range files {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, c.Process("s1").Endpoint+"/designs/"+key, strings.NewReader("saved"))
+		must(t, err)
+		for name, value := range headers {
+			r.Header.Set(name, value)
+		}
+		must(t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(r, time.Now()))
+		status, _ := send(r)
+		same(t, "the upload's status", status, http.StatusOK)
+	}
+	mirrored(t, c.File, vault.File, t.TempDir(), "2 copied, 0 unchanged, 0 deleted")
+	for key := range files {
+		source, copied := c.user("s1").describe(t, "designs", key, nil), vault.user("s1").describe(t, "designs", key, nil)
+		source.Headers.Del("Last-Modified")
+		copied.Headers.Del("Last-Modified")
+		same(t, "the copy", copied, source)
+	}
 }

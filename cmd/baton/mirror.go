@@ -33,7 +33,7 @@ It copies what has changed since its last run, and fails if any file could not b
 	to := flags.String("to", "", "the `FILE` of the store to write")
 	flags.StringVar(&m.Bucket, "bucket", "", "copy only this `BUCKET`")
 	flags.BoolVar(&m.Delete, "delete", false, "delete the files that the source no longer has")
-	flags.BoolVar(&m.AcceptLoss, "accept-loss", false, "also delete or replace the files that are kept because the source may have lost them")
+	flags.BoolVar(&m.AcceptLoss, "accept-loss", false, "also delete or replace the files that are kept because the source may have lost them; with --restore, do without the files that it names")
 	flags.StringVar(&m.State, "state", "", "the `DIR` that remembers what has been copied (default: one for this destination, in the user's cache directory)")
 	flags.BoolVar(&m.Restore, "restore", false, "replace no file, and write none a second time")
 	flags.BoolVar(&m.AcceptRevival, "accept-revival", false, "with --restore, fill buckets that exist already, although that brings back files which were deleted from them")

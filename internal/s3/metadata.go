@@ -30,7 +30,7 @@ func (q *request) headersToStore() ([]record.Header, error) {
 		if strings.HasPrefix(name, metadataPrefix) {
 			value := q.header(name)
 			headers = append(headers, record.Header{Name: strings.ToLower(name), Value: value})
-			user += len(name) - len(metadataPrefix) + decodedLength(value)
+			user += len(name) - len(metadataPrefix) + len(decoded(value))
 		}
 	}
 	if user > maxMetadataBytes {
@@ -49,15 +49,28 @@ func (q *request) headersToStore() ([]record.Header, error) {
 			headers = append(headers, record.Header{Name: name, Value: value})
 		}
 	}
-	total := 0
-	for _, h := range headers {
-		total += len(h.Name) + len(h.Value)
+	if storedSize(headers) > maxStoredBytes {
+		// They may have fitted until inASCII made them longer, and a client must be able to send back what it has read.
+		for i, h := range headers {
+			if text := decoded(h.Value); isMetadata(h) && inASCII(text) == h.Value && httpguts.ValidHeaderFieldValue(text) {
+				headers[i].Value = text
+			}
+		}
 	}
-	if total > maxStoredBytes {
+	if storedSize(headers) > maxStoredBytes {
 		return nil, badRequest("RequestHeaderSectionTooLarge", "The headers stored with a file are at most 8,192 bytes.")
 	}
 	return headers, nil
 }
+
+func storedSize(headers []record.Header) (total int) {
+	for _, h := range headers {
+		total += len(h.Name) + len(h.Value)
+	}
+	return total
+}
+
+func isMetadata(h record.Header) bool { return strings.HasPrefix(h.Name, "x-amz-meta-") }
 
 // withoutAWSChunked removes from a Content-Encoding the coding that describes the request and not the file.
 func withoutAWSChunked(encoding string) string {
@@ -92,7 +105,7 @@ func (q *request) overrides() ([]record.Header, error) {
 // setStored sets a file's stored headers on the response, but for its checksum.
 func (q *request) setStored(headers []record.Header) {
 	for _, h := range headers {
-		if strings.HasPrefix(h.Name, "x-amz-meta-") {
+		if isMetadata(h) {
 			q.set(h.Name, inASCII(h.Value))
 		} else if !isChecksum(h) {
 			q.set(h.Name, h.Value)
@@ -108,11 +121,11 @@ func inASCII(value string) string {
 	return mime.BEncoding.Encode("ISO-8859-1", value)
 }
 
-// decodedLength undoes inASCII, so that metadata which a client has read counts no more when it sends that back.
-func decodedLength(value string) int {
+// decoded undoes inASCII, so that metadata which a client has read counts no more when it sends that back.
+func decoded(value string) string {
 	// As UTF-8, the decoder leaves the bytes as they are.
 	if text, err := new(mime.WordDecoder).DecodeHeader(strings.ReplaceAll(value, "=?ISO-8859-1?", "=?UTF-8?")); err == nil {
-		return len(text)
+		return text
 	}
-	return len(value)
+	return value
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/internal/proto/api"
@@ -46,12 +44,12 @@ func (b *job) run(ctx context.Context) error {
 		case !p.from.exists() && b.Delete:
 			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p.key, known) })
 		case !p.from.exists():
-		case known != nil && b.Restore && known.Restored:
+		case known != nil && b.Restore && known.Restored && known.Salvaged == b.toSalvaged:
 			b.count(ctx, file, unchanged, nil)
+		case b.Restore:
+			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p, known) })
 		case known != nil && known.Source == b.source && known.From == p.from && known.To == p.to:
 			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
-		case b.Restore:
-			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p) })
 		case known != nil && known.Source == b.source && p.to.exists() && p.from.Modified < known.From.Modified && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateToOlder(ctx, p, known) })
 		default:
@@ -72,11 +70,11 @@ func (b *job) noteSurvived(key string, known note) error {
 // updateToOlder is for a file whose date has gone back. Some stores date an upload by its start, so only a salvage makes that a loss.
 // That may have come since the run began.
 func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, error) {
-	page, err := b.From.ListBuckets(ctx, &s3.ListBucketsInput{MaxBuckets: aws.Int32(1)})
+	salvaged, err := b.From.salvages(ctx)
 	if err != nil {
 		return gone, fmt.Errorf("reading: %w", err)
 	}
-	if salvagesIn(rawHeaders(page.ResultMetadata)) != known.Salvaged {
+	if salvaged != known.Salvaged {
 		return gone, kept("the source has been salvaged, and has an older version, which a restore replaces only once it is deleted there")
 	}
 	return b.update(ctx, p)
@@ -162,22 +160,6 @@ func (m *Mirror) readBack(ctx context.Context, t *transfer, etag string) (versio
 		return version{}, fmt.Errorf("the destination has not kept the header %s", t.source.differsFrom(written))
 	}
 	return written, nil
-}
-
-// restore writes a file that the destination lacks. Whatever is there is newer than any backup.
-func (b *job) restore(ctx context.Context, p pair) (outcome, error) {
-	result := unchanged
-	if !p.to.exists() {
-		source, _, err := b.copy(ctx, transfer{bucket: b.bucket, key: p.key, ifNoneMatch: aws.String("*")}, p.from.ETag)
-		switch {
-		case statusOf(err) == http.StatusPreconditionFailed:
-		case err != nil || !source.exists():
-			return gone, err
-		default:
-			result = copied
-		}
-	}
-	return result, b.memory.remember(b.place, p.key, note{Source: b.source, Restored: true})
 }
 
 // remove deletes a file that the source has deleted. It keeps one that only an earlier bucket of the name has had,

@@ -17,7 +17,7 @@ type memory struct{ db *pebble.DB }
 type note struct {
 	// Source is the birth of the source's bucket when the file was last seen there.
 	Source birth
-	// Salvaged is what the source said of its salvages then.
+	// Salvaged is what the source said of its salvages then. In a restore it is what the destination said.
 	Salvaged salvages `json:",omitempty"`
 	// From and To are the two looks when they were last known to be of equal files. From is zero if that is not sure to last.
 	From, To look

@@ -30,7 +30,7 @@ type Mirror struct {
 	// State is a directory.
 	State string
 	// Delete removes what the source no longer has.
-	// Unless AcceptLoss is set, the destination keeps what the source may have lost.
+	// Unless AcceptLoss is set, the destination keeps what the source may have lost, and a restore names what a salvage may have undone.
 	Delete, AcceptLoss bool
 	// Restore replaces nothing at the destination, and writes each file once.
 	// Unless AcceptRevival is set, it writes only into buckets that it has created.
@@ -38,10 +38,11 @@ type Mirror struct {
 	// Progress is called after each file, by one goroutine at a time.
 	Progress func(*Result)
 
-	memory   memory
-	salvaged salvages // of the source, as the run began
-	files    errgroup.Group
-	stop     context.CancelCauseFunc
+	memory memory
+	// salvaged and toSalvaged are those of the source and the destination, as the run began.
+	salvaged, toSalvaged salvages
+	files                errgroup.Group
+	stop                 context.CancelCauseFunc
 
 	mu     sync.Mutex
 	result Result

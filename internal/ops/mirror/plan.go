@@ -34,10 +34,11 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 		names = []string{m.Bucket}
 	}
 	names = m.create(ctx, names, before)
-	after, _, err := m.To.buckets(ctx)
+	after, toSalvaged, err := m.To.buckets(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
 	}
+	m.toSalvaged = toSalvaged
 	for _, name := range names {
 		born, exists := after[name]
 		b := &job{Mirror: m, place: place{name, born}, source: sources[name]}

@@ -135,6 +135,15 @@ type salvages string
 
 func salvagesIn(h http.Header) salvages { return salvages(h.Get(extension.SalvagedHeader)) }
 
+// salvages covers every salvage that an earlier call has met.
+func (s *Store) salvages(ctx context.Context) (salvages, error) {
+	page, err := s.ListBuckets(ctx, &s3.ListBucketsInput{MaxBuckets: aws.Int32(1)})
+	if err != nil {
+		return "", err
+	}
+	return salvagesIn(rawHeaders(page.ResultMetadata)), nil
+}
+
 // buckets returns those that the key may see.
 func (s *Store) buckets(ctx context.Context) (_ map[string]birth, salvaged salvages, _ error) {
 	births := map[string]birth{}

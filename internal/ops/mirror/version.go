@@ -2,7 +2,9 @@ package mirror
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
+	"maps"
 	"mime"
 	"net/http"
 	"slices"
@@ -25,6 +27,8 @@ type version struct {
 	headers http.Header // those that are stored with it, as they came
 	// ripensIn is how long a write that changes only the headers could still leave the look as it is.
 	ripensIn time.Duration
+	// age is by its own store's clock, or negative if that gives no dates.
+	age time.Duration
 	// encrypted is set if the store may have made its ETag from other bytes than the file's.
 	encrypted bool
 	// salvaged comes with an absent file.
@@ -38,8 +42,8 @@ func rawHeaders(answer middleware.Metadata) http.Header {
 // versionOf reads the headers themselves, because the SDK's fields would respell some.
 func versionOf(all http.Header) version {
 	// A store that leaves out its dates has files that never ripen, and so are compared in every run.
-	now, _ := http.ParseTime(all.Get("Date"))
-	modified, _ := http.ParseTime(all.Get("Last-Modified"))
+	now, nowErr := http.ParseTime(all.Get("Date"))
+	modified, modifiedErr := http.ParseTime(all.Get("Last-Modified"))
 	size := all.Get("Content-Length")
 	if _, total, partial := strings.Cut(all.Get("Content-Range"), "/"); partial {
 		size = total
@@ -48,6 +52,10 @@ func versionOf(all http.Header) version {
 	v.ETag, v.Modified = strings.Trim(all.Get("Etag"), `"`), modified.Unix()
 	v.Size, _ = strconv.ParseInt(size, 10, 64) // the copy is checked against it
 	v.ripensIn = ripeAge - min(max(now.Sub(modified), 0), ripeAge)
+	v.age = max(now.Sub(modified), 0)
+	if nowErr != nil || modifiedErr != nil {
+		v.age = -1
+	}
 	content := []string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires"}
 	for name, values := range all {
 		if strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(content, name) {
@@ -55,6 +63,11 @@ func versionOf(all http.Header) version {
 		}
 	}
 	return v
+}
+
+// savedAfter reports whether v is sure to have been saved after another store's file. Ages need no two stores to agree on the time.
+func (v version) savedAfter(other version) bool {
+	return v.age >= 0 && v.age+2*ripeAge < other.age
 }
 
 // differsFrom names a header that other lacks or has another value for, if there is one.
@@ -96,13 +109,36 @@ func (s *Store) head(ctx context.Context, bucket, key string) (version, error) {
 }
 
 // sending has a call send these headers as they are.
+//
+// The SDK signs a value without the spaces at its ends, and counts Unicode's among them, which no store does.
+// So such a header is added after the signature. Metadata must be signed, and is encoded by RFC 2047 instead.
 func sending(headers http.Header) func(*s3.Options) {
-	set := middleware.BuildMiddlewareFunc("StoredHeaders",
-		func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
-			for name, values := range headers {
-				in.Request.(*smithyhttp.Request).Header[name] = values
+	signed, unsigned := http.Header{}, http.Header{}
+	for name, values := range headers {
+		switch {
+		case !slices.ContainsFunc(values, func(v string) bool { return v != strings.TrimSpace(v) }):
+			signed[name] = values
+		case strings.HasPrefix(name, "X-Amz-"):
+			for _, v := range values {
+				signed[name] = append(signed[name], "=?UTF-8?b?"+base64.StdEncoding.EncodeToString([]byte(v))+"?=")
 			}
+		default:
+			unsigned[name] = values
+		}
+	}
+	before := middleware.BuildMiddlewareFunc("StoredHeaders",
+		func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+			all := in.Request.(*smithyhttp.Request).Header
+			maps.Copy(all, signed)
+			maps.DeleteFunc(all, func(name string, _ []string) bool { return unsigned[name] != nil }) // the SDK's default type
 			return next.HandleBuild(ctx, in)
 		})
-	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(set, middleware.After) })
+	after := middleware.FinalizeMiddlewareFunc("UnsignedStoredHeaders",
+		func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+			maps.Copy(in.Request.(*smithyhttp.Request).Header, unsigned) // each attempt has its own clone
+			return next.HandleFinalize(ctx, in)
+		})
+	return s3.WithAPIOptions(func(stack *middleware.Stack) error {
+		return errors.Join(stack.Build.Add(before, middleware.After), stack.Finalize.Add(after, middleware.After))
+	})
 }

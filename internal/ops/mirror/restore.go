@@ -1,0 +1,60 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+)
+
+// restore writes a file that the destination lacks. It replaces none.
+func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error) {
+	result, present := unchanged, p.to.exists()
+	if !present {
+		if known != nil && known.Restored && !b.AcceptRevival {
+			return gone, errors.New("it has been restored once, and since then deleted, or lost in a salvage: to bring it back add --accept-revival")
+		}
+		source, _, err := b.copy(ctx, transfer{bucket: b.bucket, key: p.key, ifNoneMatch: aws.String("*")}, p.from.ETag)
+		switch {
+		case statusOf(err) == http.StatusPreconditionFailed:
+			present = true
+		case err != nil || !source.exists():
+			return gone, err
+		default:
+			result = copied
+		}
+	}
+	if present && !b.AcceptLoss {
+		if err := b.checkNotUndone(ctx, p.key); err != nil {
+			return gone, err
+		}
+	}
+	return result, b.memory.remember(b.place, p.key, note{Source: b.source, Salvaged: b.toSalvaged, Restored: true})
+}
+
+// checkNotUndone fails if the destination's file may be older than the backup's. Only a salvage puts a file back.
+func (b *job) checkNotUndone(ctx context.Context, key string) error {
+	// In this order, the time between the two calls can only make the destination's file seem older.
+	backup, err := b.From.head(ctx, b.bucket, key)
+	if err != nil {
+		return fmt.Errorf("reading: %w", err)
+	}
+	present, err := b.To.head(ctx, b.bucket, key)
+	if err != nil {
+		return fmt.Errorf("reading the destination: %w", err)
+	}
+	if !backup.exists() || !present.exists() || present.equals(backup) || present.savedAfter(backup) {
+		return nil
+	}
+	salvaged, err := b.To.salvages(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the destination: %w", err)
+	}
+	if salvaged == "" {
+		return nil
+	}
+	return fmt.Errorf("%w: the destination has been salvaged, and its version may be older than the backup's: "+
+		"delete it there and run again, or let it stand with --accept-loss", errKept)
+}
