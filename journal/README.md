@@ -309,6 +309,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Late calls of the Go client undo later ones (partly open)](late-calls-of-the-go-client.md)
+- [Late calls on buckets undid later ones](late-calls-on-buckets.md)
 - [Long writes are taken for late ones (partly open)](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)

@@ -4,6 +4,6 @@
 
 **Cause.** A call on a bucket carries a date, which is compared only with the bucket's creation. An attempt at a part gives up its reservation before its body is read, so that the sending that ends last counts. [An earlier fix](a-slow-attempt-at-a-part.md) covers only a call of which another attempt has landed.
 
-**Fix.** An attempt at a part that finds other bytes sent since its reservation gets 410, so it counts only if its client is still there to send it again. A body that cannot be resent would fail for good, so that one still counts. The calls on buckets are open.
+**Fix.** An attempt at a part that finds other bytes sent since its reservation gets 410, so it counts only if its client is still there to send it again. A body that cannot be resent would fail for good, so that one still counts. The calls on buckets have [their own fix](late-calls-on-buckets.md).
 
-**Test.** `TestAStalledAttemptAtAPartUndoesNoLaterSending`. `TestALateCallOnABucketUndoesNoLaterOne` and `TestAStalledPartThatCannotBeResentUndoesNoLaterSending` are expected to fail.
+**Test.** `TestAStalledAttemptAtAPartUndoesNoLaterSending`. `TestAStalledPartThatCannotBeResentUndoesNoLaterSending` is expected to fail.

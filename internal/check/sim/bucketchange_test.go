@@ -99,3 +99,52 @@ func TestABucketChangeSaysWhatIsKnownOfIt(t *testing.T) {
 		})
 	}
 }
+
+func TestALateCallOnABucketIsRefusedIfALaterOneHasPassedIt(t *testing.T) {
+	for name, test := range map[string]struct{ late, later func(*object.Service) error }{
+		"CORS rules": {setCORSOfB("https://old.test"), setCORSOfB("https://new.test")},
+		"creation":   {createB, deleteB},
+		"deletion":   {deleteB, setCORSOfB("https://new.test")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scripted(t, 4, time.Hour, "b")
+			s.Run(aWhile)
+			n := s.nodes[0]
+			caller := s.arrive(n, nil)
+			s.Run(3 * time.Second)
+			s.do(t, n, test.later)
+			s.Run(time.Second)
+			if err := s.tryFor(n, caller, test.late); !errors.Is(err, coord.ErrLate) || errors.Is(err, coord.ErrIndeterminate) {
+				t.Fatalf("a call that began 3 s before another: %v", err)
+			}
+			// As slow a call goes ahead if only other buckets have changed meanwhile.
+			caller = s.arrive(n, nil)
+			s.Run(3 * time.Second)
+			s.do(t, n, func(c *object.Service) error { return errors.Join(c.CreateBucket("other"), c.DeleteBucket("other")) })
+			if err := s.tryFor(n, caller, test.late); err != nil {
+				t.Fatalf("its retry: %v", err)
+			}
+		})
+	}
+}
+
+// The call is prompt at its server, which then cannot reach the controller for a while.
+func TestCORSRulesThatAreLateAtTheControllerUndoNoLaterOnes(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	s.Run(aWhile)
+	held := true
+	s.net.Meddle = func(p *world.Packet) {
+		if b := p.Request.Bucket; held && b != nil && b.Action == wire.SetCORS && b.CORS[0].Origins[0] == "old" {
+			p.Lost = true
+		}
+	}
+	var late error
+	s.on(s.nodes[0], func(c *object.Service) { late = setCORSOfB("old")(c) })
+	s.Run(time.Second)
+	s.do(t, s.nodes[1], setCORSOfB("new"))
+	held = false
+	s.Run(time.Minute)
+	if got := s.config.BucketNamed("b").CORS[0].Origins[0]; got != "new" || !errors.Is(late, coord.ErrLate) {
+		t.Errorf("the rules are %s, and the late call got %v", got, late)
+	}
+}

@@ -1,9 +1,11 @@
 package routes
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
@@ -13,6 +15,9 @@ import (
 // maxChainToClose keeps failed deletions, of two windows each, from growing a chain that cannot complete.
 const maxChainToClose = 64
 
+// promptCall is how old a call may be and still go above whatever it finds. Its client can hardly have given up yet.
+const promptCall = 100 * time.Millisecond
+
 // ChangeBucket carries out a server's request. It returns nil if that must wait for a later draft.
 func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	token := req.Token
@@ -20,14 +25,14 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		token = 0
 	}
 	if req.Action == wire.CreateBucket {
-		return d.createBucket(req.Name, token)
+		return d.createBucket(req.Name, token, req.Began)
 	}
 	b := d.Config.Bucket(req.ID)
 	if b == nil {
 		return &wire.Reply{Status: wire.Absent}
 	}
 	if req.Action == wire.SetCORS {
-		return d.setCORS(b, req.CORS, token)
+		return d.setCORS(b, req.CORS, token, req.Began)
 	}
 	routes := OfBucket(d.Config, b)
 	if !d.Timed || slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.Claimed[r.ID]; return claimed }) {
@@ -38,6 +43,9 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	case wire.CloseBucket:
 		if req.ClosedAt != 0 {
 			return d.keepClosed(routes, at == req.ClosedAt)
+		}
+		if refusal := d.refusePassed(b.Name, req.Began); refusal != nil {
+			return refusal
 		}
 		if at != 0 {
 			return &wire.Reply{Version: at}
@@ -54,6 +62,7 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	}
 	if req.Action == wire.DeleteBucket {
 		d.Delta.DeleteBuckets = append(d.Delta.DeleteBuckets, b.ID)
+		d.noteCall(b.Name, d.Now)
 	}
 	for _, r := range routes {
 		d.Claimed[r.ID] = struct{}{}
@@ -62,6 +71,23 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		}
 	}
 	return &wire.Reply{}
+}
+
+// refusePassed refuses a call that was held up, here or anywhere on its way, if it would undo one that began after it.
+// Its client may have given up unseen, and made that other call. It returns nil for a call that may go ahead.
+func (d *Draft) refusePassed(name string, began config.Time) *wire.Reply {
+	late := began != 0 && time.Duration(d.Now-began) > promptCall
+	if late && d.Config.Passed(config.CallOn(name, began), d.Now+config.Time(promptCall), &d.Delta) {
+		return &wire.Reply{Status: wire.Conflict, Problem: wire.CallPassed}
+	}
+	return nil
+}
+
+// noteCall records a call that takes effect, for refusePassed.
+func (d *Draft) noteCall(name string, began config.Time) {
+	if d.Config.Format >= config.CallsFormat {
+		d.Delta.Calls = append(d.Delta.Calls, config.CallOn(name, began))
+	}
 }
 
 // keepClosed hears that a bucket's deleter is still at work. If its closing stands, ClosedFor begins again.
@@ -78,9 +104,12 @@ func (d *Draft) keepClosed(routes []*config.Route, stands bool) *wire.Reply {
 }
 
 // setCORS skips a repeat, which could overwrite newer rules.
-func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.Token) *wire.Reply {
+func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.Token, began config.Time) *wire.Reply {
 	if d.Config.Spent(token) || slices.Contains(d.Delta.Spend, token) {
 		return &wire.Reply{}
+	}
+	if refusal := d.refusePassed(b.Name, began); refusal != nil {
+		return refusal
 	}
 	switch err := d.Config.CheckBulk(&d.Delta, config.BulkOf(rules)-config.BulkOf(b.CORS)); {
 	case err != nil && d.Config.Format < 4: // an older server would take Full for success
@@ -89,13 +118,14 @@ func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.
 		return &wire.Reply{Status: wire.Full}
 	}
 	d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: rules})
+	d.noteCall(b.Name, cmp.Or(began, d.Now))
 	if token != 0 {
 		d.Delta.Spend = append(d.Delta.Spend, token)
 	}
 	return &wire.Reply{}
 }
 
-func (d *Draft) createBucket(name string, token config.Token) *wire.Reply {
+func (d *Draft) createBucket(name string, token config.Token, began config.Time) *wire.Reply {
 	switch {
 	case name == "":
 		return wire.Fail(errors.New("a bucket needs a name"))
@@ -105,6 +135,9 @@ func (d *Draft) createBucket(name string, token config.Token) *wire.Reply {
 		return &wire.Reply{Status: wire.Exists}
 	case d.created[name] || !d.Informed():
 		return nil
+	}
+	if refusal := d.refusePassed(name, began); refusal != nil {
+		return refusal
 	}
 	owners, ok := d.Placement().ForNew()
 	if !ok {

@@ -23,7 +23,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		Format: c.Format, Cluster: c.Cluster, Settings: c.Settings, LastBucket: c.LastBucket, LastRoute: c.LastRoute, LastPlan: c.LastPlan,
 		LastGroup: c.LastGroup, Controls: c.Controls, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
-		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, spent: c.spent,
+		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, spent: c.spent, calls: c.calls,
 		revoked: *c.revoked.Copy(), forgotRevoked: c.forgotRevoked, Founded: c.Founded, bulk: c.bulk,
 	}}
 	e.succeed(c)
@@ -37,7 +37,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.RecallMembers, e.recallMember), each(d.SalvageGroups, e.salvageGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS),
-		each(d.Spend, e.spend),
+		each(d.Spend, e.spend), e.noteCalls(d.Calls),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),

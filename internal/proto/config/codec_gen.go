@@ -472,6 +472,63 @@ func (z *Bucket) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z BucketCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Name)
+	o = msgp.AppendInt64(o, int64(z.Began))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BucketCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Began")
+				return
+			}
+			z.Began = Time(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BucketCall) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CORSChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1262,8 +1319,8 @@ func (z *Controls) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(44)
-	var zb0001Mask uint64 /* 44 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1432,6 +1489,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Strays == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
+	}
+	if z.Calls == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1996,6 +2057,17 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x92)
 				o = msgp.AppendUint32(o, uint32(z.Strays[za0040].Server))
 				o = msgp.AppendBool(o, z.Strays[za0040].Has)
+			}
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+			// string "Calls"
+			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
+			for za0041 := range z.Calls {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Calls[za0041].Name)
+				o = msgp.AppendInt64(o, int64(z.Calls[za0041].Began))
 			}
 		}
 	}
@@ -3557,6 +3629,59 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Calls":
+			var zb0078 uint32
+			zb0078, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Calls")
+				return
+			}
+			if zb0078 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Calls) >= int(zb0078) {
+				z.Calls = (z.Calls)[:zb0078]
+			} else {
+				z.Calls = make([]BucketCall, zb0078)
+			}
+			for za0041 := range z.Calls {
+				var zb0079 uint32
+				zb0079, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Calls", za0041)
+					return
+				}
+				for zb0079 > 0 {
+					z.Calls[za0041].Name, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calls", za0041, "Name")
+						return
+					}
+					if zb0079--; zb0079 == 0 {
+						break
+					}
+					{
+						var zb0080 int64
+						zb0080, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Calls", za0041, "Began")
+							return
+						}
+						z.Calls[za0041].Began = Time(zb0080)
+					}
+					if zb0079--; zb0079 == 0 {
+						break
+					}
+					for ; zb0079 > 0; zb0079-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3714,7 +3839,7 @@ func (z *Delta) Msgsize() (s int) {
 	for za0039 := range z.Controls {
 		s += msgp.StringPrefixSize + len(z.Controls[za0039])
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize))
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size))
 	return
 }
 
@@ -7705,8 +7830,8 @@ func (z Slots) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -7723,6 +7848,10 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ForgotRevoked == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Calls == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7929,6 +8058,17 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Founded")
 			return
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Calls"
+			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
+			for za0012 := range z.Calls {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Calls[za0012].Name)
+				o = msgp.AppendInt64(o, int64(z.Calls[za0012].Began))
+			}
 		}
 	}
 	return
@@ -8389,6 +8529,59 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Founded")
 				return
 			}
+		case "Calls":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Calls")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Calls) >= int(zb0017) {
+				z.Calls = (z.Calls)[:zb0017]
+			} else {
+				z.Calls = make([]BucketCall, zb0017)
+			}
+			for za0012 := range z.Calls {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Calls", za0012)
+					return
+				}
+				for zb0018 > 0 {
+					z.Calls[za0012].Name, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calls", za0012, "Name")
+						return
+					}
+					if zb0018--; zb0018 == 0 {
+						break
+					}
+					{
+						var zb0019 int64
+						zb0019, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Calls", za0012, "Began")
+							return
+						}
+						z.Calls[za0012].Began = Time(zb0019)
+					}
+					if zb0018--; zb0018 == 0 {
+						break
+					}
+					for ; zb0018 > 0; zb0018-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8461,7 +8654,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize + 9 + z.Controls.Msgsize() + 8 + z.Founded.Msgsize()
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize + 9 + z.Controls.Msgsize() + 8 + z.Founded.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size))
 	return
 }
 

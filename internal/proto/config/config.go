@@ -138,6 +138,8 @@ type Config struct {
 
 	revoked       btree.Set[uint64] // the tokens of the access keys that have been revoked
 	forgotRevoked bool              // some may be missing from revoked
+
+	calls []BucketCall // oldest first
 }
 
 // Server returns nil for an unknown id.

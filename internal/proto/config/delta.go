@@ -53,6 +53,7 @@ type Delta struct {
 	Reached        []Reach           `msg:",omitempty"`
 	Controls       []string          `msg:",omitempty"` // the new list of control members
 	Strays         []Strays          `msg:",omitempty"`
+	Calls          []BucketCall      `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

@@ -52,6 +52,7 @@ type Snapshot struct {
 	ForgotRevoked bool     `msg:",omitempty"`
 	Controls      Controls
 	Founded       format.Level `msg:",omitempty"`
+	Calls         []BucketCall `msg:",omitempty"`
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -114,7 +115,7 @@ func (c *Config) Encode() []byte {
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
-		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked, c.Controls, c.Founded,
+		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked, c.Controls, c.Founded, c.calls,
 	})
 }
 
@@ -134,7 +135,7 @@ func Decode(b []byte) (*Config, error) {
 	c := &Config{
 		Version: s.Version, Hash: s.Hash, Format: s.Format, Cluster: s.Cluster, Settings: s.Settings, Redeploy: s.Redeploy, Changes: s.Changes,
 		LastBucket: s.LastBucket, LastRoute: s.LastRoute, LastPlan: s.LastPlan, LastGroup: s.LastGroup, OpenEra: s.OpenEra, spent: s.Spent,
-		Controls: s.Controls,
+		Controls: s.Controls, calls: s.Calls,
 	}
 	if len(s.Earlier) > KeptHashes || Version(len(s.Earlier)) > s.Version {
 		return nil, errors.New("config snapshot: too many earlier versions")

@@ -836,8 +836,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -885,6 +885,13 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Token.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Token")
+			return
+		}
+		// string "Began"
+		o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
+		o, err = z.Began.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
 			return
 		}
 	}
@@ -970,6 +977,12 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Token")
 				return
 			}
+		case "Began":
+			bts, err = z.Began.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Began")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -988,7 +1001,7 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize()
+	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize()
 	return
 }
 

@@ -163,12 +163,16 @@ type BucketChange struct {
 	CORS     []config.CORSRule `msg:",omitempty"`
 	// Token is the same in every attempt of one CreateBucket or SetCORS, so that they take effect once, and all answer OK.
 	Token config.Token `msg:",omitempty"`
+	// Began is when the client's call arrived, by the cluster's time. A change that has it may be refused as CallPassed.
+	Began config.Time `msg:",omitempty"`
 }
 
 // The Problems that a sender acts on.
 const (
 	// ControllerBusy comes with NotReady: the controller's queue is full.
 	ControllerBusy = "the controller is busy"
+	// CallPassed comes with Conflict: the change was held up, and would undo one that began after it.
+	CallPassed = "a later call has changed the bucket"
 	// WriteInDoubt comes with NotLeader: the change may be in the ledger all the same. Format 2 does not say so.
 	WriteInDoubt = "the ledger did not confirm the change"
 )

@@ -53,6 +53,8 @@ func (c *Coordinator) awaitAnswer(req *wire.Request, gate func() error) (reply *
 			attempt, err = ControlPatience, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		case reply.Status == wire.NotReady && reply.Problem == wire.ControllerBusy:
 			patience, err = 0, ErrBusy
+		case reply.Status == wire.Conflict && reply.Problem == wire.CallPassed:
+			return nil, unsure, ErrLate
 		case reply.Status == wire.NotReady, reply.Status == wire.Failed:
 			// A new controller may not have heard from the servers yet.
 			patience, err = ControlPatience, controllerRefusal(reply)

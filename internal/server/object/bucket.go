@@ -16,10 +16,11 @@ func (s *Service) HeadBucket(name string) error { return s.Records.ProbeBucket(n
 // CreateBucket returns once the bucket exists. A server that has not heard of it finds it when it is first asked.
 // Some clients create their bucket before every upload, so the owners may say that it exists, without the control plane.
 func (s *Service) CreateBucket(name string) error {
+	began := s.arrival()
 	if s.Config().BucketNamed(name) != nil && s.Records.ProbeBucket(name, coord.ControlPatience) == nil {
 		return ErrBucketExists
 	}
-	reply, err := s.change(wire.BucketChange{Action: wire.CreateBucket, Name: name})
+	reply, err := s.change(wire.BucketChange{Action: wire.CreateBucket, Name: name, Began: began})
 	switch {
 	case err != nil:
 		return err
@@ -33,13 +34,14 @@ func (s *Service) CreateBucket(name string) error {
 
 // SetCORS replaces a bucket's rules.
 func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
+	began := s.arrival()
 	for giveUp := s.rt.Elapsed() + coord.Patience; s.rt.Elapsed() < giveUp; {
 		_, b, err := s.Records.FindBucket(bucket)
 		if err != nil {
 			return err
 		}
 		// Absent means that the bucket was deleted, which the config will show.
-		reply, err := s.change(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules})
+		reply, err := s.change(wire.BucketChange{Action: wire.SetCORS, ID: b.ID, CORS: rules, Began: began})
 		switch {
 		case err == nil && reply.Status == wire.Full:
 			return config.ErrTooBulky
@@ -52,21 +54,22 @@ func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
 
 // DeleteBucket deletes an empty bucket. The controller closes it, its owners condemn it, and the controller deletes it.
 func (s *Service) DeleteBucket(name string) error {
+	began := s.arrival()
 	for giveUp := s.rt.Elapsed() + coord.Patience; s.rt.Elapsed() < giveUp; {
 		// A bucket that is plainly in use is not closed at all.
 		id, err := s.Records.CheckEmpty(name)
 		if err != nil {
 			return err
 		}
-		if err := s.deleteIfEmpty(id); !errors.Is(err, coord.ErrReopened) {
+		if err := s.deleteIfEmpty(id, began); !errors.Is(err, coord.ErrReopened) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: the bucket keeps being reopened", coord.ErrUnavailable)
 }
 
-func (s *Service) deleteIfEmpty(id record.BucketID) error {
-	closed, err := s.change(wire.BucketChange{Action: wire.CloseBucket, ID: id})
+func (s *Service) deleteIfEmpty(id record.BucketID, began config.Time) error {
+	closed, err := s.change(wire.BucketChange{Action: wire.CloseBucket, ID: id, Began: began})
 	if err != nil {
 		return err
 	}
@@ -87,6 +90,14 @@ func (s *Service) deleteIfEmpty(id record.BucketID) error {
 		return fmt.Errorf("%w: the bucket is condemned: %w", coord.ErrIndeterminate, err)
 	}
 	return nil
+}
+
+// arrival dates the caller's request for the controller, once every member takes that.
+func (s *Service) arrival() config.Time {
+	if s.Config().Format < config.CallsFormat {
+		return 0
+	}
+	return config.TimeOf(s.Records.Now().Add(-s.waited()()))
 }
 
 // change has the controller make one of the caller's changes, each attempt at which has to pass the gate.
