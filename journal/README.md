@@ -301,6 +301,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
 - [A write of over 24 MiB that was held up undoes a later one](a-held-up-write-of-over-24-mib.md)
 - [After a salvage, drains still wait for a renewal (open)](a-drain-long-after-a-salvage.md)
+- [An import brought back buckets, quotas and CORS rules that had been removed](an-import-that-revived-buckets.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
 - [Calls of the Go client waited on a paused server for ever](calls-that-waited-on-a-paused-server.md)

@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -130,4 +131,31 @@ func TestAnExportDuringARestoreKeepsTheBackupsTeams(t *testing.T) {
 	next.expectRefusal("export --to "+file, "none of its keys")
 	next.prints("import "+file, "1 buckets and 1 keys")
 	same(t, "the export after the import", next.tries("export --to "+file), "")
+}
+
+func TestAnImportBringsBackNothingThatWasRemoved(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	root, file := c.user("s1"), filepath.Join(t.TempDir(), "teams.json")
+	must(t, errors.Join(root.createBucket("designs"), root.createBucket("former")))
+	ask[api.Quota](c, "quota", "designs", "--files", "5")
+	_, err := root.sdk.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: new("designs"), CORSConfiguration: &types.CORSConfiguration{
+		CORSRules: []types.CORSRule{{AllowedOrigins: []string{"https://app.test"}, AllowedMethods: []string{"PUT"}}},
+	}})
+	must(t, err)
+	ink := ask[keyPair](c, "key", "create", "ink", "--write", "designs,former")
+	must(t, os.WriteFile(file, ask[json.RawMessage](c, "export"), 0o600))
+	same(t, "the quota", ask[api.Quota](c, "quota", "designs", "--files", "none").MaxFiles, 0)
+	_, err = root.sdk.DeleteBucketCors(t.Context(), &s3.DeleteBucketCorsInput{Bucket: new("designs")})
+	must(t, errors.Join(err, root.deleteBucket("former")))
+
+	same(t, "what the import left out", len(ask[api.Imported](c, "import", file).Left), 3)
+	same(t, "the buckets", ask[api.Export](c, "export").Buckets, []api.Bucket{{Quota: api.Quota{Bucket: "designs"}}})
+
+	next := c.successor()
+	root = next.user("s1")
+	must(t, errors.Join(root.createBucket("former"), root.deleteBucket("former"), root.createBucket("former")))
+	same(t, "what the import left out", len(ask[api.Imported](next, "import", file).Left), 1)
+	must(t, next.as(ink).user("s1").put("designs", "k", nil))
+	wantCode(t, "writing to the new bucket of an old name", "AccessDenied", next.as(ink).user("s1").put("former", "k", nil))
 }

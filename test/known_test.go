@@ -3,20 +3,16 @@
 package test
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/proto/api"
 )
 
 // The test is the proxy: it keeps a signed request back.
@@ -57,27 +53,6 @@ func TestARestoreBringsBackNoFileThatWasDeletedAheadOfIt(t *testing.T) {
 	if u.expect("designs", "k", nil) != nil {
 		must(t, u.expect("designs", "k", []byte("saved")))
 		broken = errors.New("the deleted file is back")
-	}
-	known.Bug(t, broken)
-}
-
-func TestAnImportBringsBackNothingThatWasRemoved(t *testing.T) {
-	share(t)
-	c := startCluster(t, local.Options{Servers: 3})
-	root, file := c.user("s1"), filepath.Join(t.TempDir(), "teams.json")
-	must(t, errors.Join(root.createBucket("designs"), root.createBucket("former")))
-	ask[api.Quota](c, "quota", "designs", "--files", "5")
-	must(t, os.WriteFile(file, ask[json.RawMessage](c, "export"), 0o600))
-	same(t, "the quota", ask[api.Quota](c, "quota", "designs", "--files", "none").MaxFiles, 0)
-	must(t, root.deleteBucket("former"))
-
-	ask[api.Imported](c, "import", file)
-	var broken error
-	if ask[api.Quota](c, "quota", "designs").MaxFiles != 0 {
-		broken = errors.New("the quota is back")
-	}
-	if root.deleteBucket("former") == nil {
-		broken = errors.Join(broken, errors.New("the bucket is back"))
 	}
 	known.Bug(t, broken)
 }

@@ -58,7 +58,7 @@ func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "import FILE",
 		Short:   "Create the buckets, keys, quotas and CORS rules of an export that the cluster lacks",
-		Long:    "It needs the cluster's secret. It deletes and replaces nothing, brings back no revoked key, and is safe to run again.",
+		Long:    "It needs the cluster's secret. It deletes and replaces nothing, brings back nothing that was revoked or removed here, and is safe to run again.",
 		Example: "  baton import teams.json",
 		Args:    arguments(1),
 	}

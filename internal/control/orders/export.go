@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
-	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 )
@@ -29,34 +29,60 @@ func ListBuckets(c *config.Config, query api.BucketsQuery) (*[]api.Bucket, error
 	return &page, nil
 }
 
-// ImportBucket gives a bucket the quota and the CORS rules that it lacks. What it has is newer than any export.
+// ImportBucket gives a bucket the quota and the CORS rules that it lacks, unless they were removed here.
+// What it has is newer than any export. If the bucket is to be created first, the result says so.
 func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
-	b, err := core.BucketNamed(d.Config, order.Bucket)
-	if err != nil {
-		return nil, err
+	result, b := &api.Imported{}, d.Config.BucketNamed(order.Bucket)
+	if b == nil {
+		if d.Config.HasRemoved(config.WholeBucket, order.Bucket) {
+			return &api.Imported{Left: []string{"the bucket " + order.Bucket + " stays deleted"}}, nil
+		}
+		return &api.Imported{Missing: true}, d.checkKnowsRemovals("the bucket " + order.Bucket)
 	}
-	if len(b.CORS) == 0 {
+	// takes decides on a setting that differs from the export's.
+	takes := func(what config.Removable, name string, has bool) bool {
+		switch {
+		case has:
+			result.Left = append(result.Left, "the bucket "+b.Name+" keeps the "+name+" that it has")
+		case d.Config.HasRemoved(what, b.Name), d.Config.HasRemoved(config.WholeBucket, b.Name):
+			result.Left = append(result.Left, "the bucket "+b.Name+" stays without the "+name+" that it had")
+		default:
+			return true
+		}
+		return false
+	}
+	quota := b.Quota != config.Quota{Bytes: order.MaxBytes, Files: order.MaxFiles} && takes(config.ItsQuota, "quota", b.Quota != config.Quota{})
+	cors := len(b.CORS)+len(order.CORS) > 0 && !reflect.DeepEqual(b.CORS, order.Rules()) && takes(config.ItsCORS, "CORS rules", len(b.CORS) > 0)
+	if quota || cors {
+		if err := d.checkKnowsRemovals("a setting of " + b.Name); err != nil {
+			return nil, err
+		}
+	}
+	if cors {
 		if err := d.Config.CheckBulk(&d.Delta, config.BulkOf(order.Rules())); err != nil {
 			return nil, err
 		}
 	}
-	result := &api.Imported{}
-	if b.Quota == (config.Quota{}) {
+	if quota {
 		if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {
 			return nil, err
 		}
-	} else if b.Quota != (config.Quota{Bytes: order.MaxBytes, Files: order.MaxFiles}) {
-		result.Left = append(result.Left, "the bucket "+b.Name+" keeps the quota that it has")
 	}
-	if len(b.CORS) == 0 && len(order.CORS) > 0 {
+	if cors {
 		d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: order.Rules()})
-	} else if len(b.CORS) > 0 && !reflect.DeepEqual(b.CORS, order.Rules()) {
-		result.Left = append(result.Left, "the bucket "+b.Name+" keeps the CORS rules that it has")
 	}
 	return result, nil
 }
 
+func (d *Draft) checkKnowsRemovals(what string) error {
+	if d.Config.KnowsEveryRemoval() {
+		return nil
+	}
+	return fmt.Errorf("this cluster does not know all that has been removed from it, and %s may have been: import into a new cluster, or make it anew", what)
+}
+
 // ImportKey adds a key under its old id, unless this cluster has revoked it. One that is there already stays as it is.
+// It gets no right to a bucket that was deleted here, whose name may now be somebody else's.
 func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 	id, ok := config.ParseKeyID(order.AccessKey)
 	if !ok {
@@ -70,7 +96,21 @@ func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 	case !d.Config.KnowsEveryRevocation():
 		return nil, fmt.Errorf("this cluster does not know all the keys that it has revoked, and %s may be one: import into a new cluster, or create the key anew", id)
 	}
-	k, err := d.draftKey(order.Order())
+	result, rights := &api.Imported{}, order.Order()
+	deleted := func(bucket string) bool { return d.Config.HasRemoved(config.WholeBucket, bucket) }
+	if all := slices.Concat(rights.Read, rights.Write); len(all) > 0 {
+		if err := d.checkKnowsRemovals("a bucket of " + id.String()); err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(all, deleted) {
+			result.Left = []string{fmt.Sprintf("the key %s (%q) gets no right to the buckets that were deleted", id, order.Name)}
+			rights.Read, rights.Write = slices.DeleteFunc(slices.Clone(rights.Read), deleted), slices.DeleteFunc(slices.Clone(rights.Write), deleted)
+			if rights.Check() != nil { // it has no other
+				return result, nil
+			}
+		}
+	}
+	k, err := d.draftKey(rights)
 	if err != nil {
 		return nil, err
 	}
@@ -78,5 +118,5 @@ func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 	if !order.Created.IsZero() {
 		k.Created = config.TimeOf(order.Created)
 	}
-	return &api.Imported{}, d.addKey(k)
+	return result, d.addKey(k)
 }

@@ -95,7 +95,7 @@ func (t Teams) Export() (*api.Export, error) {
 	return export, nil
 }
 
-// Import creates the buckets, keys, quotas and CORS rules that are missing.
+// Import creates the buckets, keys, quotas and CORS rules that are missing, and were not removed here.
 // It changes nothing unless the whole export is valid. If it is interrupted, running it again finishes it.
 func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 	if err := t.check(export); err != nil {
@@ -167,6 +167,9 @@ func importAll[T any](items []T, do func(T) (*api.Imported, error)) (left []stri
 }
 
 func (c *Client) importBucket(b api.Bucket) (*api.Imported, error) {
+	if result, err := call[api.Imported](c, api.CommandImportBucket, b, patience); err != nil || !result.Missing {
+		return result, err
+	}
 	create := &wire.Request{Bucket: &wire.BucketChange{Action: wire.CreateBucket, Name: b.Bucket}}
 	for began := c.rt.Elapsed(); ; env.Sleep(c.rt, time.Second) {
 		reply, err := c.plane.Call(create, attempt, patience)

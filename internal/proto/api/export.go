@@ -8,7 +8,7 @@ import (
 // The commands behind export and import.
 const (
 	CommandBuckets      = "bucket list"   // BucketsQuery to a list of Bucket, which is empty after the last
-	CommandImportBucket = "import bucket" // takes a Bucket, which must exist
+	CommandImportBucket = "import bucket" // takes a Bucket
 	CommandImportKey    = "import key"    // takes an ImportKey
 )
 
@@ -45,6 +45,8 @@ type Imported struct {
 	Keys    int `json:"keys"`
 	// Left says what of the export has not been applied, because the cluster has something newer.
 	Left []string `json:"left,omitempty"`
+	// Missing answers the import of a bucket that is to be created first.
+	Missing bool `json:"missing,omitempty"`
 }
 
 // BucketsQuery asks for a page of the buckets named From or later.

@@ -24,7 +24,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		LastGroup: c.LastGroup, Controls: c.Controls, OpenEra: c.OpenEra, groups: *c.groups.Copy(),
 		servers: c.servers, domains: c.domains, names: *c.names.Copy(), buckets: *c.buckets.Copy(), routes: *c.routes.Copy(),
 		plans: *c.plans.Copy(), keys: *c.keys.Copy(), Redeploy: c.Redeploy, Changes: c.Changes, spent: c.spent, calls: c.calls,
-		revoked: *c.revoked.Copy(), forgotRevoked: c.forgotRevoked, Founded: c.Founded, bulk: c.bulk,
+		revoked: *c.revoked.Copy(), removed: *c.removed.Copy(), forgotRevoked: c.forgotRevoked, Founded: c.Founded, bulk: c.bulk,
 	}}
 	e.succeed(c)
 	err := cmp.Or(
@@ -37,7 +37,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.RecallMembers, e.recallMember), each(d.SalvageGroups, e.salvageGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS),
-		each(d.Spend, e.spend), e.noteCalls(d.Calls),
+		each(d.Spend, e.spend), each(d.EndRestores, e.endRestore), e.noteCalls(d.Calls),
 		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
@@ -154,7 +154,10 @@ func (e *editor) createBucket(n NewBucket) error {
 	}
 	e.LastBucket++
 	e.LastRoute++
-	e.addBucket(&Bucket{ID: e.LastBucket, Name: n.Name, Created: n.Created, Token: n.Token, Routes: []RouteRef{{ID: e.LastRoute}}})
+	e.addBucket(&Bucket{ID: e.LastBucket, Name: n.Name, Created: n.Created, Token: n.Token, Restoring: n.Restoring, Routes: []RouteRef{{ID: e.LastRoute}}})
+	if n.Restoring {
+		e.forgetRemovals(n.Name)
+	}
 	e.routes.Set(e.LastRoute, &Route{
 		ID: e.LastRoute, Born: e.Version, Span: record.Span{Bucket: e.LastBucket, To: 1<<64 - 1}, Settled: 1, AllPulled: 1,
 		Windows: []Window{{Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version, OpenEra: e.OpenEra}},
@@ -184,6 +187,7 @@ func (e *editor) deleteBucket(id record.BucketID) error {
 		return errors.New("no such bucket")
 	}
 	e.names.Delete(b.Name)
+	e.rememberRemoved(WholeBucket, b.Name)
 	e.bulk -= BulkOf(b.CORS)
 	for _, ref := range b.Routes {
 		e.routes.Delete(ref.ID)

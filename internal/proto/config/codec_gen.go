@@ -216,8 +216,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -230,6 +230,10 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Restoring == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -282,6 +286,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Token"
 			o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, uint64(z.Token))
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Restoring"
+			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Restoring)
 		}
 	}
 	return
@@ -449,6 +458,12 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Token = Token(zb0008)
 			}
+		case "Restoring":
+			z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restoring")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -467,7 +482,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0002 := range z.CORS {
 		s += z.CORS[za0002].Msgsize()
 	}
-	s += 6 + msgp.Uint64Size
+	s += 6 + msgp.Uint64Size + 10 + msgp.BoolSize
 	return
 }
 
@@ -1319,8 +1334,8 @@ func (z *Controls) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1493,6 +1508,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Calls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
+	}
+	if z.EndRestores == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2068,6 +2087,18 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x92)
 				o = msgp.AppendUint64(o, z.Calls[za0041].Name)
 				o = msgp.AppendInt64(o, int64(z.Calls[za0041].Began))
+			}
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "EndRestores"
+			o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.EndRestores)))
+			for za0042 := range z.EndRestores {
+				o, err = z.EndRestores[za0042].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "EndRestores", za0042)
+					return
+				}
 			}
 		}
 	}
@@ -3682,6 +3713,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "EndRestores":
+			var zb0081 uint32
+			zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndRestores")
+				return
+			}
+			if zb0081 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.EndRestores) >= int(zb0081) {
+				z.EndRestores = (z.EndRestores)[:zb0081]
+			} else {
+				z.EndRestores = make([]record.BucketID, zb0081)
+			}
+			for za0042 := range z.EndRestores {
+				bts, err = z.EndRestores[za0042].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EndRestores", za0042)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3839,7 +3893,10 @@ func (z *Delta) Msgsize() (s int) {
 	for za0039 := range z.Controls {
 		s += msgp.StringPrefixSize + len(z.Controls[za0039])
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size))
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 12 + msgp.ArrayHeaderSize
+	for za0042 := range z.EndRestores {
+		s += z.EndRestores[za0042].Msgsize()
+	}
 	return
 }
 
@@ -5482,12 +5539,16 @@ func (z Leaving) Msgsize() (s int) {
 func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Restoring == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -5510,6 +5571,11 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Token"
 			o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, uint64(z.Token))
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Restoring"
+			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Restoring)
 		}
 	}
 	return
@@ -5585,6 +5651,12 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Token = Token(zb0005)
 			}
+		case "Restoring":
+			z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restoring")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5599,7 +5671,7 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewBucket) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize
 	return
 }
 
@@ -6720,6 +6792,34 @@ func (z *Redeploy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Removable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Removable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Removable(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Removable) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Right) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -7830,8 +7930,8 @@ func (z Slots) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -7852,6 +7952,10 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Calls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Removed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -8068,6 +8172,14 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x92)
 				o = msgp.AppendUint64(o, z.Calls[za0012].Name)
 				o = msgp.AppendInt64(o, int64(z.Calls[za0012].Began))
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "Removed"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
+			for za0013 := range z.Removed {
+				o = msgp.AppendUint64(o, z.Removed[za0013])
 			}
 		}
 	}
@@ -8582,6 +8694,29 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Removed":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed")
+				return
+			}
+			if zb0020 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Removed) >= int(zb0020) {
+				z.Removed = (z.Removed)[:zb0020]
+			} else {
+				z.Removed = make([]uint64, zb0020)
+			}
+			for za0013 := range z.Removed {
+				z.Removed[za0013], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0013)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8654,7 +8789,7 @@ func (z *Snapshot) Msgsize() (s int) {
 			s += z.Groups[za0009].Msgsize()
 		}
 	}
-	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize + 9 + z.Controls.Msgsize() + 8 + z.Founded.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size))
+	s += 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Revoked) * (msgp.Uint64Size)) + 14 + msgp.BoolSize + 9 + z.Controls.Msgsize() + 8 + z.Founded.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Removed) * (msgp.Uint64Size))
 	return
 }
 

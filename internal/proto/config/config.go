@@ -79,6 +79,8 @@ type Bucket struct {
 	Quota   Quota      `msg:",omitempty"`
 	CORS    []CORSRule `msg:",omitempty"`
 	Token   Token      `msg:",omitempty"`
+	// Restoring is set from its creation by a restore until that ends. It takes no deletes meanwhile, which the restore could undo.
+	Restoring bool `msg:",omitempty"`
 }
 
 // Token is a random number that names one call to create a bucket, or to set its CORS rules. Zero names none.
@@ -138,6 +140,7 @@ type Config struct {
 
 	revoked       btree.Set[uint64] // the tokens of the access keys that have been revoked
 	forgotRevoked bool              // some may be missing from revoked
+	removed       btree.Set[uint64] // see HasRemoved
 
 	calls []BucketCall // oldest first
 }

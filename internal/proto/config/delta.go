@@ -54,6 +54,7 @@ type Delta struct {
 	Controls       []string          `msg:",omitempty"` // the new list of control members
 	Strays         []Strays          `msg:",omitempty"`
 	Calls          []BucketCall      `msg:",omitempty"`
+	EndRestores    []record.BucketID `msg:",omitempty"` // taken before DeleteBuckets
 }
 
 // Boot registers a start of a server. A new name joins the cluster.
@@ -82,10 +83,11 @@ type WriteOff struct {
 
 // NewBucket creates a bucket of one route, whose first window is complete from the start.
 type NewBucket struct {
-	Name    string
-	Created Time
-	Owners  Owners
-	Token   Token `msg:",omitempty"`
+	Name      string
+	Created   Time
+	Owners    Owners
+	Token     Token `msg:",omitempty"`
+	Restoring bool  `msg:",omitempty"`
 }
 
 // Progress names a window that has reached a state.

@@ -53,6 +53,7 @@ type Snapshot struct {
 	Controls      Controls
 	Founded       format.Level `msg:",omitempty"`
 	Calls         []BucketCall `msg:",omitempty"`
+	Removed       []uint64     `msg:",omitempty"`
 }
 
 func encode(m msgp.Marshaler) []byte {
@@ -115,7 +116,7 @@ func (c *Config) Encode() []byte {
 		c.Version, c.Hash, c.Settings, c.LastBucket, c.LastRoute, c.LastPlan,
 		slices.Collect(c.Servers()), slices.Collect(c.Buckets()), slices.Collect(c.Routes()), slices.Collect(c.Plans()), c.Redeploy,
 		c.Changes, slices.Collect(c.KeysFrom(0)), c.earlier.Values(), c.Format, slices.Collect(c.Groups()), c.LastGroup, c.OpenEra,
-		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked, c.Controls, c.Founded, c.calls,
+		c.Cluster, c.spent, c.revoked.Keys(), c.forgotRevoked, c.Controls, c.Founded, c.calls, c.removed.Keys(),
 	})
 }
 
@@ -163,6 +164,9 @@ func Decode(b []byte) (*Config, error) {
 	}
 	for _, token := range s.Revoked {
 		c.revoked.Insert(token)
+	}
+	for _, hash := range s.Removed {
+		c.removed.Insert(hash)
 	}
 	c.forgotRevoked, c.Founded = s.ForgotRevoked, s.Founded
 	if err := c.check(&s); err != nil {

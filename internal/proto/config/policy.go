@@ -42,11 +42,21 @@ func (e *editor) editBucket(id record.BucketID, edit func(*Bucket)) error {
 }
 
 func (e *editor) setQuota(c QuotaChange) error {
-	return e.editBucket(c.Bucket, func(b *Bucket) { b.Quota = c.Quota })
+	return e.editBucket(c.Bucket, func(b *Bucket) {
+		b.Quota = c.Quota
+		if b.Quota == (Quota{}) {
+			e.rememberRemoved(ItsQuota, b.Name)
+		}
+	})
 }
 
 func (e *editor) setCORS(c CORSChange) error {
-	return e.editBucket(c.Bucket, func(b *Bucket) { b.CORS = c.Rules })
+	return e.editBucket(c.Bucket, func(b *Bucket) {
+		b.CORS = c.Rules
+		if len(b.CORS) == 0 {
+			e.rememberRemoved(ItsCORS, b.Name)
+		}
+	})
 }
 
 func (q Quota) check() error {

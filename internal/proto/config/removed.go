@@ -1,0 +1,43 @@
+package config
+
+import "baton.example/baton/internal/proto/record"
+
+// maxRemoved bounds how many removals a config remembers.
+const maxRemoved = 200_000
+
+// Removable is what of a bucket an export has, and a user can remove.
+type Removable string
+
+// The values of Removable are hashed into stored configs.
+const (
+	WholeBucket Removable = "bucket"
+	ItsQuota    Removable = "quota"
+	ItsCORS     Removable = "cors"
+)
+
+func removal(what Removable, bucket string) uint64 { return record.Hash(string(what) + "/" + bucket) }
+
+// HasRemoved reports whether this cluster remembers removing something under a bucket's name. An import must not bring that back.
+func (c *Config) HasRemoved(what Removable, bucket string) bool {
+	return c.removed.Contains(removal(what, bucket))
+}
+
+// KnowsEveryRemoval reports whether what HasRemoved does not know is sure never to have been removed here.
+func (c *Config) KnowsEveryRemoval() bool {
+	return c.Founded >= FoundedFormat && c.removed.Len() < maxRemoved
+}
+
+func (e *editor) rememberRemoved(what Removable, bucket string) {
+	if e.KnowsEveryRemoval() {
+		e.removed.Insert(removal(what, bucket))
+	}
+}
+
+// forgetRemovals is for a bucket that a restore creates, which is the export's own again.
+func (e *editor) forgetRemovals(bucket string) {
+	if e.KnowsEveryRemoval() { // a full set must stay full
+		for _, what := range []Removable{WholeBucket, ItsQuota, ItsCORS} {
+			e.removed.Delete(removal(what, bucket))
+		}
+	}
+}

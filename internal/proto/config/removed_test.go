@@ -1,0 +1,34 @@
+package config
+
+import (
+	"testing"
+
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+)
+
+func TestAConfigKnowsItsRemovalsOnlyIfItHasRecordedThemAll(t *testing.T) {
+	create := func(name string, restoring bool) NewBucket {
+		return NewBucket{Name: name, Owners: Owners{1, 2, 3}, Restoring: restoring}
+	}
+	for _, founded := range []format.Level{FoundedFormat, FoundedFormat - 1} {
+		var err error
+		c := new(Config)
+		for _, d := range []Delta{
+			{Format: founded, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}}},
+			{CreateBuckets: []NewBucket{create("remade", false), create("restored", false)}},
+			{DeleteBuckets: []record.BucketID{1, 2}},
+			{CreateBuckets: []NewBucket{create("remade", false), create("restored", true)}},
+		} {
+			if c, _, err = c.Apply(d.Encode()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if c, err = Decode(c.Encode()); err != nil {
+			t.Fatal(err)
+		}
+		if want := founded == FoundedFormat; c.HasRemoved(WholeBucket, "remade") != want || c.KnowsEveryRemoval() != want || c.HasRemoved(WholeBucket, "restored") {
+			t.Errorf("a cluster that was founded in format %d remembers %d removals", founded, c.removed.Len())
+		}
+	}
+}
