@@ -96,7 +96,11 @@ func (s *sim) coordinator(avoid *node) *node {
 // on runs a request on a server, which must be serving.
 func (s *sim) on(n *node, request func(*object.Service)) {
 	c := n.coord
-	n.process.Go(func() { request(c) })
+	n.requests++
+	n.process.Go(func() {
+		request(c)
+		n.requests--
+	})
 }
 
 // request begins one random request of a storm.

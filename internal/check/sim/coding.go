@@ -44,9 +44,9 @@ func RunCoding(seed uint64, trace io.Writer) Result {
 }
 
 func drawCodingProfile(w *world.World) profile {
-	p := drawProfile(w)
+	p := drawPlainProfile(w)
 	if w.Chance(0.3) {
-		p = drawDiskProfile(w)
+		p = drawPlainDiskProfile(w)
 	}
 	p.isDrill, p.zones, p.servers, p.settings.Code = false, 3, world.Pick(w, 6, 7, 8, 9), config.AutoCode
 	if w.Chance(0.25) {
@@ -61,7 +61,7 @@ func drawCodingProfile(w *world.World) profile {
 		p.faults = []fault{crash}
 	}
 	p.faultGap = world.Pick(w, 4*time.Second, 10*time.Second) // coding rests while a holder is in trouble
-	return p
+	return p.varied(w)
 }
 
 // codeFirstFiles has most storms begin with coded blobs. In the others the groups widen during the storm.

@@ -45,7 +45,7 @@ func (s *sim) startMember(m *member) {
 	m.process.Skew = m.skew
 	s.net.Listen(m.process, control.Start(control.Options{
 		Runtime: m.process, Ledger: s.ledger.Member(m.process), Log: s.logger(m.name),
-		Settings: s.settings, CompactEvery: s.compactEvery,
+		Settings: s.settings, Overrides: s.overrides, CompactEvery: s.compactEvery,
 	}).Handle)
 }
 

@@ -25,8 +25,10 @@ func RunDisks(seed uint64, trace io.Writer) Result {
 	})
 }
 
-func drawDiskProfile(w *world.World) profile {
-	p := drawProfile(w)
+func drawDiskProfile(w *world.World) profile { return drawPlainDiskProfile(w).varied(w) }
+
+func drawPlainDiskProfile(w *world.World) profile {
+	p := drawPlainProfile(w)
 	p.isDrill, p.furtherDisks, p.settings.ReplaceAfter, p.settings.ReplaceRoutes = false, 1+w.IntN(2), time.Second, 256
 	p.files, p.scratchFiles, p.prefilled, p.pBlob, p.pLarge, p.pMultipart = 8, 0, true, 1, 0, 0
 	p.length, p.long, p.faultGap = 10*time.Second, world.Pick(w, 3*time.Second, 8*time.Second), world.Pick(w, 1500*ms, 4*time.Second)

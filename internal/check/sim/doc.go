@@ -17,6 +17,8 @@ package sim
 //   - TestRetiring: The same, while further disks are drained and replaced. TestTraceRetiring.
 //   - TestLivedIn: A fleet that is 75% full and has doubled, with three unequal disks in each server. TestTraceLivedIn.
 //
+// In every suite, half of the seeds have a cache of blobs, and at least 8% code them (profile.varied).
+//
 // # A run
 //
 // A seed draws 5 to 7 servers with one to three disks each, a few keys, and its own mix of requests, orders and faults.

@@ -57,14 +57,14 @@ func RunDownloads(seed uint64, trace io.Writer) Result {
 }
 
 func drawDownloadsProfile(w *world.World) profile {
-	p := drawProfile(w)
+	p := drawPlainProfile(w)
 	p.isDrill, p.length, p.ahead, p.servers = false, 6*time.Second, 0, 7
 	p.files, p.scratchFiles, p.writes, p.think = 1, 0, 2, 8*time.Second
 	p.pLarge, p.pConditional = 0, 0
 	p.pNoFetch, p.pDrain = world.Pick(w, 0.7, 0.85), 0
 	// Rot may be found at any time, so a cluster that has it is never calm.
 	p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return f == rot })
-	return p
+	return p.varied(w)
 }
 
 func (d *downloader) storm() {
@@ -195,9 +195,12 @@ func (d *downloader) resetFetches(lasting time.Duration) {
 	d.After(lasting, func() { d.net.Meddle = meddle })
 }
 
-// drainHolders returns once a blob has left all the servers that hold it now.
+// drainHolders returns once a blob has left the servers that a read tries first: all three, unless it is coded.
 func (d *downloader) drainHolders(blob record.BlobID) {
 	holders := d.membersOf(blob)
+	if g := d.config.Group(blob.Group()); g != nil && g.IsWide() {
+		holders = g.Holders[:config.Copies]
+	}
 	for _, id := range holders {
 		d.drain(d.node(id), 0)
 	}

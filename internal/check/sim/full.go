@@ -25,9 +25,9 @@ func RunFull(seed uint64, trace io.Writer) Result {
 }
 
 func drawFullProfile(w *world.World) profile {
-	p := drawProfile(w)
+	p := drawPlainProfile(w)
 	p.isDrill, p.files, p.scratchFiles, p.pBlob = true, world.Pick(w, 3, 8), 0, world.Pick(w, 0, 0, 0.5)
-	return p
+	return p.varied(w)
 }
 
 // fullDrill has a full server miss writes. Close to a boundary, a second server then fills up or goes down.

@@ -46,11 +46,11 @@ func RunLivedIn(seed uint64, trace io.Writer) Result {
 }
 
 func drawLivedInProfile(w *world.World) profile {
-	p := drawProfile(w)
+	p := drawPlainProfile(w)
 	p.isDrill, p.servers, p.furtherDisks, p.diskSize, p.scratchFiles = false, config.Copies, 2, livedInDisk, 0
 	p.pBlob, p.pLarge, p.pDrain = world.Pick(w, 0.5, 1), 0, 0 // a zone's other server has no room for a drain
 	p.faults = append(p.faults, world.Pick(w, delayDisks, damageDisk, crash))
-	return p
+	return p.varied(w)
 }
 
 // fleet has the files that fill the disks. No client touches them.
@@ -146,9 +146,25 @@ func (f *fleet) checkOldFiles() {
 			f.failf(Bytes, "old file %d has other bytes", i)
 		}
 		for _, b := range blobs {
-			f.await("restoring blob "+blobText(b.ID), settleLimit, func() bool {
-				return !slices.ContainsFunc(f.membersOf(b.ID), func(id config.ServerID) bool { return !f.hasPiece(f.node(id), b.ID) })
-			})
+			f.await("restoring blob "+blobText(b.ID), settleLimit, func() bool { return f.isRestored(b.ID) })
 		}
 	}
+}
+
+// isRestored reports whether a blob has all of its copies, or all of its shards.
+func (f *fleet) isRestored(blob record.BlobID) bool {
+	g, wanted := f.config.Group(blob.Group()), f.membersOf(blob)
+	if g != nil && g.IsWide() {
+		shards := 0
+		for slot, id := range g.Holders {
+			if f.hasPiece(f.node(id), blob.Shard(slot)) {
+				shards++
+			}
+		}
+		if shards == len(g.Holders) {
+			return true
+		}
+		wanted = g.Holders[:config.Copies]
+	}
+	return !slices.ContainsFunc(wanted, func(id config.ServerID) bool { return !f.hasPiece(f.node(id), blob) })
 }

@@ -58,6 +58,8 @@ type node struct {
 	// scanned is the highest floor under which it has scanned for each key, since it got this disk.
 	scanned map[record.Key]record.WindowNum
 	fences  map[record.Key]fence
+	// requests counts those that are under way in its present process.
+	requests int
 	// unplugged undoes the silence of a machine without power.
 	unplugged func()
 	// refused is set by a script that gives the server a stranger's disk.
@@ -120,7 +122,7 @@ func (s *sim) boot(n *node) {
 	s.Logf("%s starts", n.name)
 	p := s.NewProcess(n.name)
 	n.process, p.Skew, n.seen = p, n.skew, map[config.ServerID]wire.Sender{}
-	n.tip = n.tip.handOn()
+	n.tip, n.requests = n.tip.handOn(), 0
 	p.Go(func() {
 		self, folders, err := s.introduce(n, p)
 		if err != nil {
@@ -134,7 +136,7 @@ func (s *sim) boot(n *node) {
 		s.openPieces(n, erasure)
 		srv := server.New(server.Options{
 			Pieces: n.pieces, Tip: n.tip, Diskless: func(err error) { s.exit(n, err) },
-			Runtime: p, Network: s.lineOf(n, p), Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage,
+			Runtime: p, Network: s.lineOf(n, p), Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage, CacheBytes: s.cacheBytes,
 			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Controls: s.memberNames(),
 		})
 		erasure.Follow(srv)

@@ -22,7 +22,9 @@ type profile struct {
 	servers, zones, controls int
 	furtherDisks             int   // in each server
 	diskSize                 int64 // of a server's first disk; zero is roomy
+	cacheBytes               uint64
 	settings                 config.Settings
+	overrides                config.Overrides // for a script that restarts the controller with other settings
 	tuning                   records.Tuning
 	scanPage, compactEvery   int
 	skew, syncTime           time.Duration
@@ -63,7 +65,33 @@ type profile struct {
 	pUnsure          float64
 }
 
-func drawProfile(w *world.World) profile {
+// The shares of each simulation's seeds that run as users do. A coded run takes about twice as long as another.
+const (
+	pCached = 0.5
+	pCoded  = 0.08
+	// cacheBytes is more than any run reads, since what a full cache evicts is not decided by the seed.
+	cacheBytes = 1 << 30
+)
+
+// varied gives some seeds a cache of blobs, and some coding. Its draws are apart from the run's, which they leave as they are.
+func (p profile) varied(w *world.World) profile {
+	apart := world.New(^w.Seed)
+	if apart.Chance(pCached) {
+		p.cacheBytes = cacheBytes
+	}
+	if apart.Chance(pCoded) && p.settings.CodeAfter == 0 {
+		p.zones, p.settings.Code, p.settings.CodeAfter = 3, config.AutoCode, world.Pick(apart, 100*ms, 500*ms)
+		if p.diskSize == 0 { // a fleet that is filled has a size of its own
+			p.servers, p.prefilled, p.pBlob = max(p.servers, 6), true, 1
+		}
+	}
+	return p
+}
+
+func drawProfile(w *world.World) profile { return drawPlainProfile(w).varied(w) }
+
+// drawPlainProfile is what each simulation's profile starts from.
+func drawPlainProfile(w *world.World) profile {
 	chance := func(choices ...float64) float64 { return world.Pick(w, choices...) }
 	span := func(choices ...time.Duration) time.Duration { return world.Pick(w, choices...) }
 	p := profile{

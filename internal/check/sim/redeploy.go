@@ -45,13 +45,13 @@ func RunRedeploy(seed uint64, trace io.Writer) Result {
 
 // drawRedeployProfile favours files that have two copies when their route is lent, and lets proofs succeed in the storm.
 func drawRedeployProfile(w *world.World) profile {
-	p := drawProfile(w)
+	p := drawPlainProfile(w)
 	p.isDrill, p.length, p.ahead = w.Chance(0.2), max(p.length, 6*time.Second), 0
 	p.prefilled, p.files, p.writes, p.think = true, world.Pick(w, 2, 3, 5), 60, world.Pick(w, 200*ms, 600*ms)
 	p.pBlob, p.pLarge, p.pPartial, p.pStraggle = world.Pick(w, 0.5, 1, 1), 0, 0.9, world.Pick(w, 0, 0.7)
 	p.pNoFetch, p.pNoRepair = world.Pick(w, 0, 0.9, 0.97), world.Pick(w, 0, 0.5, 0.8)
 	p.churn = world.Pick(w, 4*time.Second, time.Minute)
-	return p
+	return p.varied(w)
 }
 
 // clearedToStop reports whether the controller has said that a redeploy may stop the server. The invariants then

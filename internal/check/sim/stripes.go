@@ -21,6 +21,9 @@ func (s *sim) weakStripe(c copies) (problem string) {
 		}
 		s.reachIf(stripeCheckedWide, b.group != nil && len(b.group.Past) > 0)
 		for number, servers := range b.shards {
+			if slices.ContainsFunc(s.nodes, func(n *node) bool { return s.clearedToStop(n) && b.group.SlotsHeld(n.id).Has(number) }) {
+				continue // a server that a redeploy has cleared is taken for gone
+			}
 			if len(servers) == 0 || b.group.IsComplete() && !slices.Contains(servers, s.node(b.group.Holders[number])) {
 				return fmt.Sprintf("a blob has no copy, and lacks shard %d in %+v", number, *b.group)
 			}

@@ -42,13 +42,13 @@ func RunTeams(seed uint64, trace io.Writer) Result {
 }
 
 func drawTeamsProfile(w *world.World) profile {
-	p := drawProfile(w)
+	p := drawPlainProfile(w)
 	p.isDrill, p.length, p.ahead = false, max(p.length, 6*time.Second), 0
 	p.files, p.scratchFiles, p.writes = world.Pick(w, 3, 6), world.Pick(w, 0, 1, 1), 60
 	p.pSlowUpload, p.pSplit = world.Pick(w, 0.1, 0.4), world.Pick(w, 0, 0.3)
 	// Rot may be found at any time, so a cluster that has it is never calm.
 	p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return f == rot })
-	return p
+	return p.varied(w)
 }
 
 // admitTeams gives out the first keys, and sets the teams and their operator going once the storm has begun.
@@ -83,6 +83,9 @@ func (s *sim) calmDown() {
 	s.mendAll()
 	s.await("the operator's commands", settleLimit, func() bool { return s.orders == 0 })
 	s.Run(2 * s.long)
+	s.await("the storm's requests", settleLimit, func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.up() && n.requests > 0 })
+	})
 	s.recover()
 }
 

@@ -17,6 +17,7 @@ const spinLimit = 200_000
 
 // World is not safe for concurrent use. Separate worlds share nothing.
 type World struct {
+	Seed uint64
 	// Rand is the only source of chance. Whatever draws from it is replayed by the seed.
 	*rand.Rand
 	// Trace, if set, receives what Logf is given. It has no effect on the run.
@@ -36,7 +37,9 @@ type World struct {
 }
 
 // New returns an empty world at time 0. The caller must Close it.
-func New(seed uint64) *World { return &World{Rand: rand.New(rand.NewPCG(seed, 0x6261746f6e))} }
+func New(seed uint64) *World {
+	return &World{Seed: seed, Rand: rand.New(rand.NewPCG(seed, 0x6261746f6e))}
+}
 
 // Elapsed is the true time since the world began.
 func (w *World) Elapsed() time.Duration { return w.now }
