@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
@@ -44,6 +45,9 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 		if !s.Expired(u.ID, &state) {
 			return nil
 		}
+		if busy, err := m.hasRecentPart(); busy || err != nil {
+			return err
+		}
 		_, err := m.swap(state.Origin, coord.Write{})
 		if errors.Is(err, errChanged) {
 			return nil // it has been renewed, claimed or ended meanwhile
@@ -78,6 +82,17 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 		return *err
 	}
 	return nil
+}
+
+// hasRecentPart reports whether a part has arrived within upload-expiry. The upload's own date cannot show that if the expiry
+// has been lowered since, and a server that has restarted does not know whether it has.
+func (m *multipart) hasRecentPart() (recent bool, _ error) {
+	expiry := m.Config().Settings.UploadExpiry
+	err := m.eachPart(m.PartsPrefix(), "", func(p Part) bool {
+		recent = m.Records.Within(expiry, config.Time(p.Meta.Modified))
+		return !recent
+	})
+	return recent, err
 }
 
 // readWhole is read for one who would delete on the strength of it. After a salvage from backups, a record can seem
