@@ -21,7 +21,8 @@ type daemonFlags struct {
 	secretFile, monitor string
 	logLevel            slog.Level
 	logFormat           string
-	plan                memory.Plan // set by start
+	plan                memory.Plan    // set by start
+	logQueue            *prompt.Writer // set by start
 	sources             *settings
 }
 
@@ -41,9 +42,10 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 		return nil, nil, fmt.Errorf("--log-format must be text or json, not %q", f.logFormat)
 	}
 	outliveTheLog()
-	log := f.logTo(prompt.NewWriter(os.Stderr, func(lines int64) {
-		f.logTo(os.Stderr).Error("the log's reader fell behind, and lines were dropped, perhaps of deletions too", "lines", lines)
-	}))
+	f.logQueue = prompt.NewWriter(os.Stderr, func(lines int64) {
+		f.logTo(os.Stderr).Error("the log's reader fell behind, and lines were dropped", "lines", lines)
+	})
+	log := f.logTo(f.logQueue)
 	for _, overridden := range f.sources.overridden {
 		log.Warn("the command line overrides a setting", "setting", overridden)
 	}

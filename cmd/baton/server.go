@@ -252,8 +252,8 @@ func (f *serverFlags) serveS3(
 			return confined, confined
 		},
 		ReservationKey: reservationKey(key), Now: node.Objects().Records.Peers.ClusterTime, Log: log,
-		Multipart: node.Objects(),
-		Spool:     spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
+		Multipart: node.Objects(), LogCrowded: f.logQueue.Crowded,
+		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		Unfit: func() bool {
 			return node.Objects().Records.Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil

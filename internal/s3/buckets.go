@@ -68,9 +68,7 @@ func (q *request) headBucket() error {
 }
 
 func (q *request) deleteBucket() error {
-	err := q.Backend.DeleteBucket(q.bucket)
-	q.logDeletion("", err)
-	if err != nil {
+	if err := q.deleting("", func() error { return q.Backend.DeleteBucket(q.bucket) }); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

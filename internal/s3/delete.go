@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -17,8 +18,11 @@ func (q *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	version, err := q.Backend.Write(write)
-	q.logDeletion(q.key, err)
+	var version record.Version
+	err = q.deleting(q.key, func() (err error) {
+		version, err = q.Backend.Write(write)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -106,7 +110,8 @@ func (q *request) deleteOne(file keyToDelete) error {
 	if file.ETag != nil {
 		write.If, write.Call = ifMatch(*file.ETag), q.call(*file.ETag)
 	}
-	_, err := q.Backend.Write(write)
-	q.logDeletion(file.Key, err)
-	return err
+	return q.deleting(file.Key, func() error {
+		_, err := q.Backend.Write(write)
+		return err
+	})
 }

@@ -8,6 +8,16 @@ import (
 	"net/http"
 )
 
+// deleting runs and logs a deletion. It refuses one whose line might be dropped.
+func (q *request) deleting(file string, deletion func() error) error {
+	if q.LogCrowded != nil && q.LogCrowded() {
+		return &apiError{http.StatusServiceUnavailable, "SlowDown", "The server's log is not being read, and every deletion must be logged. Nothing has changed; try again."}
+	}
+	err := deletion()
+	q.logDeletion(file, err)
+	return err
+}
+
 // logDeletion records who has deleted a file, or the request's bucket if file is empty. These lines have no limit on their rate.
 // A file is named by a hash, because a log outlives the erasing of its name.
 func (q *request) logDeletion(file string, outcome error) {

@@ -57,6 +57,7 @@ func (h *hooked) Read(r object.Read) (*object.File, error) { return h.read(r) }
 
 // fixture is a front end with one empty bucket.
 type fixture struct {
+	logCrowded func() bool
 	testing.TB
 	backend *hooked
 	limits  limits
@@ -91,7 +92,7 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: f.reservationKey, Next: f.next, Now: time.Now, Log: f.log,
-		Region: f.region, Spool: f.spool, SecretOf: secrets, Confine: func(object.Caller) (Backend, Multipart) { return f.backend, f.multipart },
+		Region: f.region, LogCrowded: f.logCrowded, Spool: f.spool, SecretOf: secrets, Confine: func(object.Caller) (Backend, Multipart) { return f.backend, f.multipart },
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {

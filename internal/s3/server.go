@@ -52,6 +52,8 @@ type Options struct {
 	ReservationKey []byte
 	Now            func() time.Time
 	Log            *slog.Logger
+	// LogCrowded, if set, has every deletion refused while it reports true.
+	LogCrowded func() bool
 	// Next is set while the cluster's secret is being rotated.
 	Next *NextSecret
 	// Region, if set, is the cluster's. Without it a client may name any.

@@ -69,6 +69,12 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// Crowded reports whether half of the room for waiting lines is taken. Work that must be logged should not begin then,
+// and the other half is for what has begun.
+func (w *Writer) Crowded() bool {
+	return len(w.lines) > mostWaiting/2 || w.bytes.Load() > mostWaitingBytes/2
+}
+
 func (w *Writer) queue(l line) bool {
 	if w.bytes.Add(int64(len(l.text))) <= mostWaitingBytes {
 		select {

@@ -54,5 +54,8 @@ func TestAStuckLogKeepsABoundedNumberOfBytes(t *testing.T) {
 		if _, err := w.Write(long); errors.Is(err, ErrDropped) != (i >= 4) {
 			t.Errorf("line %d: %v", i, err)
 		}
+		if w.Crowded() != (i >= 2) {
+			t.Errorf("after line %d, crowded is %v", i, w.Crowded())
+		}
 	}
 }
