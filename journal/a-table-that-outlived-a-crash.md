@@ -4,4 +4,8 @@
 
 **Cause.** The power went just after a pass, before Pebble had unlinked the tables that the pass replaced. A start [puts off such unlinking](damaged-stores.md) until its first flush. That comes within 30 s, but the test sets it to an hour, beside a deadline of 8 s.
 
-**Fix.** The test flushes the index after such a start. It then passed 96 runs of 96.
+**Fix.** At first the test flushed the index after such a start, which hid that a short `erase-within` was missed. Now the store lets the index unlink those tables as soon as it has opened, and the test has no flush.
+
+**Cost.** None.
+
+**Test.** `TestATableThatACrashHasLeftIsErased`, and the test above as it was.

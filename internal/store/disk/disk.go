@@ -83,6 +83,8 @@ type Index interface {
 	Rows
 	// Begin starts a transaction. Its user runs one at a time.
 	Begin() (Txn, error)
+	// Accept says that the index has been found sound, as a Flush does too. Until then it deletes none of its files.
+	Accept()
 	// Flush and Purge are the only methods that block, in the sense of package env.
 	Flush() error
 	// Purge flushes, and removes from the index's files every key and value that had been deleted or replaced before the call.

@@ -101,6 +101,7 @@ func (x memIndex) Flush() error {
 
 func (x memIndex) Purge(func() bool) error { return x.Flush() }
 
+func (x memIndex) Accept()      {}
 func (x memIndex) Size() int64  { return 0 }
 func (x memIndex) Close() error { return nil }
 

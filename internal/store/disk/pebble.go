@@ -28,7 +28,7 @@ type pebbleIndex struct {
 
 // OpenPebble opens the real index in a directory of files. fatal is told of a failure that Pebble cannot survive.
 // cacheBytes is for its blocks and memtables together, and is filled on demand.
-// The index deletes none of its files before the first Flush, by which its user shows that it has found the index sound.
+// The index deletes none of its files before the first Accept or Flush, by which its user shows that it has found the index sound.
 func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fatal func(error)) (Index, error) {
 	if err := checkStamps(&indexFiles{FS: files}, dir); err != nil {
 		return nil, err
@@ -101,13 +101,15 @@ func (p *pebbleIndex) Range(from, to []byte) Range {
 	}
 }
 
+func (p *pebbleIndex) Accept() {
+	if err := p.whileOpen(p.files.allowRemovals); err != nil && !errors.Is(err, fs.ErrClosed) {
+		p.log.Warn("cannot delete files that the index no longer needs", "error", err)
+	}
+}
+
 func (p *pebbleIndex) Flush() error {
-	return p.whileOpen(func() error {
-		if err := p.files.allowRemovals(); err != nil {
-			p.log.Warn("cannot delete files that the index no longer needs", "error", err)
-		}
-		return p.db.Flush()
-	})
+	p.Accept()
+	return p.whileOpen(p.db.Flush)
 }
 
 func (p *pebbleIndex) Size() int64 {

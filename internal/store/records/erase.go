@@ -54,6 +54,7 @@ func (s *Store) noteDrop() {
 }
 
 func (s *Store) runEraser() {
+	s.index.Accept() // a crash may have left the tables that the last pass had rewritten
 	var notBefore time.Duration
 	for !s.background.Stopped() && s.failed() == nil {
 		first, deadline := s.firstDrop(), time.Duration(s.eraseDeadline.Load())

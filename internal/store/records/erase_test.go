@@ -141,9 +141,6 @@ func TestWhatIsDroppedLeavesTheFiles(t *testing.T) {
 				r.kill()
 				r.mem.PowerLoss()
 				r.must(r.boot())
-				// A table that Pebble had yet to unlink goes at a run's first flush. That comes within 30 s, which is far
-				// within any real deadline, but not within this one.
-				r.must(r.mounted.Flush())
 			}
 			r.expectErased()
 		}
@@ -319,4 +316,23 @@ func TestCrashAtEverySyncWhileErasing(t *testing.T) {
 		r.deadline = world.Pick(r.world, 20*time.Millisecond, time.Second)
 		runCrashes(r, 200)
 	})
+}
+
+// A crash can come between the end of a pass and Pebble's unlinking of the tables that the pass has rewritten.
+func TestATableThatACrashHasLeftIsErased(t *testing.T) {
+	r := startErasing(t, 1)
+	r.kill()
+	table, err := r.pebble.Create("000001.sst", vfs.WriteCategoryUnspecified)
+	r.must(err)
+	_, err = table.Write(r.search.Content("a deleted file", 100))
+	r.must(errors.Join(err, table.Close()))
+	r.must(r.boot())
+	r.idle(testDeadline)
+	for giveUp := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := r.pebble.Stat("000001.sst"); err != nil {
+			return
+		} else if time.Now().After(giveUp) {
+			t.Fatal("the table is still there")
+		}
+	}
 }
