@@ -6,8 +6,8 @@
 
 **Cause.** `status` named only servers that were up, and nothing waits for a replaced one. The limits for the steps were set one by one.
 
-**Fix.** A server that has been down for half of `erase-within` is late until it returns or is drained. The limits for the steps now add up to `erase-within`, if `grace` is at most 1/32 of it and `renew-every` 1/16, as by default. With tighter settings they cannot without false alarms, so that part is open.
+**Fix.** A server that has been down for half of `erase-within` is late until it returns or is drained. The limits for the steps add up to `erase-within`. A healthy step must stay well inside its limit, so `grace` now gives way at 1/32 of `erase-within`, and `renew-every` at 1/16. They used to at twice that, and the limits were stretched to match.
 
-**Cost.** The warning comes sooner: by default after a loop has lagged for 3 hours, or a floor is 6 hours old.
+**Cost.** The warning comes sooner: by default after a loop has lagged for 3 hours, or a floor is 6 hours old. An `erase-within` under 16 hours has routes renewed up to twice as often as before, and one under 160 minutes halves `grace`.
 
-**Test.** `TestErasingIsLateOnAReplacedServerUntilItIsDrained` and `TestErasingIsLateOnlyIfOneOfItsStepsIs`. `TestAShortEraseWithinIsLateOnlyIfOneOfItsStepsIs` is expected to fail.
+**Test.** `TestErasingIsLateOnAReplacedServerUntilItIsDrained`, `TestErasingIsLateOnlyIfOneOfItsStepsIs` and `TestAShortEraseWithinIsLateOnlyIfOneOfItsStepsIs`.

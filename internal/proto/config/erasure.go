@@ -7,20 +7,20 @@ import (
 
 // Erasing a deleted file takes several steps, one after another. Each has a share of erase-within:
 //
-//	1/8  two grace periods, until the parts of a multipart file are deleted too
-//	1/8  one renewal period, until a floor passes the tombstones
-//	1/8  two grace periods, until the tombstones and the blobs are dropped
+//	1/8  until the parts of a multipart file are deleted too, which takes two grace periods
+//	1/4  until a floor passes the tombstones, which takes one renewal period, or a floor's lifetime during a loan
+//	1/8  until the tombstones and the blobs are dropped, which takes two grace periods
 //	1/2  until the stores have removed from their files what was dropped
-//	1/8  spare, for windows to complete and messages to arrive
 //
-// Where renew-every or grace is longer than its share, it gives way. Safety depends on neither.
+// A step that passes its share is called late, so the whole is not late unless some step is. A healthy step needs at most
+// half of its share: where renew-every or grace is too long for that, it gives way. Safety depends on neither.
 const (
 	defaultEraseWithin = 24 * time.Hour
 
-	renewalShares = 8
-	loopShares    = 8
-	graceShares   = 16
-	storeShares   = 2
+	floorShares = 4
+	loopShares  = 8
+	graceShares = 4 * loopShares
+	storeShares = 2
 )
 
 // EraseDeadline returns erase-within: the time from a delete until the file's bytes and name are in no file.
@@ -30,25 +30,22 @@ func (s Settings) EraseDeadline() time.Duration {
 
 // FloorLifetime returns the age at which a route's floor must be renewed, even during a loan or just before a move.
 func (s Settings) FloorLifetime() time.Duration {
-	return s.EraseDeadline() / renewalShares
+	return s.FloorDeadline() / 2
 }
 
 // LoopDeadline returns the lag past which a loop that deletes parts, tombstones or blobs makes erasing late.
-//
-// Two of these, FloorDeadline and StoreDeadline add up to erase-within, so the whole is not late unless some step is.
-// They are longer only where grace or renew-every is so near its share that a healthy step would be called late.
 func (s Settings) LoopDeadline() time.Duration {
-	return max(s.EraseDeadline()/loopShares, 4*s.GracePeriod())
+	return s.EraseDeadline() / loopShares
 }
 
 // FloorDeadline returns the age past which a floor makes erasing late, since it leaves too little for the other steps.
 func (s Settings) FloorDeadline() time.Duration {
-	return s.FloorLifetime() + max(s.FloorLifetime(), 2*s.RenewalPeriod())
+	return s.EraseDeadline() / floorShares
 }
 
 // RenewalPeriod returns how often a route gets a new window: renew-every, or less if erase-within needs it.
 func (s Settings) RenewalPeriod() time.Duration {
-	return min(s.RenewEvery, s.FloorLifetime())
+	return min(s.RenewEvery, s.FloorLifetime()/2)
 }
 
 // GracePeriod returns the wait before anything is forgotten: grace, or less if erase-within needs it.

@@ -1,12 +1,9 @@
 package config
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"baton.example/baton/internal/check/known"
 )
 
 func TestTheStepsOfErasingFitIntoEraseWithin(t *testing.T) {
@@ -47,9 +44,10 @@ func TestErasingIsLateOnlyIfOneOfItsStepsIs(t *testing.T) {
 func TestAShortEraseWithinIsLateOnlyIfOneOfItsStepsIs(t *testing.T) {
 	s := DefaultSettings()
 	s.EraseWithin = time.Hour
-	var broken error
 	if unwarned(s) > s.EraseWithin {
-		broken = fmt.Errorf("with erase-within=%s there may be no warning for %s", s.EraseWithin, unwarned(s))
+		t.Errorf("with erase-within=%s there may be no warning for %s", s.EraseWithin, unwarned(s))
 	}
-	known.Bug(t, broken)
+	if 4*s.GracePeriod() > s.LoopDeadline() || s.FloorLifetime()+2*s.RenewalPeriod() > s.FloorDeadline() {
+		t.Error("a healthy step may be called late")
+	}
 }

@@ -22,10 +22,9 @@ package reclaim
 // Each step has a share of erase-within:
 //
 //   - An eighth, to delete the parts of a multipart file. By default that takes 10 minutes.
-//   - An eighth, for the route to get a new complete window, and former owners to drop their records (1 hour).
+//   - A quarter, for the route to get a new complete window, and former owners to drop their records (1 hour).
 //   - An eighth, to drop the tombstones and blobs (10 minutes).
 //   - A half, for each store to overwrite or punch out what it has dropped. It starts halfway through (6 hours).
-//   - An eighth to spare, for windows to complete.
 //
 // A loan never completes. So one that outlasts an eighth of erase-within is renewed as an ordinary window, and the lender
 // copies the records again before the hand-back.
