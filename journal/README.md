@@ -318,6 +318,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
 - [Racing overwrites pass a quota (open)](racing-overwrites-and-a-quota.md)
+- [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
 - [What a restore and an import still get wrong (open)](what-a-restore-gets-wrong.md)

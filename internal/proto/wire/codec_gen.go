@@ -1360,8 +1360,8 @@ func (z Certainty) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -1371,6 +1371,10 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Files)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendInt64(o, z.Records)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, z.FreesFiles)
+	o = msgp.AppendInt64(o, z.FreesBytes)
+	o = msgp.AppendInt64(o, z.FreesRecords)
 	return
 }
 
@@ -1423,6 +1427,38 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FreesFiles, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreesFiles")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FreesBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreesBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FreesRecords, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreesRecords")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1437,7 +1473,7 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Claim) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Bucket.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -2342,22 +2378,47 @@ func (z *DiskState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Downloads) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Holds"
-	o = append(o, 0x81, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
-	for za0001 := range z.Holds {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Holds[za0001].Key.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Holds", za0001, "Key")
-			return
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Asked == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Holds"
+		o = append(o, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
+		for za0001 := range z.Holds {
+			// array header, size 2
+			o = append(o, 0x92)
+			o, err = z.Holds[za0001].Key.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", za0001, "Key")
+				return
+			}
+			o, err = z.Holds[za0001].First.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", za0001, "First")
+				return
+			}
 		}
-		o, err = z.Holds[za0001].First.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Holds", za0001, "First")
-			return
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Asked"
+			o = append(o, 0xa5, 0x41, 0x73, 0x6b, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Asked)))
+			for za0002 := range z.Asked {
+				o, err = z.Asked[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Asked", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -2434,6 +2495,29 @@ func (z *Downloads) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Asked":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Asked")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Asked) >= int(zb0004) {
+				z.Asked = (z.Asked)[:zb0004]
+			} else {
+				z.Asked = make([]record.Key, zb0004)
+			}
+			for za0002 := range z.Asked {
+				bts, err = z.Asked[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Asked", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2451,6 +2535,10 @@ func (z *Downloads) Msgsize() (s int) {
 	s = 1 + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Holds {
 		s += 1 + z.Holds[za0001].Key.Msgsize() + z.Holds[za0001].First.Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Asked {
+		s += z.Asked[za0002].Msgsize()
 	}
 	return
 }
@@ -3868,8 +3956,8 @@ func (z *HasPieces) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -3902,6 +3990,7 @@ func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Counting)
 	return
 }
 
@@ -4030,6 +4119,14 @@ func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Counting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4052,6 +4149,7 @@ func (z *Held) Msgsize() (s int) {
 	for za0002 := range z.Counts {
 		s += z.Counts[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -8726,23 +8824,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Downloads == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 1
-				// string "Holds"
-				o = append(o, 0x81, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Downloads.Holds)))
-				for za0003 := range z.Downloads.Holds {
-					// array header, size 2
-					o = append(o, 0x92)
-					o, err = z.Downloads.Holds[za0003].Key.MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Downloads", "Holds", za0003, "Key")
-						return
-					}
-					o, err = z.Downloads.Holds[za0003].First.MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Downloads", "Holds", za0003, "First")
-						return
-					}
+				o, err = z.Downloads.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Downloads")
+					return
 				}
 			}
 		}
@@ -8756,10 +8841,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Adopt"
 				o = append(o, 0x81, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Notes.Adopt)))
-				for za0004 := range z.Notes.Adopt {
-					o, err = z.Notes.Adopt[za0004].MarshalMsg(o)
+				for za0003 := range z.Notes.Adopt {
+					o, err = z.Notes.Adopt[za0003].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Notes", "Adopt", za0004)
+						err = msgp.WrapError(err, "Notes", "Adopt", za0003)
 						return
 					}
 				}
@@ -8828,10 +8913,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Groups"
 				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
-				for za0005 := range z.Arrived.Groups {
-					o, err = z.Arrived.Groups[za0005].MarshalMsg(o)
+				for za0004 := range z.Arrived.Groups {
+					o, err = z.Arrived.Groups[za0004].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Arrived", "Groups", za0005)
+						err = msgp.WrapError(err, "Arrived", "Groups", za0004)
 						return
 					}
 				}
@@ -8847,10 +8932,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
-				for za0006 := range z.HasPieces.Blobs {
-					o, err = z.HasPieces.Blobs[za0006].MarshalMsg(o)
+				for za0005 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0005].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "HasPieces", "Blobs", za0006)
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
 						return
 					}
 				}
@@ -8892,10 +8977,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Mend.Blobs)))
-				for za0007 := range z.Mend.Blobs {
-					o, err = z.Mend.Blobs[za0007].MarshalMsg(o)
+				for za0006 := range z.Mend.Blobs {
+					o, err = z.Mend.Blobs[za0006].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Mend", "Blobs", za0007)
+						err = msgp.WrapError(err, "Mend", "Blobs", za0006)
 						return
 					}
 				}
@@ -9701,80 +9786,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Downloads == nil {
 					z.Downloads = new(Downloads)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Downloads.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Downloads")
 					return
-				}
-				if zb0011 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0011 > 0 {
-					zb0011--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Downloads")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Holds":
-						var zb0012 uint32
-						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Downloads", "Holds")
-							return
-						}
-						if zb0012 > zf88ce922limitArrays {
-							err = msgp.ErrLimitExceeded
-							return
-						}
-						if cap(z.Downloads.Holds) >= int(zb0012) {
-							z.Downloads.Holds = (z.Downloads.Holds)[:zb0012]
-						} else {
-							z.Downloads.Holds = make([]FileHold, zb0012)
-						}
-						for za0003 := range z.Downloads.Holds {
-							var zb0013 uint32
-							zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Downloads", "Holds", za0003)
-								return
-							}
-							for zb0013 > 0 {
-								bts, err = z.Downloads.Holds[za0003].Key.UnmarshalMsg(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "Downloads", "Holds", za0003, "Key")
-									return
-								}
-								if zb0013--; zb0013 == 0 {
-									break
-								}
-								bts, err = z.Downloads.Holds[za0003].First.UnmarshalMsg(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "Downloads", "Holds", za0003, "First")
-									return
-								}
-								if zb0013--; zb0013 == 0 {
-									break
-								}
-								for ; zb0013 > 0; zb0013-- {
-									bts, err = msgp.Skip(bts)
-									if err != nil {
-										err = msgp.WrapError(err)
-										return
-									}
-								}
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Downloads")
-							return
-						}
-					}
 				}
 			}
 		case "Notes":
@@ -9788,18 +9803,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Notes == nil {
 					z.Notes = new(Notes)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Notes")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Notes")
@@ -9807,25 +9822,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Adopt":
-						var zb0015 uint32
-						zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0012 uint32
+						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Notes", "Adopt")
 							return
 						}
-						if zb0015 > zf88ce922limitArrays {
+						if zb0012 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Notes.Adopt) >= int(zb0015) {
-							z.Notes.Adopt = (z.Notes.Adopt)[:zb0015]
+						if cap(z.Notes.Adopt) >= int(zb0012) {
+							z.Notes.Adopt = (z.Notes.Adopt)[:zb0012]
 						} else {
-							z.Notes.Adopt = make([]record.Note, zb0015)
+							z.Notes.Adopt = make([]record.Note, zb0012)
 						}
-						for za0004 := range z.Notes.Adopt {
-							bts, err = z.Notes.Adopt[za0004].UnmarshalMsg(bts)
+						for za0003 := range z.Notes.Adopt {
+							bts, err = z.Notes.Adopt[za0003].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Notes", "Adopt", za0004)
+								err = msgp.WrapError(err, "Notes", "Adopt", za0003)
 								return
 							}
 						}
@@ -9849,18 +9864,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Compare == nil {
 					z.Compare = new(Compare)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Compare")
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Compare")
@@ -9905,18 +9920,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FetchPiece == nil {
 					z.FetchPiece = new(FetchPiece)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FetchPiece")
 					return
 				}
-				if zb0017 > zf88ce922limitMaps {
+				if zb0014 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FetchPiece")
@@ -9955,18 +9970,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
 				}
-				if zb0018 > zf88ce922limitMaps {
+				if zb0015 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Arrived")
@@ -9974,25 +9989,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Groups":
-						var zb0019 uint32
-						zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0016 uint32
+						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Arrived", "Groups")
 							return
 						}
-						if zb0019 > zf88ce922limitArrays {
+						if zb0016 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Arrived.Groups) >= int(zb0019) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0019]
+						if cap(z.Arrived.Groups) >= int(zb0016) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0016]
 						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0019)
+							z.Arrived.Groups = make([]record.GroupID, zb0016)
 						}
-						for za0005 := range z.Arrived.Groups {
-							bts, err = z.Arrived.Groups[za0005].UnmarshalMsg(bts)
+						for za0004 := range z.Arrived.Groups {
+							bts, err = z.Arrived.Groups[za0004].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Arrived", "Groups", za0005)
+								err = msgp.WrapError(err, "Arrived", "Groups", za0004)
 								return
 							}
 						}
@@ -10016,18 +10031,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0020 > zf88ce922limitMaps {
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -10035,25 +10050,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0021 uint32
-						zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0018 uint32
+						zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0021 > zf88ce922limitArrays {
+						if zb0018 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0021) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0021]
+						if cap(z.HasPieces.Blobs) >= int(zb0018) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0018]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0021)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0018)
 						}
-						for za0006 := range z.HasPieces.Blobs {
-							bts, err = z.HasPieces.Blobs[za0006].UnmarshalMsg(bts)
+						for za0005 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0005].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HasPieces", "Blobs", za0006)
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
 								return
 							}
 						}
@@ -10111,18 +10126,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Mend == nil {
 					z.Mend = new(Mend)
 				}
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mend")
 					return
 				}
-				if zb0022 > zf88ce922limitMaps {
+				if zb0019 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Mend")
@@ -10130,25 +10145,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0023 uint32
-						zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0020 uint32
+						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Mend", "Blobs")
 							return
 						}
-						if zb0023 > zf88ce922limitArrays {
+						if zb0020 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Mend.Blobs) >= int(zb0023) {
-							z.Mend.Blobs = (z.Mend.Blobs)[:zb0023]
+						if cap(z.Mend.Blobs) >= int(zb0020) {
+							z.Mend.Blobs = (z.Mend.Blobs)[:zb0020]
 						} else {
-							z.Mend.Blobs = make([]record.BlobID, zb0023)
+							z.Mend.Blobs = make([]record.BlobID, zb0020)
 						}
-						for za0007 := range z.Mend.Blobs {
-							bts, err = z.Mend.Blobs[za0007].UnmarshalMsg(bts)
+						for za0006 := range z.Mend.Blobs {
+							bts, err = z.Mend.Blobs[za0006].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Mend", "Blobs", za0007)
+								err = msgp.WrapError(err, "Mend", "Blobs", za0006)
 								return
 							}
 						}
@@ -10172,18 +10187,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retire == nil {
 					z.Retire = new(Retire)
 				}
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				if zb0024 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Retire")
@@ -10279,18 +10294,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ShardRoom == nil {
 					z.ShardRoom = new(ShardRoom)
 				}
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ShardRoom")
 					return
 				}
-				if zb0025 > zf88ce922limitMaps {
+				if zb0022 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ShardRoom")
@@ -10346,18 +10361,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0026 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -10407,18 +10422,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0027 > zf88ce922limitMaps {
+				if zb0024 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -10451,18 +10466,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0028 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0028 > 0 {
-					zb0028--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -10535,18 +10550,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0029 > zf88ce922limitMaps {
+				if zb0026 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0029 > 0 {
-					zb0029--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -10573,18 +10588,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0030 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0030 > 0 {
-					zb0030--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -10744,18 +10759,15 @@ func (z *Request) Msgsize() (s int) {
 	if z.Downloads == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0003 := range z.Downloads.Holds {
-			s += 1 + z.Downloads.Holds[za0003].Key.Msgsize() + z.Downloads.Holds[za0003].First.Msgsize()
-		}
+		s += z.Downloads.Msgsize()
 	}
 	s += 6
 	if z.Notes == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0004 := range z.Notes.Adopt {
-			s += z.Notes.Adopt[za0004].Msgsize()
+		for za0003 := range z.Notes.Adopt {
+			s += z.Notes.Adopt[za0003].Msgsize()
 		}
 	}
 	s += 8
@@ -10775,8 +10787,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0005 := range z.Arrived.Groups {
-			s += z.Arrived.Groups[za0005].Msgsize()
+		for za0004 := range z.Arrived.Groups {
+			s += z.Arrived.Groups[za0004].Msgsize()
 		}
 	}
 	s += 10
@@ -10784,8 +10796,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0006 := range z.HasPieces.Blobs {
-			s += z.HasPieces.Blobs[za0006].Msgsize()
+		for za0005 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0005].Msgsize()
 		}
 	}
 	s += 8
@@ -10805,8 +10817,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0007 := range z.Mend.Blobs {
-			s += z.Mend.Blobs[za0007].Msgsize()
+		for za0006 := range z.Mend.Blobs {
+			s += z.Mend.Blobs[za0006].Msgsize()
 		}
 	}
 	s += 7

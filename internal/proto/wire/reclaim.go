@@ -54,10 +54,16 @@ const (
 	HoldHeard = 4 * HoldEvery
 	// HoldLasts is how long they remember it.
 	HoldLasts = 20 * HoldEvery
+	// RoomyFor is how long the controller's word that every disk has room is believed. It outlasts an election.
+	RoomyFor = 5 * time.Second
 )
 
 // Downloads renews the holds of the sender's downloads. Owners keep holds in memory, under no window.
-type Downloads struct{ Holds []FileHold }
+type Downloads struct {
+	Holds []FileHold
+	// Asked are keys of deleted buckets. The reply's Inspect has a Finding for each, of which only Held is set.
+	Asked []record.Key `msg:",omitempty"`
+}
 
 // FileHold keeps the bytes of one file, even if it has been replaced.
 // A file of parts is held under its upload's key, with no blob.

@@ -20,6 +20,8 @@ type Held struct {
 	Parts        int64 // of multipart uploads and files
 	// Counts has the routes of a split bucket that the server has counted one by one. They may be there when the rest is not.
 	Counts []RouteCount
+	// Counting says that the server is reading the bucket's records, and will have Counts when it is done.
+	Counting bool
 }
 
 // RouteCount is what a server holds of one route.
@@ -34,6 +36,9 @@ type Claim struct {
 	Bucket                record.BucketID
 	ID                    uint64 // random
 	Files, Bytes, Records int64
+	// Name is the key that the write is for. Of the room, it frees so much again if the file that it replaces is still there.
+	Name                                 string
+	FreesFiles, FreesBytes, FreesRecords int64
 }
 
 // Reach says that a server owns a window of a route, and has every record from before it.

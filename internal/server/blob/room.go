@@ -44,6 +44,16 @@ func (w *roomWatch) quietSince(t time.Duration) bool {
 	return time.Duration(w.noGarbageAt.Load()) >= max(t, time.Duration(w.garbageAt.Load()))+adviceLag
 }
 
+// patience is for a write that has waited since a time. If the controller has said nothing since, owners may still have believed
+// that there is room, and then were in no hurry to release anything.
+func (w *roomWatch) patience(since time.Duration) time.Duration {
+	heard := time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load()))
+	if heard > since {
+		return roomPatience
+	}
+	return roomPatience + max(heard+wire.RoomyFor-since, 0)
+}
+
 // waitForRoom follows a refusal as full. It returns nil while a release may yet make room.
 func (s *staging) waitForRoom() error {
 	if s.fullSince == 0 {
@@ -59,7 +69,7 @@ func (s *staging) waitForRoom() error {
 	switch {
 	case s.lastTry:
 		return s.errFull()
-	case now-s.fullSince >= roomPatience, now-s.fullSince >= briefPatience && now < time.Duration(s.room.vainUntil.Load()):
+	case now-s.fullSince >= s.room.patience(s.fullSince), now-s.fullSince >= briefPatience && now < time.Duration(s.room.vainUntil.Load()):
 		s.room.vainUntil.Store(int64(now + vainFor))
 		return s.errFull()
 	case s.room.quietSince(s.fullSince):

@@ -25,10 +25,18 @@ type holds struct {
 	recentSince  time.Duration
 }
 
-// RenewHolds keeps some files from being released for a little longer.
+// RenewHolds keeps some files from being released for a little longer, and says which of those asked about are held.
 func (o *Owner) RenewHolds(req *wire.Downloads) *wire.Reply {
-	o.holds.renew(req.Holds, o.Runtime.Elapsed())
-	return &wire.Reply{}
+	now := o.Runtime.Elapsed()
+	o.holds.renew(req.Holds, now)
+	if len(req.Asked) == 0 {
+		return &wire.Reply{}
+	}
+	found := &wire.InspectReply{}
+	for _, k := range req.Asked {
+		found.Findings = append(found.Findings, wire.Finding{Held: o.holds.mayCover(k, now)})
+	}
+	return &wire.Reply{Inspect: found}
 }
 
 // UnreadInDeletedBucket reports whether no download is reading any blob of a key whose bucket has been deleted.
@@ -37,7 +45,12 @@ func (o *Owner) UnreadInDeletedBucket(k record.Key) bool {
 	now := o.Runtime.Elapsed()
 	aged := o.holds.age(o.Feed.Current(), now)
 	heard := aged != nil && k.Bucket <= aged.LastBucket && aged.Bucket(k.Bucket) == nil
-	return heard && !o.holds.overflowed(now) && !o.holds.covers(&wire.Question{Key: k}, &record.Record{}, now)
+	return heard && !o.holds.mayCover(k, now)
+}
+
+// mayCover reports whether a download may be reading any blob of a key.
+func (h *holds) mayCover(k record.Key, now time.Duration) bool {
+	return h.overflowed(now) || h.covers(&wire.Question{Key: k}, &record.Record{}, now)
 }
 
 func (h *holds) age(current *config.Config, now time.Duration) (aged *config.Config) {

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
@@ -16,6 +17,8 @@ func (o *Owner) Measure(m *wire.Measure) *wire.Reply {
 		if b := o.Feed.Current().Bucket(id); b != nil && len(b.Routes) > 1 {
 			o.Store.CountBySlices(id)
 			shares[id] = o.measure(id).Share
+		} else if b != nil && b.Quota != (config.Quota{}) && o.Store.Erasing(id) {
+			o.Store.CountBySlices(id) // the running counts include the records that are being removed
 		}
 	}
 	if len(shares) > 0 {
@@ -39,7 +42,7 @@ func (o *Owner) Measure(m *wire.Measure) *wire.Reply {
 func (o *Owner) measure(id record.BucketID) wire.Held {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	c, held := o.Feed.Current(), wire.Held{Bucket: id}
+	c, held := o.Feed.Current(), wire.Held{Bucket: id, Counting: o.Store.Counting(id)}
 	for _, r := range c.RoutesIn(record.Span{Bucket: id, To: 1<<64 - 1}) {
 		v := o.apply(c, r.ID)
 		window := o.reach(v)

@@ -21,8 +21,6 @@ const (
 	triesPerFloor = 8
 	// retryShare is the least ratio of that wait to the time that trying them took.
 	retryShare = 10
-	// roomyFor is how long the controller's word that every disk has room is believed. It outlasts an election.
-	roomyFor = 5 * time.Second
 )
 
 // releaser acts on each note once it has waited out grace, and tries again those that it could not finish.
@@ -66,7 +64,7 @@ func (r *Reclaimer) garbageWait(cfg *config.Config) time.Duration {
 func (r *Reclaimer) HearRoomy(roomy bool) {
 	var until time.Duration
 	if roomy {
-		until = r.Runtime.Elapsed() + roomyFor
+		until = r.Runtime.Elapsed() + wire.RoomyFor
 	}
 	r.roomyUntil.Store(int64(until))
 }
