@@ -273,6 +273,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [One start of 0.2.0 made an empty directory a stranger's (K132)](an-empty-directory-of-0.2.0.md)
 - [A steady slow download was cut (K133)](a-steady-download-was-cut.md)
 - [A Complete acknowledged a file whose parts were lost](a-complete-of-lost-parts.md)
+- [A backup that had lost its state emptied the vault](a-backup-with-no-state.md)
 - [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
 - [A condemned bucket refuses while the control plane is down (open)](a-condemned-bucket-with-no-control-plane.md)
 - [A controller whose disk hung stopped the control plane](a-controller-whose-disk-hung.md)

@@ -9,3 +9,6 @@
 **Cost.** A copied file takes a HEAD at each store besides its GET and PUT.
 
 **Test.** `TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange`, and `TestMovingInBackingUpAndRestoring`, which runs the manual's commands and moves in from rclone's S3 server.
+
+**Memory.** An unchanged run between two fake stores had a peak resident size of 41 MiB at 100,000 keys, and 51 MiB at ten million. Its live heap was 2.2 MiB after a quarter, a half and three quarters of those.
+That is one run each, on 2 threads of an AMD EPYC VM, with `go test ./internal/ops/mirror -run - -bench Unchanged -benchtime 10000000x`. A first copy of that size has not been run, nor has the mirror been timed beside rclone.

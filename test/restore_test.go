@@ -38,3 +38,27 @@ func TestARestoreNamesAVersionThatASalvageHasUndone(t *testing.T) {
 		must(t, u.expect("designs", key, []byte(want)))
 	}
 }
+
+// The proxies play the salvage, and make some of the backup's files older than the cluster.
+func TestABackupThatHasLostItsStateKeepsWhatTheClusterMayHaveLost(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u, v, saved := c.user("s1"), vault.user("s1"), []byte("saved")
+	must(t, errors.Join(u.createBucket("designs"), v.createBucket("designs"), v.put("designs", "old", saved), v.put("designs", "deleted", saved)))
+	to := vault.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodHead && strings.Contains(r.URL.Path, "/old") {
+			w.Header().Set("Last-Modified", "Wed, 01 Jan 2020 00:00:00 GMT")
+		}
+		return false
+	})
+	mirrored(t, c.File, to, t.TempDir(), "0 copied, 0 unchanged, 1 deleted, not designs/old", "--delete")
+
+	must(t, errors.Join(v.put("designs", "lost", saved), u.put("designs", "old", []byte("new"))))
+	must(t, errors.Join(u.put("designs", "undone", []byte("older")), v.put("designs", "undone", saved)))
+	salvaged := c.behind(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set(extension.SalvagedHeader, "7")
+		return false
+	})
+	mirrored(t, salvaged, to, t.TempDir(), "1 copied, 0 unchanged, 0 deleted, not designs/lost, not designs/undone", "--delete")
+	must(t, errors.Join(v.expect("designs", "lost", saved), v.expect("designs", "undone", saved)))
+}

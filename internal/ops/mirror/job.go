@@ -52,6 +52,8 @@ func (b *job) run(ctx context.Context) error {
 			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
 		case known != nil && known.Source == b.source && p.to.exists() && p.from.Modified < known.From.Modified && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateToOlder(ctx, p, known) })
+		case known == nil && p.to.exists() && (b.salvaged != "" || !p.from.hasBytesOf(p.to)) && !b.AcceptLoss:
+			b.start(ctx, file, func() (outcome, error) { return b.updateUnknown(ctx, p) })
 		default:
 			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
 		}
@@ -175,6 +177,11 @@ func (b *job) remove(ctx context.Context, key string, known *note) (outcome, err
 	}
 	if guarded && known.Salvaged != present.salvaged {
 		return gone, kept("the source has been salvaged since it had this file, and may have lost it")
+	}
+	if known == nil && !b.AcceptLoss {
+		if err := b.checkDeleted(ctx, key, present); err != nil {
+			return gone, err
+		}
 	}
 	if _, err := b.To.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.bucket, Key: &key}); err != nil {
 		return gone, fmt.Errorf("deleting: %w", err)

@@ -34,26 +34,10 @@ func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error)
 	return result, b.memory.remember(b.place, p.key, note{Source: b.source, Salvaged: b.toSalvaged, Restored: true})
 }
 
-// checkNotUndone fails if the destination's file may be older than the backup's. Only a salvage puts a file back.
+// checkNotUndone fails if the destination's file may be older than the backup's.
 func (b *job) checkNotUndone(ctx context.Context, key string) error {
-	// In this order, the time between the two calls can only make the destination's file seem older.
-	backup, err := b.From.head(ctx, b.bucket, key)
-	if err != nil {
-		return fmt.Errorf("reading: %w", err)
-	}
-	present, err := b.To.head(ctx, b.bucket, key)
-	if err != nil {
-		return fmt.Errorf("reading the destination: %w", err)
-	}
-	if !backup.exists() || !present.exists() || present.equals(backup) || present.savedAfter(backup) {
-		return nil
-	}
-	salvaged, err := b.To.salvages(ctx)
-	if err != nil {
-		return fmt.Errorf("reading the destination: %w", err)
-	}
-	if salvaged == "" {
-		return nil
+	if undone, err := b.mayBeUndone(ctx, b.To, b.From, key); !undone {
+		return err
 	}
 	return fmt.Errorf("%w: the destination has been salvaged, and its version may be older than the backup's: "+
 		"delete it there and run again, or let it stand with --accept-loss", errKept)

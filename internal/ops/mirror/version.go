@@ -31,8 +31,9 @@ type version struct {
 	age time.Duration
 	// encrypted is set if the store may have made its ETag from other bytes than the file's.
 	encrypted bool
-	// salvaged comes with an absent file.
+	// salvaged and now, the store's time, come with an absent file.
 	salvaged salvages
+	now      time.Time
 }
 
 func rawHeaders(answer middleware.Metadata) http.Header {
@@ -101,7 +102,8 @@ func (v version) equals(copied version) bool {
 func (s *Store) head(ctx context.Context, bucket, key string) (version, error) {
 	answer, err := s.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
 	if refusal, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && refusal.HTTPStatusCode() == http.StatusNotFound {
-		return version{salvaged: salvagesIn(refusal.Response.Header)}, nil
+		now, _ := http.ParseTime(refusal.Response.Header.Get("Date"))
+		return version{salvaged: salvagesIn(refusal.Response.Header), now: now}, nil
 	} else if err != nil {
 		return version{}, err
 	}
