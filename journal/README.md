@@ -176,7 +176,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A returning holder dropped the last good copy (K32)](the-last-good-copy-was-dropped.md)
 - [K33: a write that was held up undid a later one](a-write-that-was-held-up.md)
 - [K34: the Go client wrote with no reservation](writes-with-no-reservation.md)
-- [K35: forked workers both win a lock (open)](forked-workers.md)
+- [K35: forked workers both won a lock](forked-workers.md)
 - [A whole read that never ended (K36)](a-whole-read-that-never-ended.md)
 - [K37: servers that were cut off together honoured a revoked key](a-revoked-key-in-a-partition.md)
 - [K39: erasing could be late while status said nothing](erasing-late-in-silence.md)
@@ -309,6 +309,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Disks that turned up after a salvage in mid-upgrade were erased](a-salvage-in-mid-upgrade.md)
 - [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
+- [Behind HAProxy, calls waited a minute for a paused server (partly open)](a-call-that-waited-behind-haproxy.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Late calls of the Go client undo later ones (partly open)](late-calls-of-the-go-client.md)
 - [Late calls on buckets undid later ones](late-calls-on-buckets.md)

@@ -4,6 +4,8 @@
 
 **Cause.** The server judged a client by whether the socket took more bytes. The kernel wakes a writer only when a third of its 4 MiB is free.
 
-**Fix.** It asks the kernel how many bytes the client has acknowledged. Behind a proxy it sees the proxy's pace, which has the same steps, so a client below about 40 KiB/s can still be cut there.
+**Fix.** It asks the kernel how many bytes the client has acknowledged. Behind a proxy it sees the proxy's pace, which has the same steps. So a request with `X-Forwarded-Proto` gets ten minutes, and both shipped proxies wait five for their client.
 
-**Test.** `TestAClientIsJudgedByWhatItHasTaken`.
+**Cost.** A stalled download can keep its connection and its share of the spool that much longer.
+
+**Test.** `TestAClientIsJudgedByWhatItHasTaken`, `TestADownloadOutlastsThePausesOfAProxy`.

@@ -4,6 +4,6 @@
 
 **Cause.** `timeout server` also runs while HAProxy waits for the client's body.
 
-**Fix.** A large upload gets 62 s. The wait for a paused server stays: HAProxy 2.6 has one timeout for an answer's first byte and for its later ones, so a short one cuts healthy downloads.
+**Fix.** The timeout is 62 s. The wait for a paused server has [its own fix](a-call-that-waited-behind-haproxy.md).
 
 **Test.** `TestHAProxyLetsAnUploadPauseForAsLongAsAServerDoes`.

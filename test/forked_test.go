@@ -1,14 +1,10 @@
-//go:build known
-
 package test
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 )
 
@@ -26,9 +22,5 @@ func TestTheRetryOfAForkedWorkerGetsNoLockThatIsTaken(t *testing.T) {
 		return status
 	}
 	same(t, "the first worker", lock("attempt=1"), http.StatusOK)
-	var broken error
-	if lock("attempt=2") == http.StatusOK {
-		broken = errors.New("both workers have the lock")
-	}
-	known.Bug(t, broken)
+	same(t, "the second worker", lock("attempt=2"), http.StatusPreconditionFailed)
 }

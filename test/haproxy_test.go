@@ -4,8 +4,10 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -47,15 +49,21 @@ func TestHAProxyTakesTheShippedFile(t *testing.T) {
 }
 
 func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
+	type socketKey struct{}
 	resendsReadsAndNoWrite(t, http.StatusInternalServerError, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
 		server := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/-/balancer" {
+				// A server that dies resets its connections.
+				_ = r.Context().Value(socketKey{}).(*net.TCPConn).SetLinger(0)
 				serve(w, r)
 			}
 		})
-		first, second := httptest.NewServer(server), httptest.NewServer(server)
-		t.Cleanup(first.Close)
-		t.Cleanup(second.Close)
+		first, second := httptest.NewUnstartedServer(server), httptest.NewUnstartedServer(server)
+		for _, stub := range []*httptest.Server{first, second} {
+			stub.Config.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, socketKey{}, c) }
+			stub.Start()
+			t.Cleanup(stub.Close)
+		}
 		r, err := http.NewRequestWithContext(t.Context(), method, behindHAProxy(t, first.URL, second.URL)+oddPath, strings.NewReader(body))
 		must(t, err)
 		status, _ := send(r)
@@ -63,7 +71,7 @@ func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
 	})
 }
 
-func TestHAProxyFailsNoCallWhenAServerFreezes(t *testing.T) {
+func TestHAProxyLeavesAFrozenServer(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []storm.Fault{storm.Pause, storm.Cut} {
 		t.Run(string(fault), func(t *testing.T) { stormWithSickServer(t, fault, haproxyConfig) })

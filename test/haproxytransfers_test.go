@@ -84,11 +84,12 @@ func TestHAProxyEndsAConnectionWhoseBodyWasRefused(t *testing.T) {
 	same(t, "whether the connection ends", response.Close, true)
 }
 
-func TestHAProxyLeavesAFrozenServerAndKeepsItsRequests(t *testing.T) {
+func TestHAProxyLeavesAFrozenServerAndKeepsItsTransfers(t *testing.T) {
 	var frozen atomic.Bool
 	arrived, thaw := make(chan struct{}), make(chan struct{})
 	first := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/held" {
+			_, _ = io.Copy(io.Discard, r.Body)
 			frozen.Store(true)
 			close(arrived)
 		}
@@ -98,8 +99,8 @@ func TestHAProxyLeavesAFrozenServerAndKeepsItsRequests(t *testing.T) {
 	}))
 	t.Cleanup(first.Close)
 	url := behindHAProxy(t, first.URL)
-	status := func(path string) int {
-		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url+path, nil)
+	status := func(path string, size int) int {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url+path, bytes.NewReader(make([]byte, size)))
 		if err != nil {
 			return 0
 		}
@@ -107,11 +108,11 @@ func TestHAProxyLeavesAFrozenServerAndKeepsItsRequests(t *testing.T) {
 		return status
 	}
 	held, left := make(chan int, 1), make(chan struct{}, 1)
-	go func() { held <- status("/held") }()
+	go func() { held <- status("/held", 2<<20) }()
 	<-arrived
 	for giveUp := time.Now().Add(30 * time.Second); len(left) == 0 && time.Now().Before(giveUp); time.Sleep(250 * time.Millisecond) {
 		go func() {
-			if status("/new") == http.StatusServiceUnavailable { // there is no other server
+			if status("/new", 0) == http.StatusServiceUnavailable { // there is no other server
 				select {
 				case left <- struct{}{}:
 				default:

@@ -145,6 +145,7 @@ func TestWorkersThatShareACallsNameGetOneLock(t *testing.T) {
 		r.Header.Set("If-None-Match", "*")
 		r.Header.Set("Amz-Sdk-Invocation-Id", "shared")
 		r.Header.Set("Amz-Sdk-Request", attempt)
+		r.Header.Set("User-Agent", "Botocore/1")
 		response, err := http.DefaultClient.Do(r)
 		if err != nil {
 			t.Error(err)

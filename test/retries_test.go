@@ -22,6 +22,7 @@ func TestTheRetryOfAConditionalCopyFindsItsWork(t *testing.T) {
 		must(t, err)
 		r.Header = http.Header{
 			"X-Amz-Copy-Source": {"files/staged"}, "If-None-Match": {"*"}, "Amz-Sdk-Invocation-Id": {call}, "Amz-Sdk-Request": {"attempt=" + attempt},
+			"User-Agent": {"Botocore/1"},
 		}
 		must(t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(r, time.Now()))
 		status, _ := send(r)

@@ -93,3 +93,19 @@ func TestAClientIsJudgedByWhatItHasTaken(t *testing.T) {
 		}
 	}
 }
+
+// A proxy in front of a steady slow client takes nothing for several idle timeouts, and then much at once.
+func TestADownloadOutlastsThePausesOfAProxy(t *testing.T) {
+	const idle, size = 500 * time.Millisecond, 24 << 20
+	f := start(t, func(f *fixture) { f.limits.idle = idle })
+	f.put("large", strings.Repeat("x", size))
+	r := f.signed(http.MethodGet, "/files/large", "")
+	r.Header.Set("X-Forwarded-Proto", "https")
+	response, err := f.server.Client().Do(r)
+	f.must(err)
+	defer response.Body.Close()
+	time.Sleep(5 * idle)
+	if n, err := io.Copy(io.Discard, response.Body); n != size {
+		t.Errorf("got %d bytes: %v", n, err)
+	}
+}

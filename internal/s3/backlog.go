@@ -17,6 +17,10 @@ import (
 // maxBacklog is more than a download has in hand when its client falls behind, and more than any document.
 const maxBacklog = 32 << 20
 
+// proxiedSpans is how many idle timeouts a proxy gets at once. Its sockets hold megabytes, and it takes more only when a third of
+// that is free, so a steady slow client behind it looks stalled for minutes. The proxy itself judges that client.
+const proxiedSpans = 10
+
 // backlog writes to a socket until a deadline, and to the spool after it. It sits under net/http and TLS, since
 // neither can go on after a write has timed out.
 type backlog struct {
@@ -32,7 +36,11 @@ type backlog struct {
 }
 
 func (q *request) newBacklog(socket *cork.Conn) backlog {
-	return backlog{turn: &q.turn, idle: q.limits.idle, socket: socket.Conn, spooled: q.Spool.Queue()}
+	idle := q.limits.idle
+	if q.r.Header["X-Forwarded-Proto"] != nil {
+		idle *= proxiedSpans
+	}
+	return backlog{turn: &q.turn, idle: idle, socket: socket.Conn, spooled: q.Spool.Queue()}
 }
 
 func (b *backlog) Write(p []byte) (int, error) {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
@@ -15,12 +16,21 @@ const (
 	attemptHeader = "Amz-Sdk-Request"
 )
 
-// call returns the object.Write.Call of a conditional write, which is zero if the client has not named it.
+// namesCallsUniquely reports whether the client is an SDK whose invocation ids no other process repeats: it draws each from the
+// system, or its runtime cannot fork. Others may seed a generator once, which forked workers then share. One worker's retry
+// is then the same as another's, byte for byte, and both would be told that they had won.
+func (q *request) namesCallsUniquely() bool {
+	agent := q.header("User-Agent") + " " + q.header("X-Amz-User-Agent")
+	return slices.ContainsFunc([]string{"Botocore/", "botocore/", "aws-cli/", "aws-sdk-go-v2/", "aws-sdk-java/", "aws-sdk-js/"},
+		func(sdk string) bool { return strings.Contains(agent, sdk) })
+}
+
+// call returns the object.Write.Call of a conditional write, which is zero unless the client has given it a name of its own.
 // The name is not signed, so it is bound to the access key and to what the request asks for. With it,
 // no other caller and no other condition can be told that an earlier write was theirs.
 func (q *request) call(match string) coord.Call {
 	id := q.header(invocationHeader)
-	if id == "" {
+	if id == "" || !q.namesCallsUniquely() {
 		return coord.Call{}
 	}
 	call := coord.Call{Name: fmt.Sprintf("%q %v %q %q %q", id, q.access.ID, match, q.r.Header["If-None-Match"], q.query.Get(uploadIDParam))}

@@ -18,7 +18,7 @@ func TestOnlyARetrySharesItsCall(t *testing.T) {
 		}
 	})
 	callOf := func(f *fixture, headers ...string) string {
-		if got := f.do(http.MethodPut, "/files/k", "body", headers...); got.status != http.StatusConflict || got.code != "ConditionalRequestConflict" {
+		if got := f.do(http.MethodPut, "/files/k", "body", append(headers, "User-Agent: Botocore/1")...); got.status != http.StatusConflict || got.code != "ConditionalRequestConflict" {
 			t.Fatalf("got %d %s", got.status, got.body)
 		}
 		return <-calls

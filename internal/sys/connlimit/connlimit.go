@@ -115,6 +115,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	// If the process dies, its connections are reset. HAProxy resends a read after a reset, but passes an orderly close on.
+	_ = l.sockets.last.SetLinger(0)
 	return &limitedConn{TCPConn: l.sockets.last, counted: counted}, nil
 }
 
@@ -135,4 +137,8 @@ type limitedConn struct {
 	counted net.Conn
 }
 
-func (c *limitedConn) Close() error { return c.counted.Close() }
+// Close is orderly, so the kernel still sends what it has been given.
+func (c *limitedConn) Close() error {
+	_ = c.SetLinger(-1)
+	return c.counted.Close()
+}

@@ -31,10 +31,11 @@ func StartHAProxy(ctx context.Context, file, dir string, endpoints []string) (ur
 	defer release() // the port is then in use
 	address := fmt.Sprint("127.0.0.1:", port)
 	text = regexp.MustCompile(`(?m)^\s*bind .*`).ReplaceAll(text, []byte("bind "+address))
-	text = regexp.MustCompile(`(?m)^\s*server .*`).ReplaceAll(text, nil)
+	var servers []byte
 	for i, endpoint := range endpoints {
-		text = fmt.Appendf(text, "server s%d %s\n", i+1, endpoint[strings.LastIndex(endpoint, "/")+1:])
+		servers = fmt.Appendf(servers, "server s%d %s\n", i+1, endpoint[strings.LastIndex(endpoint, "/")+1:])
 	}
+	text = regexp.MustCompile(`(?m)(^\s*server .*\n)+`).ReplaceAllLiteral(text, servers)
 	config := filepath.Join(dir, "haproxy.cfg")
 	log, err := os.Create(filepath.Join(dir, "haproxy.log"))
 	if err := errors.Join(err, os.WriteFile(config, text, 0o600)); err != nil {

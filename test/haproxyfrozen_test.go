@@ -1,0 +1,104 @@
+//go:build browser
+
+package test
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/local"
+)
+
+// sendToAServerThatFreezes returns the status of a call whose server freezes as it gets it, and how many servers got it.
+// The other server could answer it. The status is 0 if none comes in time.
+func sendToAServerThatFreezes(t *testing.T, method, body string) (status int, got int32) {
+	var frozen, arrivals atomic.Int32
+	stub := func(id int32) string {
+		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/files/k" {
+				arrivals.Add(1)
+				frozen.CompareAndSwap(0, id)
+			}
+			if frozen.Load() == id {
+				<-t.Context().Done()
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	url := behindHAProxy(t, stub(1), stub(2))
+	ctx, cancel := context.WithTimeout(t.Context(), singleFaultLimit)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, method, url+"/files/k", strings.NewReader(body))
+	must(t, err)
+	began := time.Now()
+	status, _ = send(r)
+	t.Logf("%s got %d after %v", method, status, time.Since(began))
+	return status, arrivals.Load()
+}
+
+func TestHAProxySendsAReadElsewhereIfItsServerFreezes(t *testing.T) {
+	for _, method := range []string{http.MethodGet, http.MethodHead} {
+		status, _ := sendToAServerThatFreezes(t, method, "")
+		same(t, "the status", status, http.StatusOK)
+	}
+}
+
+func TestHAProxyBreaksOffASmallWriteIfItsServerFreezes(t *testing.T) {
+	status, got := sendToAServerThatFreezes(t, http.MethodPut, "saved")
+	same(t, "the status", status, http.StatusInternalServerError)
+	same(t, "how many servers got the write", got, 1)
+}
+
+// The server is silent for seconds, even to checks: before its answer begins, and again in the middle.
+func TestHAProxyCutsNoDownloadFromABusyServer(t *testing.T) {
+	t.Parallel()
+	var busy atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/files/k" {
+			if busy.Load() {
+				time.Sleep(time.Second)
+			}
+			return
+		}
+		busy.Store(true)
+		for _, half := range []string{"first ", "second"} {
+			time.Sleep(2 * time.Second)
+			_, _ = io.WriteString(w, half)
+			_ = http.NewResponseController(w).Flush()
+		}
+	}))
+	t.Cleanup(server.Close)
+	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, behindHAProxy(t, server.URL)+"/files/k", nil)
+	must(t, err)
+	_, body := send(r)
+	same(t, "the body", body, "first second")
+}
+
+// HAProxy resends a read only then.
+func TestAServerThatDiesResetsItsConnections(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.Process("s1").Endpoint, "http://"))
+	must(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprint(conn, "GET /-/balancer HTTP/1.1\r\nHost: any\r\n\r\n")
+	must(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must(t, err)
+	must(t, errors.Join(response.Body.Close(), c.Kill("s1")))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection ended with %v", err)
+	}
+}
