@@ -39,6 +39,7 @@ type follower struct {
 	// feed has what saver has put on disk. The server answers by it as an owner or a holder.
 	feed  *feed.Feed
 	saver *saver
+	notes *feed.Notebook
 
 	lagging env.Signal
 	hurry   env.Signal // ends the rest between two watches
@@ -57,8 +58,12 @@ func newFollower(o Options, tasks *env.Group, changed func([]config.RouteID)) (*
 	if err != nil {
 		return nil, err
 	}
+	notes, err := openNotebook(o.Runtime, o.Store)
+	if err != nil {
+		return nil, err
+	}
 	newest := feed.New(o.Runtime, saver.feed.Current())
-	return &follower{Options: o, tasks: tasks, newest: newest, feed: saver.feed, saver: saver, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}, nil
+	return &follower{Options: o, tasks: tasks, newest: newest, feed: saver.feed, saver: saver, notes: notes, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}, nil
 }
 
 func (f *follower) start() {
@@ -137,7 +142,14 @@ func (f *follower) answer(w *wire.Watch) *wire.Reply {
 		_ = f.watch(w.NewsAt, 0, watchTimeout) // it asks again
 		f.invited.Store(false)
 	}
+	f.awaitAbsorbed()
 	return f.newest.Answer(w)
+}
+
+// awaitAbsorbed makes the answer to a note of new members include all that was taken from the former ones.
+func (f *follower) awaitAbsorbed() {
+	f.absorbing.Lock()
+	defer f.absorbing.Unlock()
 }
 
 var errNoNews = errors.New("it has nothing that extends this server's config")
@@ -151,6 +163,9 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 		if self.Address != f.Address {
 			req.Watch.MovedTo = f.Address
 		}
+	}
+	if n := f.notes.Note(); n.List.Removes(address) {
+		req.Payload = n.Encode() // if that member still runs, this stops it
 	}
 	reply, err := wire.Call(f.Runtime, f.Network, address, req, wait+timeout)
 	switch {
@@ -166,7 +181,7 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 		return errNoNews
 	}
 
-	err = f.absorb(base, reply.Watch)
+	err = f.absorb(address, base, reply.Watch)
 	if errors.Is(err, format.ErrUnsupported) {
 		f.Unsupported(err)
 	}
@@ -177,10 +192,14 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 }
 
 // absorb applies what follows base, as far as it is new.
-func (f *follower) absorb(base *config.Config, news *wire.WatchReply) error {
+func (f *follower) absorb(from string, base *config.Config, news *wire.WatchReply) error {
 	f.absorbing.Lock()
 	defer f.absorbing.Unlock()
 	cfg := f.newest.Current()
+	// Once this server has a version of the new members', nothing of the former ones' extends its config.
+	if list := f.notes.Note().List; list.Removes(from) && cfg.Version <= list.After {
+		return errors.New("it is a control member that has been removed")
+	}
 	if len(news.Snapshot) > 0 {
 		next, err := config.Decode(news.Snapshot)
 		if err != nil || next.Version <= cfg.Version {

@@ -218,7 +218,7 @@ func (s *Server) Stop() { s.tasks.Stop() }
 // Handle answers a message from another process, or from this server to itself.
 func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	if req.Watch != nil && s.loadErr == nil {
-		return s.follower.answer(req.Watch)
+		return s.follower.notes.Answer(req, s.follower.answer)
 	}
 	r := s.running.Load()
 	if r == nil && req.HasPieces != nil {

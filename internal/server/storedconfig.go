@@ -4,12 +4,15 @@ import (
 	"fmt"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (
 	snapshotName = "config/snapshot"
 	deltaPrefix  = "config/delta/"
+	noteName     = "config/note"
 	// A snapshot replaces the deltas once they outweigh it, so storing the config costs in proportion to its changes.
 	// Each delta weighs at least deltaWeight, for the time that it takes to apply at a restart.
 	deltaWeight   = 256
@@ -86,4 +89,19 @@ func (s *storedConfig) saveSnapshot(cfg *config.Config) error {
 	}
 	s.snapshot, s.latest, s.snapshotSize, s.deltaSum = cfg.Version, cfg.Version, len(encoded), 0
 	return nil
+}
+
+// openNotebook returns what this server has noted for the control members.
+func openNotebook(rt env.Runtime, store *records.Store) (*feed.Notebook, error) {
+	values, err := store.Values(noteName)
+	if err != nil {
+		return nil, fmt.Errorf("loading the control members' note: %w", err)
+	}
+	var saved []byte
+	if len(values) > 0 {
+		saved = values[0].Data
+	}
+	return feed.NewNotebook(rt, saved, func(b []byte) error {
+		return store.Submit(records.Batch{Values: []records.Value{{Name: noteName, Data: b}}}).Wait()
+	})
 }

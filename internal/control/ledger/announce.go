@@ -12,7 +12,7 @@ import (
 const announceAtMostEvery = 10 * time.Second
 
 // announceList has each server fetch the version that follows c, which names a new list of members. The server may have none of them
-// on its own list, and until it has that version the former members could found an epoch with its consent.
+// on its own list.
 func (m *member) announceList(s *session, c *config.Config) {
 	var waiting []string
 	left := leftServers(c)
@@ -21,7 +21,7 @@ func (m *member) announceList(s *session, c *config.Config) {
 			waiting = append(waiting, server.Address)
 		}
 	}
-	_, err := s.awaitRelease(s.ctx, c.Version+1)
+	_, err := s.awaitShown(s.ctx, c.Version+1)
 	for rest := pollEvery; err == nil && len(waiting) > 0 && sleep(s.ctx, rest); rest = min(2*rest, announceAtMostEvery) {
 		answers := askAll(waiting, func(address string) (*wire.Reply, error) {
 			return call(m.net, address, &wire.Request{Watch: &wire.Watch{Have: beyondAll, NewsAt: m.Self}}, witnessTimeout)

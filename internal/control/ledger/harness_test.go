@@ -47,6 +47,7 @@ type testMember struct {
 type testServer struct {
 	address string
 	feed    *feed.Feed
+	notes   *feed.Notebook
 	stop    func()
 	invited atomic.Bool // a member has told it where there is news
 }
@@ -73,6 +74,7 @@ func newPlane(t *testing.T, members int) *plane {
 	}
 	for i := range servers {
 		p.servers = append(p.servers, &testServer{address: fmt.Sprintf("127.0.0.1:%d", port+2*members+i), feed: feed.New(env.Real(0), &config.Config{})})
+		p.servers[i].notes = must(feed.NewNotebook(env.Real(0), nil, func([]byte) error { return nil }))
 		p.startServer(i)
 	}
 	t.Cleanup(func() {
@@ -115,7 +117,7 @@ func (p *plane) startServer(i int) {
 		if r.Watch.NewsAt != "" {
 			s.invited.Store(true)
 		}
-		return s.feed.Answer(r.Watch)
+		return s.notes.Answer(r, s.feed.Answer)
 	}).Close
 }
 

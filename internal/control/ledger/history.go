@@ -65,3 +65,23 @@ func (h history) replay() (c *config.Config, hashes []config.Hash, err error) {
 	}
 	return c, hashes, nil
 }
+
+// advance brings c, an earlier config of h, as near to a version as h goes. It stops at what this program cannot read,
+// which ends the member as soon as its service reads it.
+func (h history) advance(c *config.Config, to config.Version) *config.Config {
+	if c.Version < h.Base {
+		base, err := config.Decode(h.Snapshot)
+		if err != nil {
+			return c
+		}
+		c = base
+	}
+	for c.Version < min(to, h.version()) {
+		next, _, err := c.Apply(h.Deltas[c.Version-h.Base])
+		if err != nil {
+			break
+		}
+		c = next
+	}
+	return c
+}

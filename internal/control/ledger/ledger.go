@@ -4,7 +4,7 @@
 // that from its own disk. So no etcd identity outlives its process. A member that starts joins as a new learner
 // if the others have a quorum. If they have none, a majority founds a new etcd cluster, the next epoch, from the
 // best of their archives, once the servers have confirmed that none of them has a later config (witness.go).
-// etcd orders the changes, and the archives keep them.
+// etcd orders the changes, the archives keep them, and servers note each before anybody sees it (show.go).
 package ledger
 
 import (
@@ -32,7 +32,7 @@ func (s *session) Leads() bool {
 // CommonFormat implements control.Ledger.
 func (s *session) CommonFormat() format.Level { return format.Level(s.commonFormat.Load()) }
 
-// Append implements control.Ledger. It returns once the version is released.
+// Append implements control.Ledger. It returns once the version is shown.
 func (s *session) Append(v config.Version, delta []byte) error {
 	if v <= s.origin {
 		return control.ErrConflict
@@ -46,7 +46,7 @@ func (s *session) Append(v config.Version, delta []byte) error {
 		if !result.Succeeded {
 			return control.ErrConflict
 		}
-		_, err = s.awaitRelease(ctx, v)
+		_, err = s.awaitShown(ctx, v)
 	}
 	if err != nil {
 		return fmt.Errorf("appending config version %d: %w", v, err)
@@ -59,7 +59,7 @@ func (s *session) Read(after config.Version, wait time.Duration) (deltas [][]byt
 	ctx, cancel := context.WithTimeout(s.ctx, wait)
 	defer cancel()
 	// Only a version that has been released is ever a Base, but a member that has just joined may not know it yet.
-	p, err := s.awaitRelease(ctx, max(after+1, s.archive.contents().Base))
+	p, err := s.awaitShown(ctx, max(after+1, s.archive.contents().Base))
 	if err != nil {
 		return nil, nil, context.Cause(s.ctx)
 	}
@@ -67,7 +67,7 @@ func (s *session) Read(after config.Version, wait time.Duration) (deltas [][]byt
 	if after < h.Base {
 		return nil, h.Snapshot, nil
 	}
-	for size, v := 0, after; v < min(p.released, h.version()) && size < readBytes; v++ {
+	for size, v := 0, after; v < min(p.shown, h.version()) && size < readBytes; v++ {
 		deltas = append(deltas, h.Deltas[v-h.Base])
 		size += len(h.Deltas[v-h.Base])
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
@@ -128,6 +130,12 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		return m.routes[req.Admin.Command](req)
 	}
 	m.mu.Lock()
+	if req.Watch != nil && m.session != nil {
+		// A server brings its note to a member that it knows to be removed.
+		if n, err := feed.DecodeNote(req.Payload); err == nil {
+			m.session.heed(n)
+		}
+	}
 	handler, problem, controller := m.handler, m.problem, m.controller
 	m.audience.hear(req, handler != nil && m.session.Leads())
 	if m.waiting != 0 {
@@ -164,10 +172,13 @@ func (m *member) status(lost []string) (status, error) {
 	if time.Since(m.declared) > relistenFor {
 		m.heardOnce = 0
 	}
-	c := m.archive.contents()
+	c, problem := m.archive.contents(), m.problem
+	if m.session != nil {
+		problem = *cmp.Or(m.session.problem.Load(), &problem)
+	}
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
-		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: m.problem, Formats: format.Spoken(), Cluster: m.cluster,
+		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: problem, Formats: format.Spoken(), Cluster: m.cluster,
 		Standing: standing(m.archive.standing.Load()), Audience: m.audience.size(), Moved: maps.Clone(m.moved),
 	}, nil
 }
@@ -215,7 +226,7 @@ func (m *member) enter(waiting nonce, t ticket) error {
 	if !ok {
 		return errMovedOn
 	}
-	s, err := startSession(m.ctx, &m.Options, m.archive, t, m.keyFile)
+	s, err := startSession(m.ctx, &m.Options, m.net, m.archive, t, m.keyFile)
 	if err != nil {
 		m.wait()
 		return err
@@ -232,8 +243,8 @@ func (m *member) enter(waiting nonce, t ticket) error {
 func (m *member) serve(s *session) {
 	s.tasks.Go(func() { s.end(m.watchEpoch(s)) })
 	// A member that serves counts as ready, and an operator may then stop the next. So it must have its vote.
-	if p, err := s.awaitRelease(s.ctx, s.origin); err == nil && s.awaitVote() {
-		m.Log.Info("in the control plane", "epoch", s.epoch, "config", p.released)
+	if p, err := s.awaitShown(s.ctx, s.origin); err == nil && s.awaitVote() {
+		m.Log.Info("in the control plane", "epoch", s.epoch, "config", p.shown)
 		handler, stop := m.Serve(s)
 		m.setHandler(handler)
 		<-s.ctx.Done()

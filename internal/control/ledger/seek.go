@@ -95,19 +95,26 @@ func (m *member) found(present, absent []answer[status]) error {
 			return err
 		}
 	}
-	h, c, err := (&inquiry{net: m.net, log: m.Log, members: m.Members, witnesses: m.Witnesses, present: present, absent: absent}).confirm(h)
+	q, archived := &inquiry{net: m.net, log: m.Log, members: m.Members, witnesses: m.Witnesses, present: present, absent: absent}, h.Members
+	h, c, err := q.confirm(h)
 	if err != nil {
 		return err
 	}
 	h.Members = m.Members
+	h.Epoch = max(h.Epoch, epoch(max(q.noted.Epoch, q.noted.List.Epoch))+1)
+	var lost []string
 	for _, p := range present {
 		h.Epoch = max(h.Epoch, p.value.Promised+1)
+		lost = append(lost, p.value.Lost...)
+	}
+	if h.Epoch, err = q.noteList(c, archived, h.Epoch); err != nil {
+		return err
 	}
 	m.Log.Info("founding an epoch", "epoch", h.Epoch, "config", h.version(), "members", len(present))
 
 	// An absent member gets an identity that never runs, and replaces it when it joins.
 	// The members start in turn, because an etcd that is starting makes the others' starts wait for it.
-	t := ticket{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h}
+	t := ticket{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h, Lost: lost}
 	if err := m.enter(present[0].value.Waiting, t); err != nil {
 		return err
 	}

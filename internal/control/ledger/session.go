@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
 )
 
@@ -39,6 +41,7 @@ type ticket struct {
 	History  history
 	Revision int64
 	Synced   map[string]config.Version
+	Lost     []string // as declared before the epoch
 }
 
 // session is one member's time in one etcd cluster, under one identity. It implements control.Ledger.
@@ -47,6 +50,9 @@ type session struct {
 	members []string
 	epoch   epoch
 	origin  config.Version // the version that the epoch began with
+	lost    []string
+	net     wire.Network
+	log     *slog.Logger
 	archive *archive
 	etcd    *embed.Etcd
 	client  *clientv3.Client
@@ -55,7 +61,8 @@ type session struct {
 	tasks   sync.WaitGroup
 
 	reconfiguring sync.Mutex
-	commonFormat  atomic.Uint32 // a format.Level, as of the last poll of the members
+	commonFormat  atomic.Uint32          // a format.Level, as of the last poll of the members
+	problem       atomic.Pointer[string] // why a released version is not shown, if that has lasted
 
 	mu       sync.Mutex
 	progress progress
@@ -70,9 +77,12 @@ type progress struct {
 	// is founded by a majority, and so begins with every released version.
 	released    config.Version
 	anyReleased bool
+	// A released version is shown once servers have noted it.
+	shown    config.Version
+	anyShown bool
 }
 
-func startSession(ctx context.Context, o *Options, a *archive, t ticket, keyFile string) (*session, error) {
+func startSession(ctx context.Context, o *Options, net wire.Network, a *archive, t ticket, keyFile string) (*session, error) {
 	if err := a.promise(t.History.Epoch); err != nil {
 		return nil, err
 	}
@@ -81,7 +91,7 @@ func startSession(ctx context.Context, o *Options, a *archive, t ticket, keyFile
 		return nil, err
 	}
 	s := &session{
-		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin,
+		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin, lost: t.Lost, net: net, log: o.Log,
 		archive: a, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
@@ -122,6 +132,7 @@ func (s *session) follow(t ticket) error {
 	maps.Copy(synced, t.Synced)
 	s.publish(t.Revision, synced)
 	s.tasks.Go(s.announce)
+	s.tasks.Go(s.show)
 
 	for batch := range s.client.Watch(s.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(t.Revision+1)) {
 		if err := batch.Err(); err != nil {
@@ -177,29 +188,39 @@ func (s *session) awaitVote() bool {
 }
 
 func (s *session) publish(revision int64, synced map[string]config.Version) {
-	p := progress{revision: revision, synced: maps.Clone(synced)}
-	if spare := len(synced) - majority(s.members); spare >= 0 {
-		p.released, p.anyReleased = slices.Sorted(maps.Values(synced))[spare], true
-	}
+	s.update(func(p *progress) {
+		p.revision, p.synced = revision, maps.Clone(synced)
+		if spare := len(synced) - majority(s.members); spare >= 0 {
+			p.released, p.anyReleased = slices.Sorted(maps.Values(synced))[spare], true
+		}
+	})
+}
+
+func (s *session) update(change func(*progress)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	p := s.progress
+	change(&p)
 	assert.That(p.released >= s.progress.released, "released version %d >= the earlier %d", p.released, s.progress.released)
 	close(s.changed)
 	s.progress, s.changed = p, make(chan struct{})
 }
 
 func (s *session) current() progress {
+	p, _ := s.watchProgress()
+	return p
+}
+
+func (s *session) watchProgress() (_ progress, changed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.progress
+	return s.progress, s.changed
 }
 
 // await returns the first progress that is ok, or the last one and why the wait ended.
 func (s *session) await(ctx context.Context, ok func(progress) bool) (progress, error) {
 	for {
-		s.mu.Lock()
-		p, changed := s.progress, s.changed
-		s.mu.Unlock()
+		p, changed := s.watchProgress()
 		if ok(p) {
 			return p, nil
 		}
@@ -250,7 +271,7 @@ func (s *session) admit(joiner string) (ticket, error) {
 	defer s.reconfiguring.Unlock()
 	peers, err := replaceIdentity(ctx, s.etcd.Server, s.members, joiner)
 	// The archive may be ahead of p. The joiner skips the deltas that it gets twice.
-	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Synced: p.synced}, err
+	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Synced: p.synced, Lost: s.lost}, err
 }
 
 func (s *session) promote() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -24,7 +25,8 @@ const (
 // inquiry asks the servers whether a history may begin the next epoch. How many must answer depends on the members' archives.
 //
 //	a majority are whole     half of the servers, if none contradicts the best archive
-//	a majority are there     all but one. Any of them may be old, but it takes two servers to acknowledge a write under a config.
+//	a majority are there     all but one, since two have noted each version. Or, if one archive is whole, a quorum of servers,
+//	                         since a quorum has noted each version that it lacks (show.go). No note may be beyond the best archive.
 //	else                     all. Disks have been lost or rolled back, or the members are new. The best copy anywhere is taken,
 //	                         and only hearing from everyone proves that there is no better one.
 //
@@ -34,6 +36,11 @@ type inquiry struct {
 	log                *slog.Logger
 	members, witnesses []string
 	present, absent    []answer[status]
+
+	// As of the last askServers:
+	noted    feed.Note                // the latest of all notes
+	reached  []string                 // the addresses of those that answered
+	informed map[config.ServerID]bool // those of them that have a config. An empty disk has lost its note too.
 }
 
 // confirm returns h or what must take its place, with the config at its end, or what the members must wait for.
@@ -78,6 +85,9 @@ func (q *inquiry) confirm(h history) (history, *config.Config, error) {
 		if err := q.enough(c, rebuilding, len(answered), silent); err != nil {
 			return h, nil, err
 		}
+		if !rebuilding && q.noted.Beyond(uint64(h.Epoch), h.version()) {
+			continue // the archives have gone back
+		}
 		if heard > h.version() {
 			return h, nil, fmt.Errorf("a server has config version %d, and the witnesses have only %d: add it to --witnesses", heard, h.version())
 		}
@@ -93,13 +103,44 @@ func (q *inquiry) confirm(h history) (history, *config.Config, error) {
 // A removed member returns only beside the archive of a present one, or once those are declared lost.
 // archived is the list of the best archive.
 func (q *inquiry) checkList(c *config.Config, archived []string) error {
-	named := c.Controls
+	named := q.controls(c)
 	i := slices.IndexFunc(q.members, func(m string) bool { return slices.Contains(named.Removed, m) })
 	if i >= 0 && !slices.Equal(archived, named.Members) && len(q.departed(named.Members)) > 0 {
 		return fmt.Errorf("%s has been removed, and the control members are now %s: stop it for good, or declare those lost with `baton control recover`",
 			q.members[i], strings.Join(named.Members, ","))
 	}
 	return q.checkDeparted(c, named.Members)
+}
+
+// controls returns the latest list of members, which the servers note before the config names it.
+func (q *inquiry) controls(c *config.Config) config.Controls {
+	if l := q.noted.List; l.Epoch > 0 && (c.Version <= l.After || len(c.Controls.Members) == 0) {
+		return l.Controls
+	}
+	return c.Controls
+}
+
+// noteList has every server note a change of the list, and returns the epoch to found, which is no lower than least.
+// From then on no server takes a version from the former members, or lets them found an epoch.
+func (q *inquiry) noteList(c *config.Config, archived []string, least epoch) (epoch, error) {
+	named := q.controls(c)
+	differs := func(list []string) bool { return len(list) > 0 && !slices.Equal(list, q.members) }
+	if !differs(archived) && !differs(named.Members) {
+		return least, nil
+	}
+	// The leap outranks an epoch that the former members may be founding at this moment.
+	list := feed.List{Controls: named.Then(archived).Then(q.members), Epoch: uint64(least + firstEpochAt(1)), After: c.Version}
+	failed := slices.DeleteFunc(askAll(q.reached, func(address string) (config.Version, error) {
+		held, v, err := note(q.net, address, feed.Note{List: list})
+		if err == nil && (v > c.Version || held.List.Epoch > 0 && !slices.Equal(held.List.Members, q.members)) {
+			err = errors.New("it has heard from other members meanwhile")
+		}
+		return v, err
+	}), func(a answer[config.Version]) bool { return a.err == nil })
+	if len(failed) > 0 {
+		return 0, fmt.Errorf("every server must note the new list of members; missing: %s", describe(failed))
+	}
+	return epoch(list.Epoch), nil
 }
 
 // departed returns the members of an earlier list that have no part in the next epoch, and are not declared lost.
@@ -126,12 +167,14 @@ func (q *inquiry) checkDeparted(c *config.Config, former []string) error {
 func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent []answer[config.Version]) error {
 	// The config keeps the servers that have left for ever, and in time they outnumber the others.
 	left := leftServers(c)
-	silent = slices.DeleteFunc(silent, func(a answer[config.Version]) bool { return left[a.address] })
+	silent = slices.DeleteFunc(slices.Clone(silent), func(a answer[config.Version]) bool { return left[a.address] })
+	wholes := count(q.present, stands(whole))
+	vouched := wholes >= majority(q.members) || wholes > 0 && isQuorum(voters(c), func(s *config.Server) bool { return q.informed[s.ID] })
 	switch {
 	case rebuilding:
 	case len(silent) > answered:
 		return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
-	case len(silent) > 1 && count(q.present, stands(whole)) < majority(q.members):
+	case len(silent) > 1 && !vouched:
 		return fmt.Errorf("most members are down or have rebooted, so all servers but one must answer or be declared lost with `baton control recover`; missing: %s", describe(silent))
 	default:
 		return nil
@@ -222,16 +265,23 @@ func (q *inquiry) askServers(c *config.Config) (answered, silent []answer[config
 		}
 		names[address] = s.Name
 	}
-	for _, a := range askAll(slices.Sorted(maps.Keys(names)), func(address string) (config.Version, error) {
-		reply, err := q.watch(address, wire.Watch{Have: beyondAll}, witnessTimeout)
-		if err != nil {
-			return 0, err
-		}
-		return reply.Version, nil
+	type testimony struct {
+		note    feed.Note
+		version config.Version
+	}
+	q.noted, q.reached, q.informed = feed.Note{}, nil, map[config.ServerID]bool{}
+	for _, t := range askAll(slices.Sorted(maps.Keys(names)), func(address string) (t testimony, err error) {
+		t.note, t.version, err = note(q.net, address, feed.Note{})
+		return t, err
 	}) {
+		a := answer[config.Version]{t.address, t.value.version, t.err}
 		switch name := names[a.address]; {
 		case a.err == nil:
-			answered = append(answered, a)
+			answered, q.reached = append(answered, a), append(q.reached, a.address)
+			q.noted, _ = q.noted.With(t.value.note)
+			if s := c.ServerNamed(name); s != nil && a.value > 0 {
+				q.informed[s.ID] = true
+			}
 		case c.Version > 0 && (q.lost(a.address) || name != "" && q.lost(name)):
 		default:
 			a.address = label(name, a.address)
@@ -243,8 +293,8 @@ func (q *inquiry) askServers(c *config.Config) (answered, silent []answer[config
 
 var errForked = errors.New("its config has another history")
 
-func (q *inquiry) watch(address string, w wire.Watch, timeout time.Duration) (*wire.Reply, error) {
-	reply, err := call(q.net, address, &wire.Request{Watch: &w}, timeout)
+func watch(net wire.Network, address string, w wire.Watch, note []byte, timeout time.Duration) (*wire.Reply, error) {
+	reply, err := call(net, address, &wire.Request{Watch: &w, Payload: note}, timeout)
 	switch {
 	case err != nil:
 		return nil, err
@@ -261,7 +311,7 @@ func (q *inquiry) covers(h history, hashes []config.Hash, server answer[config.V
 	if server.value > h.version() || server.value < h.Base {
 		return server.value < h.Base, nil
 	}
-	_, err := q.watch(server.address, wire.Watch{Have: server.value, Hash: hashes[server.value-h.Base]}, witnessTimeout)
+	_, err := watch(q.net, server.address, wire.Watch{Have: server.value, Hash: hashes[server.value-h.Base]}, nil, witnessTimeout)
 	if errors.Is(err, errForked) {
 		return false, nil
 	}
@@ -272,7 +322,7 @@ func (q *inquiry) covers(h history, hashes []config.Hash, server answer[config.V
 func (q *inquiry) download(server answer[config.Version]) (history, error) {
 	c := &config.Config{}
 	for c.Version < server.value {
-		reply, err := q.watch(server.address, wire.Watch{Have: c.Version, Hash: c.Hash}, transferTimeout)
+		reply, err := watch(q.net, server.address, wire.Watch{Have: c.Version, Hash: c.Hash}, nil, transferTimeout)
 		had := c.Version
 		if err == nil && len(reply.Watch.Snapshot) > 0 {
 			c, err = config.Decode(reply.Watch.Snapshot)

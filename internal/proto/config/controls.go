@@ -22,7 +22,12 @@ func (e *editor) setControls(members []string) error {
 	if len(members) == 0 {
 		return nil
 	}
-	removed := slices.DeleteFunc(slices.Concat(e.Controls.Removed, e.Controls.Members), func(m string) bool { return slices.Contains(members, m) })
-	e.Controls = Controls{Members: members, Removed: removed[max(len(removed)-keptRemoved, 0):]}
+	e.Controls = e.Controls.Then(members)
 	return require(slices.IsSorted(members), "the control members must be in order")
+}
+
+// Then returns the lists after a change of the members.
+func (c Controls) Then(members []string) Controls {
+	removed := slices.DeleteFunc(slices.Concat(c.Removed, c.Members), func(m string) bool { return slices.Contains(members, m) })
+	return Controls{Members: members, Removed: removed[max(len(removed)-keptRemoved, 0):]}
 }

@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// A released version is safe on the members' disks unless those go back. So nobody sees it until servers have noted that it exists:
+//
+//	every member has synced it    two servers, so that one of them answers members who have all rebooted
+//	else                          a quorum of servers, so that one of them answers beside a member that lacks it
+//
+// If every member has synced it and two servers cannot be reached, it is shown all the same. A fleet that has
+// lost its servers, or their addresses, could otherwise never register another.
+const (
+	// notedFirst is how many servers are asked at first, and noteLead how long they have before all are.
+	notedFirst = 3
+	noteLead   = 20 * time.Millisecond
+)
+
+var errReplaced = errors.New("the servers follow another list of members")
+
+// show has each released version noted, and then lets it be read.
+func (s *session) show() {
+	before := &config.Config{}
+	for {
+		p, err := s.await(s.ctx, func(p progress) bool { return p.anyReleased && (!p.anyShown || p.released > p.shown) })
+		if err != nil {
+			return
+		}
+		// A member that lacks the version counts the servers of the one before.
+		before = s.archive.contents().advance(before, max(p.released, 1)-1)
+		if !s.awaitNotes(voters(before), p.released) {
+			return
+		}
+		s.update(func(next *progress) { next.shown, next.anyShown = p.released, true })
+	}
+}
+
+func (s *session) awaitShown(ctx context.Context, v config.Version) (progress, error) {
+	return s.await(ctx, func(p progress) bool { return p.anyShown && p.shown >= v })
+}
+
+// awaitNotes reports whether enough servers noted a version before the session ended.
+func (s *session) awaitNotes(servers []*config.Server, v config.Version) bool {
+	defer s.problem.Store(nil)
+	noted := map[config.ServerID]bool{}
+	for began := time.Now(); ; {
+		enough, silent := s.askForNotes(servers, v, noted)
+		if enough {
+			return s.ctx.Err() == nil
+		}
+		problem := "a control member is down or behind, so most servers must answer before the config changes; missing: " + describe(silent)
+		if time.Since(began) > quietWait && s.problem.Swap(&problem) == nil {
+			s.log.Warn("waiting to change the config", "reason", problem)
+		}
+		rest, cancel := context.WithTimeout(s.ctx, pollEvery)
+		_, err := s.await(rest, func(p progress) bool { return s.allHave(p, v) })
+		cancel()
+		if err == nil || s.ctx.Err() != nil {
+			return s.ctx.Err() == nil
+		}
+	}
+}
+
+// askForNotes asks the servers that are not among noted, and adds them to it, until there are enough or each has answered or failed.
+func (s *session) askForNotes(servers []*config.Server, v config.Version, noted map[config.ServerID]bool) (enough bool, silent []answer[*config.Server]) {
+	has := func(server *config.Server) bool { return noted[server.ID] }
+	unasked := slices.DeleteFunc(slices.Clone(servers), has)
+	answers, out := make(chan answer[*config.Server], len(unasked)), 0
+	ask := func(n int) {
+		for _, server := range unasked[:n] {
+			go func() {
+				held, _, err := note(s.net, server.Address, feed.Note{Epoch: uint64(s.epoch), Version: v})
+				s.heed(held)
+				answers <- answer[*config.Server]{label(server.Name, server.Address), server, err}
+			}()
+		}
+		unasked, out = unasked[n:], out+n
+	}
+	ask(min(notedFirst, len(unasked)))
+	for lead := time.After(noteLead); s.ctx.Err() == nil; {
+		p, changed := s.watchProgress()
+		if len(noted) >= min(2, len(servers)) && (s.allHave(p, v) || isQuorum(servers, has)) {
+			return true, nil
+		}
+		if s.allBut(servers, has) {
+			return true, nil
+		}
+		if out == 0 && len(unasked) == 0 {
+			break
+		}
+		select {
+		case a := <-answers:
+			if out--; a.err == nil {
+				noted[a.value.ID] = true
+			} else {
+				silent = append(silent, a)
+			}
+		case <-lead:
+			ask(len(unasked))
+		case <-changed:
+		case <-s.ctx.Done():
+		}
+	}
+	return false, silent
+}
+
+// allBut reports whether only servers that were declared lost have yet to note a version.
+func (s *session) allBut(servers []*config.Server, has func(*config.Server) bool) bool {
+	return !slices.ContainsFunc(servers, func(server *config.Server) bool {
+		return !has(server) && !slices.Contains(s.lost, server.Name) && !slices.Contains(s.lost, server.Address)
+	})
+}
+
+// allHave reports whether every member has synced a version in this epoch.
+func (s *session) allHave(p progress, v config.Version) bool {
+	return !slices.ContainsFunc(s.members, func(member string) bool {
+		synced, ok := p.synced[member]
+		return !ok || synced < v
+	})
+}
+
+// heed ends the session if a server's note says that other members have taken over.
+func (s *session) heed(n feed.Note) {
+	if epoch(n.List.Epoch) > s.epoch && !slices.Equal(n.List.Members, s.members) {
+		s.end(errReplaced)
+	}
+}
+
+// voters returns the servers that are not being drained, in order of id.
+func voters(c *config.Config) []*config.Server {
+	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *config.Server) bool { return s.Leaves != 0 })
+}
+
+// isQuorum reports whether some servers outweigh the rest, so that any two quorums share a server. Each zone weighs the same,
+// so one of three may be down however large it is. The first server breaks a tie.
+func isQuorum(servers []*config.Server, in func(*config.Server) bool) bool {
+	size, lead := map[string]int64{}, map[string]int64{}
+	for _, s := range servers {
+		size[s.Zone]++
+		if in(s) {
+			lead[s.Zone]++
+		} else {
+			lead[s.Zone]--
+		}
+	}
+	var total big.Rat
+	for zone, n := range size {
+		total.Add(&total, big.NewRat(lead[zone], n))
+	}
+	return total.Sign() > 0 || total.Sign() == 0 && len(servers) > 0 && in(servers[0])
+}
+
+// note has a server save a note, which may be empty. It returns all that the server has noted, and the version of its config.
+func note(net wire.Network, address string, n feed.Note) (feed.Note, config.Version, error) {
+	reply, err := watch(net, address, wire.Watch{Have: beyondAll}, n.Encode(), witnessTimeout)
+	if err != nil {
+		return feed.Note{}, 0, err
+	}
+	held, err := feed.DecodeNote(reply.Payload)
+	if err != nil {
+		return feed.Note{}, 0, fmt.Errorf("its note is damaged: %w", err)
+	}
+	return held, reply.Version, nil
+}
