@@ -6,4 +6,5 @@
 
 **Fix.** The earlier claim counts for 5 s more.
 
-**Test.** `TestADeclarationDoesNotSilenceAServerWithANewerConfig`.
+**Test.** `TestADeclarationDoesNotSilenceAServerWithANewerConfig`. It once failed in real time, and for a while was retried. That failure has not been repeated.
+The rule depends on nothing but the clock, so the test now runs in `synctest`'s time, with one try, and checks the 5 s to the nanosecond.

@@ -1,9 +1,17 @@
-# One member's reboot stops the control plane while a zone is down (open)
+# One member's reboot stopped the control plane while a zone was down
 
-**Found by** a tester (a model). Two members and four of six servers were up, and there was no controller. A member's first start after 0.3.0 does the same.
+**Found by** a tester (a model). Two members and four of six servers were up, and there was no controller. A member's first start after 0.3.0 did the same.
 
-**Cause.** [The guard against rolled-back members](rolled-back-control-members.md) wants all servers but one, unless most members are up and have not rebooted.
+**Cause.** [The guard against rolled-back members](rolled-back-control-members.md) wanted all servers but one, unless most members were up and had not rebooted.
+It had to: the member that had not rebooted might have been behind, the other might have an old disk, and only the absent zone would know.
 
-**Fix.** None, since the wait may be needed for safety. The manual and the message now state the rule.
+**Fix.** A version that some member has not synced is shown only once a quorum of servers has noted its number on disk.
+So one member that has not rebooted is enough, beside a quorum of servers with no note beyond the best archive. Two quorums share a server.
+Each zone weighs the same, so that the largest of three may be down, and the first server breaks a tie.
 
-**Test.** `TestOneMemberRebootsWhileAZoneIsDown` is expected to fail.
+Programs of 0.3.0 make and keep no notes. Until all are upgraded, the guard is therefore no stronger than theirs was.
+
+**Cost.** While a member is down and the servers that answer are no quorum, the config does not change, and `baton status` may get no answer.
+Before, it did change. One of the two must wait, since the absent member and the absent servers may be the ones to begin again, beside one old disk.
+
+**Test.** `TestOneMemberRebootsWhileAZoneIsDown`, `TestAMemberThatWasBehindVouchesForNoOldDisk`, `TestAVersionThatAMemberLacksWaitsForAQuorumOfServers`.

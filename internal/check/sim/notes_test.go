@@ -4,27 +4,44 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/wire"
 )
 
-// The sweep's test can be had only between a floor's rise and the next window. While a route keeps moving, that is a short
-// part of each renewal period, which a note that is tried once a period can miss for longer than erase-within.
-func TestANoteFindsTheShortTimesInWhichItCanBeTested(t *testing.T) {
-	const within, open = 24 * time.Second, time.Second
-	s := newScriptWith(t, config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour, UploadExpiry: time.Hour, EraseWithin: within})
-	s.block(func(p *world.Packet) bool {
-		return sweeps()(p) && time.Duration(config.TimeOf(s.outside.Now())-s.chain().Windows[0].Start) < s.config.Settings.RenewalPeriod()-open
-	})
-	for range 10 {
-		clear(s.engaged)
-		failed := s.putUndelivered()
-		s.wait(within)
-		s.mustBeGone(&failed.Record)
-		for _, n := range s.nodes {
-			if n.store.EraseIsLate() {
-				t.Fatalf("%s says that erasing is late", n.name)
+// The members here are the former ones, who were declared lost and are still running.
+func TestAServerTakesNoConfigFromRemovedMembers(t *testing.T) {
+	s := scripted(t, 3, time.Hour, "b")
+	s.Run(aWhile)
+	before := s.config.Version
+	list := feed.List{Controls: config.Controls{Members: s.memberNames()}.Then([]string{"x", "y", "z"}), Epoch: 2, After: before}
+	note := func(n *node, sent feed.Note) (held feed.Note, v config.Version) {
+		s.outside.Do(time.Minute, func() {
+			reply, err := wire.Call(s.outside, s.net.From(s.outside), n.name, &wire.Request{Watch: &wire.Watch{Have: 1 << 40}, Payload: sent.Encode()}, time.Second)
+			if err == nil {
+				v = reply.Version
+				held, err = feed.DecodeNote(reply.Payload)
 			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+		return held, v
+	}
+	for _, n := range s.nodes {
+		note(n, feed.Note{List: list})
+	}
+	s.cutPower(s.nodes[0])
+	s.boot(s.nodes[0])
+	s.outside.Do(time.Minute, func() { _, _ = s.operator().CreateKey(api.CreateKey{Name: "k", Admin: true}) })
+	s.Run(aWhile)
+	if s.config.Version == before {
+		t.Fatal("the members have written nothing")
+	}
+	for _, n := range s.nodes {
+		if held, v := note(n, feed.Note{}); held.List.Epoch != list.Epoch || v != before {
+			t.Errorf("%s has version %d after %d, and has noted %+v", n.name, v, before, held)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"baton.example/baton/internal/ops/local"
@@ -207,28 +208,25 @@ func TestAMemberWithAnOldArchiveJoinsARebuiltEpoch(t *testing.T) {
 	p.append(1)
 }
 
+// The time is synctest's, so a claim lapses exactly when it should, however the machine stalls.
 func TestADeclarationDoesNotSilenceAServerWithANewerConfig(t *testing.T) {
-	p := newPlane(t, 3)
-	p.start(0)
-	declare := statusCommand()
-	declare.timeout = time.Minute
-	tries := 0
-	hears := func(want config.Version) error {
-		s, err := declare.call(p.client, p.members[0].address, []string{fmt.Sprint("gone", tries)})
-		if err == nil && s.Heard != want {
-			err = fmt.Errorf("it has heard of version %d", s.Heard)
+	log := slog.New(slog.DiscardHandler)
+	a := must(openArchive(filepath.Join(t.TempDir(), "config"), clusterIDs(secret.Generate()), log, nil))
+	defer a.close()
+	synctest.Test(t, func(t *testing.T) {
+		m := &member{Options: Options{Log: log}, archive: a}
+		m.wait()
+		m.handle(&wire.Request{Watch: &wire.Watch{Have: 7}})
+		for _, step := range []struct {
+			after time.Duration
+			heard config.Version
+		}{{0, 7}, {relistenFor, 7}, {time.Nanosecond, 0}} {
+			time.Sleep(step.after)
+			if s := must(m.status([]string{"s2"})); s.Heard != step.heard {
+				t.Fatalf("after another %v it has heard of version %d, not %d", step.after, s.Heard, step.heard)
+			}
 		}
-		return err
-	}
-	// Each try claims anew, since a claim lapses if the machine stalls. It names another server, since only that is a new declaration.
-	p.eventually("a claim that outlasts a declaration", func() error {
-		tries++
-		if _, err := call(p.client, p.members[0].address, &wire.Request{Watch: &wire.Watch{Have: 7}}, time.Minute); err != nil {
-			return err
-		}
-		return hears(7)
 	})
-	p.eventually("forgetting a claim that nobody repeats", func() error { return hears(0) })
 }
 
 // The old addresses take connections and never answer, as is usual for those of another network.
