@@ -42,6 +42,7 @@ type call struct {
 	// retried means that the SDK can safely send it again, even if this call cannot.
 	retried bool
 	copied  int64 // the size of a copy's source
+	tail    *tail // nil unless one follows the body
 
 	attempts []*attempt
 	pending  int
@@ -238,7 +239,11 @@ func (k *call) launch() bool {
 	a.cancel = cancel
 	k.attempts = append(k.attempts, a)
 	k.pending++
-	go a.send(k.request.WithContext(ctx), k.results)
+	r := k.request.WithContext(ctx)
+	if k.tail != nil {
+		k.tail.follow(r, a.upload)
+	}
+	go a.send(r, k.results)
 	return true
 }
 

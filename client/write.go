@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -105,6 +107,7 @@ func (k *call) write() (*http.Response, error) {
 		again, signed := k.request.Clone(k.request.Context()), k.signed
 		again.Header.Del(extension.ReservationHeader)
 		again.Header.Del(extension.OnceHeader)
+		again.Header.Del(extension.TailHeader)
 		if k, err = k.client.newCall(again); err != nil {
 			return nil, err
 		}
@@ -157,26 +160,47 @@ func (k *call) writeOnce(state *writeState) (*http.Response, error) {
 	return response, state.markIndeterminate(err)
 }
 
-// reserve sets the write's token, or marks it as unreserved. If it does neither, it returns the server's refusal or an error,
-// which becomes the write's result. So a write whose condition fails sends no body.
-func (k *call) reserve(state *writeState) (*http.Response, error) {
-	state.token = ""
-	query, header := extension.ReserveParam, http.Header{}
+// reserving is a request for one write's reservation.
+type reserving struct {
+	client      *Client
+	path, query string
+	header      http.Header
+}
+
+func (k *call) newReserving() reserving {
+	r := reserving{k.client, k.request.URL.Path, extension.ReserveParam, http.Header{extension.CallHeader: {rand.Text()}}}
 	for _, name := range uploadParams() {
 		if k.query.Has(name) {
-			query += "&" + url.Values{name: {k.query.Get(name)}}.Encode()
+			r.query += "&" + url.Values{name: {k.query.Get(name)}}.Encode()
 		}
 	}
 	for _, name := range [...]string{"If-Match", "If-None-Match", copySourceHeader} {
 		if values := k.request.Header[name]; values != nil {
-			header[name] = values
+			r.header[name] = values
 		}
 	}
-	reserving, err := k.client.ownCall(k.request.Context(), http.MethodPost, k.request.URL.Path, query, header)
+	return r
+}
+
+// run returns an answer, and the server that gave it.
+func (r reserving) run(ctx context.Context) (*http.Response, *server, error) {
+	k, err := r.client.ownCall(ctx, http.MethodPost, r.path, r.query, r.header.Clone())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	response, err := reserving.run()
+	response, err := k.run()
+	if err != nil {
+		return nil, nil, err
+	}
+	return response, k.winner.server, nil
+}
+
+// reserve sets the write's token, or marks it as unreserved. If it does neither, it returns the server's refusal or an error,
+// which becomes the write's result. So a write whose condition fails sends no body.
+func (k *call) reserve(state *writeState) (*http.Response, error) {
+	state.token = ""
+	reserving := k.newReserving()
+	response, server, err := reserving.run(k.request.Context())
 	if err == nil && response.StatusCode == http.StatusNotImplemented {
 		state.unreserved = true // some of the cluster's servers have yet to be upgraded
 		return nil, response.Body.Close()
@@ -194,7 +218,11 @@ func (k *call) reserve(state *writeState) (*http.Response, error) {
 		return nil, errors.New("baton: the server gave no reservation; is it a Baton server?")
 	}
 	state.copied, _ = strconv.ParseInt(response.Header.Get(extension.SourceSizeHeader), 10, 64) // zero if it is no copy
-	k.first = reserving.winner.server                                                           // it has just shown that it is alive
+	k.first = server                                                                            // it has just shown that it is alive
+	if state.once && k.request.Method == http.MethodPut && k.request.ContentLength > 0 && response.Header[extension.TailHeader] != nil {
+		k.tail = &tail{reserving: reserving, reservedAt: time.Now()}
+		k.request.Header.Set(extension.TailHeader, "true")
+	}
 	return nil, nil
 }
 

@@ -6,15 +6,11 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/cork"
 )
-
-// kernelTick is the most by which the kernel overstates a socket's silence.
-const kernelTick = 10 * time.Millisecond
 
 // confine gives the request backends that know whose it is, which bucket it is for, and when it came.
 func (q *request) confine(key *config.Key) {
@@ -24,11 +20,11 @@ func (q *request) confine(key *config.Key) {
 	}
 	c := object.Caller{Key: key}
 	if q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
-		began := time.Now().Add(-max(q.silence(), time.Since(q.trace.began)))
+		began := time.Now().Add(-max(q.silence(), q.layUnread(), time.Since(q.trace.began)))
 		if q.holdup == nil && (q.r.ContentLength < 0 || q.r.ContentLength > smallBody) {
 			q.holdup = newHoldup(began)
 		}
-		c.Bucket, c.Abandoned = q.bucket, q.abandoned
+		c.Bucket, c.Abandoned, c.Call = q.bucket, q.abandoned, q.header(extension.CallHeader)
 		c.Waited = func() time.Duration { return max(q.silence(), q.holdup.waited()) }
 		c.Age = func() time.Duration { return time.Since(began) }
 		if sent, err := strconv.ParseInt(q.header(extension.TimeHeader), 10, 64); err == nil {
@@ -56,10 +52,16 @@ func (q *request) silence() (silence time.Duration) {
 	if err != nil {
 		return 0 // the connection is closed, so the request counts as abandoned
 	}
-	_ = raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			silence = max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
-		}
-	})
+	_ = raw.Control(func(fd uintptr) { silence = silenceOf(fd) })
 	return silence
+}
+
+// layUnread returns how long ago the request's first bytes came, if they had to wait for this process.
+func (q *request) layUnread() time.Duration {
+	if corked, ok := q.socket().(*cork.Conn); ok {
+		if came := corked.Conn.(*datedConn).came.Load(); came != nil {
+			return time.Since(*came)
+		}
+	}
+	return 0
 }

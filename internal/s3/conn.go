@@ -2,7 +2,6 @@ package s3
 
 import (
 	"crypto/tls"
-	"errors"
 	"net"
 	"slices"
 	"syscall"
@@ -58,7 +57,7 @@ func (q *request) Write(p []byte) (int, error) {
 
 // Corkable wraps a TCP listener, under any TLS, so that a file's header and body leave in few system calls.
 func Corkable(l net.Listener) net.Listener {
-	return cork.NewBuffers(corkBytes).Listener(nonblock.Listener(l))
+	return cork.NewBuffers(corkBytes).Listener(datingListener{nonblock.Listener(l)})
 }
 
 // socket returns the connection under any TLS.
@@ -73,20 +72,13 @@ func (q *request) socket() net.Conn {
 // woken from a pause, the goroutine that would cancel the request's context may not have run yet.
 func (q *request) abandoned() bool { return q.polls(unix.POLLRDHUP) }
 
-// polls reports whether the socket has an event, or is broken: POLLHUP and POLLERR are always reported.
+// polls is isReady for the request's socket.
 func (q *request) polls(event int16) bool {
 	raw, err := q.socket().(syscall.Conn).SyscallConn()
 	if err != nil {
 		return true
 	}
-	quiet := false
-	err = raw.Control(func(fd uintptr) {
-		fds := [1]unix.PollFd{{Fd: int32(fd), Events: event}}
-		ready, err := unix.Poll(fds[:], 0)
-		for errors.Is(err, unix.EINTR) {
-			ready, err = unix.Poll(fds[:], 0)
-		}
-		quiet = err == nil && ready == 0
-	})
-	return err != nil || !quiet
+	ready := false
+	err = raw.Control(func(fd uintptr) { ready = isReady(fd, event) })
+	return err != nil || ready
 }

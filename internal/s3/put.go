@@ -86,6 +86,9 @@ func (q *request) store(stage func(object.Write) (object.Staged, error), write o
 	if meta.ETag, err = b.finish(); err != nil {
 		return none, err
 	}
+	if err := q.readTail(write.Since); err != nil {
+		return none, err
+	}
 	if b.checksum != nil {
 		meta.Headers = append(meta.Headers, record.Header{Name: b.checksum.name, Value: b.checksum.value()})
 	}

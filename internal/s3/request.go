@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/json"
 	"encoding/xml"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -37,11 +38,12 @@ type request struct {
 	payload     sigv4.Payload
 	form        *form // nil unless the request is a browser's form
 
-	trace  trace
-	ticket admission.Ticket
-	turn   turn
-	holdup *holdup
-	answer *backlog // what the client has yet to take of a large document, or nil
+	trace      trace
+	ticket     admission.Ticket
+	turn       turn
+	holdup     *holdup
+	beforeTail *io.LimitedReader // nil unless a tail follows the body
+	answer     *backlog          // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool
 	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck
@@ -102,6 +104,9 @@ func (q *request) serve() (err error) {
 	if q.Refusal != nil && q.Refusal() != nil {
 		q.set("Connection", "close") // so that a balancer takes the next attempt elsewhere
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "This process has been replaced. Nothing has changed; try another server."}
+	}
+	if err := q.hideTail(); err != nil {
+		return err
 	}
 	if q.query, err = sigv4.ParseQuery(q.r.URL.RawQuery); err != nil {
 		return err

@@ -248,6 +248,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 		return err
 	})
 	s.do(t, n, sendPartOf(u, "quick", reserve()))
+	*slow = *reserve() // the tail of its body
 	s.do(t, n, func(*object.Service) error {
 		defer staged.Close()
 		_, err := staged.Commit(record.Meta{ETag: "slow"})
@@ -256,4 +257,27 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	counts("slow")
 	s.do(t, n, sendPartOf(u, "stray", stray))
 	counts("slow")
+
+	// A body that can be sent again is refused, and counts when it has been.
+	s.do(t, n, func(c *object.Service) error {
+		reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))
+		if err != nil {
+			return err
+		}
+		upload, err := c.Resume(filesBucket, u.Upload)
+		if err == nil {
+			staged, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("again")), Size: 5, Reserved: &reserved})
+		}
+		return err
+	})
+	s.do(t, n, sendPartOf(u, "quick", reserve()))
+	if err := s.try(n, func(*object.Service) error {
+		defer staged.Close()
+		_, err := staged.Commit(record.Meta{ETag: "again"})
+		return err
+	}); !errors.Is(err, coord.ErrReservationExpired) {
+		t.Errorf("the first sending got %v", err)
+	}
+	s.do(t, n, sendPartOf(u, "again", reserve()))
+	counts("again")
 }

@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -71,5 +72,42 @@ func TestPartsOfOtherKeysShareNoFilesSecond(t *testing.T) {
 	s.Run(500 * ms)
 	if s.datedK(t).SharedSecond {
 		t.Error("a file that was saved once would fail If-Unmodified-Since with its own date")
+	}
+}
+
+// There are more parts than the owners' lists of proposals hold.
+func TestPartsOfOtherKeysShareNoReservedFilesSecond(t *testing.T) {
+	s, u := newSlowWriter(t), &upload{Upload: record.Upload{File: "other"}}
+	var reserved coord.Reservation
+	s.do(t, s.n, func(c *object.Service) (err error) {
+		if u.ID, err = c.CreateUpload("b", u.File, nil, nil); err == nil {
+			reserved, err = c.Reserve("b", "k")
+		}
+		return err
+	})
+	for number := range uint16(1200) {
+		s.do(t, s.n, func(c *object.Service) error {
+			return s3test.WritePart(c, "b", u.Upload, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"})
+		})
+	}
+	s.Run(4 * time.Second)
+	s.do(t, s.n, writeK(object.Write{Reserved: &reserved}))
+	if s.metaOfK().SharedSecond {
+		t.Error("a file that was saved once would fail If-Unmodified-Since with its own date")
+	}
+}
+
+func TestAHedgedReservationSharesNoSecond(t *testing.T) {
+	s := newSlowWriter(t)
+	s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
+	var reserved coord.Reservation
+	for _, n := range s.nodes[:2] {
+		caller := s.arrive(n, nil)
+		caller.Call = "one call"
+		succeeds(t, s.tryFor(n, caller, func(c *object.Service) (err error) { reserved, err = c.Reserve("b", "k"); return err }))
+	}
+	s.do(t, s.n, writeK(object.Write{Reserved: &reserved}))
+	if s.metaOfK().SharedSecond {
+		t.Error("the unused reservation counts as another save")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -129,41 +128,6 @@ func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-// slowWriter has one write take as long as some other steps. No fault is involved.
-type slowWriter struct {
-	*sim
-	t *testing.T
-	n *node
-}
-
-func newSlowWriter(t *testing.T) slowWriter {
-	s := scripted(t, 6, time.Hour, "b")
-	s.Run(aWhile)
-	return slowWriter{s, t, s.nonOwners()[0]}
-}
-
-func (s slowWriter) rivalCreates() {
-	s.Run(time.Second)
-	s.do(s.t, s.nodes[0], writeK(object.Write{If: func(*record.Record) error { return nil }}))
-	s.Run(time.Second)
-}
-
-func writeK(w object.Write) func(*object.Service) error {
-	return func(c *object.Service) error {
-		w.Bucket, w.Key, w.Body, w.Size = "b", "k", blob.From(strings.NewReader("x")), 1
-		_, err := c.Write(w)
-		return err
-	}
-}
-
-func TestAStreamedUploadOutlastsAConditionalWrite(t *testing.T) {
-	s := newSlowWriter(t)
-	var since coord.Reservation
-	s.do(t, s.n, func(c *object.Service) (err error) { since, err = c.Reserve("b", "k"); return err })
-	s.rivalCreates()
-	known.Bug(t, only(t, coord.ErrReservationExpired, s.tryFor(s.n, s.arrive(s.n, nil), writeK(object.Write{Since: &since}))))
-}
-
 func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
 	const size = 12 * record.MaxBlobSize
 	s := scripted(t, 4, 3*time.Second, "b")
@@ -215,10 +179,6 @@ func TestADownloadOfADeletedBucketOutlastsAPartition(t *testing.T) {
 	known.Bug(t, err)
 }
 
-func TestAStalledPartThatCannotBeResentUndoesNoLaterSending(t *testing.T) {
-	known.Bug(t, stallAPart(t, func(r *coord.Reservation) object.Write { return object.Write{Since: r} }))
-}
-
 // datedK saves the key "k", and returns what its record says of its date.
 func (s *sim) datedK(t *testing.T) (meta record.Meta) {
 	s.do(t, s.nodes[0], putOf("b", "k", 1))
@@ -262,32 +222,4 @@ func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
 	err := f.try(n, deleteB)
 	reading = false
 	known.Bug(t, only(t, coord.ErrUnavailable, err))
-}
-
-// The parts push the file's own reservation out of the owners' lists.
-func TestPartsOfOtherKeysShareNoReservedFilesSecond(t *testing.T) {
-	s, u := newSlowWriter(t), &upload{Upload: record.Upload{File: "other"}}
-	var reserved coord.Reservation
-	s.do(t, s.n, func(c *object.Service) (err error) {
-		if u.ID, err = c.CreateUpload("b", u.File, nil, nil); err == nil {
-			reserved, err = c.Reserve("b", "k")
-		}
-		return err
-	})
-	for number := range uint16(1200) {
-		s.do(t, s.n, func(c *object.Service) error {
-			return s3test.WritePart(c, "b", u.Upload, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"})
-		})
-	}
-	s.Run(4 * time.Second)
-	s.do(t, s.n, writeK(object.Write{Reserved: &reserved}))
-	var broken error
-	s.do(t, s.n, func(c *object.Service) error {
-		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
-		if err == nil && file.Meta.SharedSecond {
-			broken = errors.New("a file that was saved once would fail If-Unmodified-Since with its own date")
-		}
-		return err
-	})
-	known.Bug(t, broken)
 }

@@ -78,6 +78,38 @@ func stallAPart(t *testing.T, write func(*coord.Reservation) object.Write) error
 	return broken
 }
 
+func TestAStalledPartThatCannotBeResentUndoesNoLaterSending(t *testing.T) {
+	succeeds(t, stallAPart(t, func(r *coord.Reservation) object.Write { return object.Write{Since: r} }))
+}
+
+// Its client reserves again once it has sent the body, unless it has given up.
+func TestAStreamedUploadOutlastsAConditionalWriteIfItsClientDoes(t *testing.T) {
+	for want, refusal := range map[string]error{"streamed": nil, "rival": coord.ErrReservationExpired} {
+		s := newSlowWriter(t)
+		var since coord.Reservation
+		var staged object.Staged
+		reserve := func(c *object.Service) (err error) { since, err = c.Reserve("b", "k"); return err }
+		s.do(t, s.n, reserve)
+		s.do(t, s.n, func(c *object.Service) (err error) {
+			staged, err = c.Stage(object.Write{Bucket: "b", Key: "k", Body: blob.From(strings.NewReader("x")), Size: 1, Since: &since})
+			return err
+		})
+		s.Run(time.Second)
+		s.do(t, s.nodes[0], saveK("rival", func(*record.Record) error { return nil }))
+		if refusal == nil {
+			s.do(t, s.n, reserve)
+		}
+		err := s.try(s.n, func(*object.Service) error {
+			defer staged.Close()
+			_, err := staged.Commit(record.Meta{ETag: "streamed"})
+			return err
+		})
+		if got := s.metaOfK().ETag; !errors.Is(err, refusal) || got != want {
+			t.Errorf("it ends with %v and a read finds %q, want %v and %q", err, got, refusal, want)
+		}
+	}
+}
+
 func TestAStalledAttemptAtAPartUndoesNoLaterSending(t *testing.T) {
 	if err := stallAPart(t, func(r *coord.Reservation) object.Write { return object.Write{Reserved: r} }); err != nil {
 		t.Error(err)
@@ -125,18 +157,18 @@ func (s slowWriter) copyK() (end func() error) {
 	}
 }
 
-// etagOfK returns "" if there is no such file.
-func (s slowWriter) etagOfK() (etag string) {
+// metaOfK is zero if there is no such file.
+func (s slowWriter) metaOfK() (meta record.Meta) {
 	s.do(s.t, s.nodes[0], func(c *object.Service) error {
 		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
 		if err == nil {
-			etag = file.Meta.ETag
+			meta = file.Meta
 		} else if !errors.Is(err, object.ErrNoSuchKey) {
 			return err
 		}
 		return nil
 	})
-	return etag
+	return meta
 }
 
 // saveK saves the key "k" with an ETag, in a single request.
@@ -202,7 +234,7 @@ func TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile(t *testing.T) {
 			if err := end(); !errors.Is(err, test.refusal) {
 				t.Errorf("the copy ends with %v, want %v", err, test.refusal)
 			}
-			if got := s.etagOfK(); got != test.want {
+			if got := s.metaOfK().ETag; got != test.want {
 				t.Errorf("a read finds %q, want %q", got, test.want)
 			}
 		})
@@ -218,7 +250,7 @@ func TestALongCopyGoesOnTopOfAWriteThatWasHeldUpSinceBeforeIt(t *testing.T) {
 	s.Run(time.Second)
 	succeeds(t, s.tryFor(s.nodes[0], old, saveK("old", nil)))
 	succeeds(t, end())
-	if got := s.etagOfK(); got != "copy" {
+	if got := s.metaOfK().ETag; got != "copy" {
 		t.Errorf("the copy was acknowledged, and a read finds %q", got)
 	}
 }
@@ -241,5 +273,26 @@ func TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause(t *testing.T) {
 			}
 			saving = false
 		})
+	}
+}
+
+// slowWriter has one write take as long as some other steps. No fault is involved.
+type slowWriter struct {
+	*sim
+	t *testing.T
+	n *node
+}
+
+func newSlowWriter(t *testing.T) slowWriter {
+	s := scripted(t, 6, time.Hour, "b")
+	s.Run(aWhile)
+	return slowWriter{s, t, s.nonOwners()[0]}
+}
+
+func writeK(w object.Write) func(*object.Service) error {
+	return func(c *object.Service) error {
+		w.Bucket, w.Key, w.Body, w.Size = "b", "k", blob.From(strings.NewReader("x")), 1
+		_, err := c.Write(w)
+		return err
 	}
 }

@@ -125,9 +125,12 @@ func (w *writer) settle() {
 	}
 }
 
-// Reserve chooses a version for a plain write that has yet to be sent.
-func (c *Coordinator) Reserve(bucket, key string) (r Reservation, err error) {
+// Reserve chooses a version for a plain write that has yet to be sent. Reservations for one call, which may be "", share an id.
+func (c *Coordinator) Reserve(bucket, key, call string) (r Reservation, err error) {
 	o, id := c.newOp(Named(bucket, key)), c.newWriteID()
+	if call != "" {
+		id = Call{Name: call, Whole: true}.id(nil)
+	}
 	err = o.run(func() error {
 		version, _, err := o.announce(id, 0, question{})
 		r = o.reservation(version)

@@ -19,6 +19,8 @@ type Caller struct {
 	Age, Waited func() time.Duration
 	// Abandoned is as in a coord.Write.
 	Abandoned func() bool
+	// Call, when set, is the same in all requests that reserve one write.
+	Call string
 }
 
 // As is For a request of which only the key is known.

@@ -71,7 +71,7 @@ type Write struct {
 	// Digest, when set, is written the body in order, by other tasks while more is read. It is complete once Stage has returned.
 	Digest hash.Hash
 
-	// These are as in a coord.Write.
+	// These are as in a coord.Write. Until the commit, a newer reservation may be put in the place of what Since points to.
 	If        func(present *record.Record) error
 	Abandoned func() bool
 	Call      coord.Call

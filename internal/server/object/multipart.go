@@ -108,7 +108,7 @@ func (s *Service) CreateUpload(bucket, key string, headers []record.Header, r *c
 type UploadInProgress interface {
 	// Headers returns those that it was created with.
 	Headers() []record.Header
-	// Stage is Service.Stage for a part, and goes by the write's Body, Size, Digest, Abandoned and Reserved.
+	// Stage is Service.Stage for a part, and goes by the write's Body, Size, Digest, Abandoned, Reserved and Since.
 	// Attempts that share a reservation each leave a part, and none counts above one that had ended before it began.
 	Stage(number uint16, req Write) (Staged, error)
 }
@@ -144,12 +144,9 @@ func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 		p.earlier = latest
 	}
 	// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
-	if r := cmp.Or(req.Reserved, req.Since); r != nil && latest.Above(r.Version) {
-		req.Reserved = r
-	} else {
-		p.shared, req.Reserved = req.Reserved, nil
+	if req.Reserved == nil || !latest.Above(req.Reserved.Version) {
+		p.shared, req.Reserved, req.Since = cmp.Or(req.Reserved, req.Since), nil, nil
 	}
-	req.Since = nil
 	key := u.key(u.PartName(record.Part{Number: number, Attempt: u.rt.Uint64()}))
 	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
 	if err := p.store(); err != nil {
@@ -165,7 +162,7 @@ type stagedPart struct {
 	of           *multipart
 	number       uint16
 	stopRenewing func()
-	// shared is the reservation of an attempt that takes a fresh version. Other attempts at its call do so too.
+	// shared is the reservation of an attempt that takes a fresh version. Any other attempts at its call do so too.
 	shared *coord.Reservation
 	// earlier, unless it is zero, is the origin of a sending that is known with no clock to have come before this one.
 	earlier record.Version

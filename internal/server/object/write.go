@@ -132,7 +132,7 @@ func explain(err error) error {
 
 // Reserve chooses the version that all attempts at one write share.
 func (s *Service) Reserve(bucket, key string) (coord.Reservation, error) {
-	return s.Records.Reserve(bucket, key)
+	return s.Records.Reserve(bucket, key, s.caller.Call)
 }
 
 // ReserveSwap is Reserve for a write with a condition.

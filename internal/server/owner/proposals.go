@@ -77,9 +77,17 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Version, now time.
 	p.open = append(p.open, proposal{subject, ofPart, v, new(env.Latch), now})
 }
 
-// spill folds the lower half of the proposals into overflow.
+// spill folds half of the proposals into overflow: the lowest, and those of parts before any file's.
 func (p *proposals) spill() {
-	slices.SortStableFunc(p.open, func(a, b proposal) int { return cmp.Compare(b.version.Counter, a.version.Counter) })
+	slices.SortStableFunc(p.open, func(a, b proposal) int {
+		switch {
+		case a.ofPart == b.ofPart:
+			return cmp.Compare(b.version.Counter, a.version.Counter)
+		case a.ofPart:
+			return 1
+		}
+		return -1
+	})
 	for _, low := range p.open[maxProposals/2:] {
 		p.overflow.Window = max(p.overflow.Window, low.version.Window)
 		p.overflow.Counter = max(p.overflow.Counter, low.version.Counter)

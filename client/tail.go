@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+)
+
+// A write that is sent only once gives way to all that came after its reservation, since the network may have held it back.
+// So the client reserves again when it has sent the body, and sends that token last.
+
+const (
+	// freshFor is how long a reservation is too new to be worth replacing.
+	freshFor = 20 * time.Millisecond
+	// tailPatience bounds the wait for the new one.
+	tailPatience = 5 * time.Second
+)
+
+// tail reads as the bytes that follow a body.
+type tail struct {
+	reserving  reserving
+	ctx        context.Context //nolint:containedctx // that of the attempt, whose Read has none
+	reservedAt time.Time
+	rest       io.Reader
+}
+
+// follow appends the tail to an attempt's request.
+func (t tail) follow(r *http.Request, u *upload) {
+	t.ctx = r.Context()
+	u.source = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(u.source, &t), u.source}
+	u.size += extension.TailBytes
+	r.ContentLength = u.size
+}
+
+func (t *tail) Read(p []byte) (int, error) {
+	if t.rest == nil {
+		t.rest = strings.NewReader(fmt.Sprintf("%-*s", extension.TailBytes, t.newerToken()))
+	}
+	return t.rest.Read(p)
+}
+
+// newerToken returns "" if the write has to make do with the one that it has.
+func (t *tail) newerToken() string {
+	if time.Since(t.reservedAt) < freshFor {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, tailPatience)
+	defer cancel()
+	response, _, err := t.reserving.run(ctx)
+	if err != nil {
+		return ""
+	}
+	_ = response.Body.Close()
+	return response.Header.Get(extension.ReservationHeader)
+}

@@ -1,0 +1,88 @@
+package s3
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/server/coord"
+)
+
+// kernelTick is the most by which the kernel overstates a socket's silence.
+const kernelTick = 10 * time.Millisecond
+
+// silenceOf returns how long ago the last byte came to a socket.
+func silenceOf(fd uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
+}
+
+// isReady reports whether a socket has an event, or is broken: POLLHUP and POLLERR are always reported.
+func isReady(fd uintptr, event int16) bool {
+	fds := [1]unix.PollFd{{Fd: int32(fd), Events: event}}
+	ready, err := unix.Poll(fds[:], 0)
+	for errors.Is(err, unix.EINTR) {
+		ready, err = unix.Poll(fds[:], 0)
+	}
+	return err != nil || ready > 0
+}
+
+// tcpConn is what the front end needs of a client's connection.
+type tcpConn interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// datedConn asks the kernel when bytes came before it reads them. Afterwards is too late: a read makes room in a socket that
+// has filled while this process was paused, and what then flows in ends the silence.
+type datedConn struct {
+	tcpConn
+	raw syscall.RawConn
+	// read is when the last read ended. Only one runs at a time.
+	read time.Time
+	// came is when the bytes came that ended the last lull. It is nil if they did not wait, or have been answered.
+	came atomic.Pointer[time.Time]
+}
+
+func (c *datedConn) Read(p []byte) (int, error) {
+	// If the wait fails, so does the read.
+	_ = c.raw.Read(func(fd uintptr) bool {
+		if !isReady(fd, unix.POLLIN) {
+			return false
+		}
+		if time.Since(c.read) > coord.Prompt {
+			c.came.Store(nil)
+			if silence := silenceOf(fd); silence > 0 {
+				c.came.Store(new(time.Now().Add(-silence)))
+			}
+		}
+		return true
+	})
+	defer func() { c.read = time.Now() }()
+	return c.tcpConn.Read(p)
+}
+
+func (c *datedConn) Write(p []byte) (int, error) {
+	c.came.Store(nil)
+	return c.tcpConn.Write(p)
+}
+
+type datingListener struct{ net.Listener }
+
+func (l datingListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket := c.(tcpConn)
+	raw, _ := socket.SyscallConn() // it fails only for a nil connection
+	return &datedConn{tcpConn: socket, raw: raw}, nil
+}
