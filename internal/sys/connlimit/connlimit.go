@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -23,7 +24,7 @@ const (
 // Listener returns a listener for server that keeps at most limit connections open, and never over 16,384.
 // Further clients wait in the kernel's backlog, which takes no descriptors. So that they do not wait long, a full server
 // closes each connection that is idle or whose request nobody has vouched for with Keep, and the others after their next response.
-// l must be a TCP listener.
+// It also bounds the memory that unfinished headers take between them. l must be a TCP listener.
 func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
 	c := &connections{limit: int64(limit)}
@@ -43,7 +44,7 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 		handler.ServeHTTP(w, r)
 	})
 	sockets := &socketKeeper{Listener: l}
-	return &limitedListener{Listener: netutil.LimitListener(sockets, limit), sockets: sockets}
+	return &limitedListener{Listener: netutil.LimitListener(sockets, limit), sockets: sockets, headers: make(chan struct{}, headerSteps)}
 }
 
 type keeperKey struct{}
@@ -66,6 +67,9 @@ type connections struct {
 func (c *connections) full() bool { return c.open.Load() >= c.limit }
 
 func (c *connections) track(conn net.Conn, state http.ConnState) {
+	if raw, err := socketOf(conn).(syscall.Conn).SyscallConn(); err == nil {
+		raw.(*meter).set(state == http.StateNew || state == http.StateIdle)
+	}
 	switch state {
 	case http.StateNew:
 		c.idleSince.Store(conn, time.Now())
@@ -90,14 +94,18 @@ func (c *connections) evict() {
 		if time.Since(since.(time.Time)) < idleWhenFull || !c.idleSince.CompareAndDelete(key, since) {
 			continue
 		}
-		conn := key.(net.Conn)
-		if secure, ok := conn.(*tls.Conn); ok {
-			conn = secure.NetConn() // closing TLS writes, and so may wait for the client
-		}
-		_ = conn.Close()
+		_ = socketOf(key.(net.Conn)).Close() // closing TLS writes, and so may wait for the client
 	}
 	c.evicting.Store(false)
 	c.evictSoonIfFull()
+}
+
+// socketOf returns the connection under any TLS.
+func socketOf(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return conn
 }
 
 // limitedListener exposes the socket under netutil's connections. We poll it to learn whether a client has abandoned its
@@ -106,6 +114,7 @@ type limitedListener struct {
 	net.Listener
 	mu      sync.Mutex
 	sockets *socketKeeper
+	headers chan struct{} // see meter
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -117,7 +126,10 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 	// If the process dies, its connections are reset. HAProxy resends a read after a reset, but passes an orderly close on.
 	_ = l.sockets.last.SetLinger(0)
-	return &limitedConn{TCPConn: l.sockets.last, counted: counted}, nil
+	c := &limitedConn{TCPConn: l.sockets.last, counted: counted}
+	raw, _ := c.TCPConn.SyscallConn() // it fails only for a nil connection
+	c.meter = meter{RawConn: raw, socket: c, store: l.headers, closed: make(chan struct{})}
+	return c, nil
 }
 
 // socketKeeper remembers the connection that it accepted last.
@@ -135,10 +147,21 @@ func (k *socketKeeper) Accept() (net.Conn, error) {
 type limitedConn struct {
 	*net.TCPConn
 	counted net.Conn
+	meter   meter
+	closing sync.Once
+}
+
+func (c *limitedConn) SyscallConn() (syscall.RawConn, error) { return &c.meter, nil }
+
+func (c *limitedConn) Read(b []byte) (int, error) {
+	n, err := c.TCPConn.Read(b[:c.meter.Allow(len(b))])
+	c.meter.Count(n)
+	return n, err
 }
 
 // Close is orderly, so the kernel still sends what it has been given.
 func (c *limitedConn) Close() error {
 	_ = c.SetLinger(-1)
+	defer c.closing.Do(func() { close(c.meter.closed) })
 	return c.counted.Close()
 }

@@ -22,9 +22,18 @@ type tcp interface {
 	CloseWrite() error
 }
 
+// Meter is a syscall.RawConn that has a say in reads.
+type Meter interface {
+	// Allow returns how many of size bytes may be read, which is at least one. It may wait.
+	Allow(size int) int
+	// Count hears how many were.
+	Count(n int)
+}
+
 type conn struct {
 	tcp
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	meter Meter // or nil
 }
 
 // Wrap takes a TCP connection. What it returns also has SyscallConn and CloseWrite.
@@ -34,7 +43,8 @@ func Wrap(c net.Conn) net.Conn {
 	}
 	socket := c.(tcp)
 	raw, _ := socket.SyscallConn() // it fails only for a nil connection
-	return &conn{socket, raw}
+	meter, _ := raw.(Meter)
+	return &conn{socket, raw, meter}
 }
 
 // transfer is a read or a write in progress.
@@ -61,9 +71,13 @@ func (t *transfer) step(fd uintptr) bool {
 	}
 }
 
-func (c *conn) Read(b []byte) (int, error) {
+func (c *conn) Read(b []byte) (n int, _ error) {
 	if len(b) == 0 {
 		return 0, nil
+	}
+	if c.meter != nil {
+		b = b[:c.meter.Allow(len(b))]
+		defer func() { c.meter.Count(n) }()
 	}
 	t := &transfer{trap: syscall.SYS_READ, left: b}
 	if err := c.raw.Read(t.step); err != nil || t.errno != 0 {
