@@ -18,6 +18,10 @@ func (q *request) writeAnswer(document []byte) {
 	}
 	q.answer = new(q.newBacklog(socket))
 	q.answer.deadline = time.Now().Add(holdContended)
+	if q.r.ContentLength > freeBytes {
+		// With no room in the spool the answer waits here, and so keeps the body's share of the uploads' memory.
+		q.answer.needed = func() bool { return q.uploads.quick.waiters.Load()+q.uploads.slow.waiters.Load() > 0 }
+	}
 	socket.CorkInto(q.answer)
 	n, err := q.w.Write(document)
 	q.trace.Sent += int64(n)
@@ -32,7 +36,7 @@ func (q *request) sendSpooledAnswer() {
 		return
 	}
 	defer q.answer.spooled.Reset()
-	q.answer.turn = new(turn)
+	q.answer.turn, q.answer.needed = new(turn), nil
 	if q.answer.drain() != nil {
 		q.hangUp()
 	}

@@ -39,6 +39,23 @@ func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {
 	}
 }
 
+func TestSlowReadersOfAnswersStopNoUploadWithNoRoomInTheSpool(t *testing.T) {
+	const readers = streamingBytes>>20 + 1 // they fill their bucket's half of the budget
+	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) { f.limits.gate = make(leavingGate, 2*readers) })
+	document := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat(">", maxKeyBytes)+"</Key></Object>", maxPageKeys) + "</Delete>"
+	for range readers {
+		slow := f.open(f.signed(http.MethodPost, "/files?delete", document), 0)
+		_, err := slow.responses.Peek(1)
+		f.must(err)
+		if got, _ := slow.responses.Peek(len("HTTP/1.1 200")); string(got) != "HTTP/1.1 200" {
+			t.Fatalf("a deletion got %s", got)
+		}
+	}
+	if got := f.do(http.MethodPut, "/files/k", strings.Repeat("x", 2<<20)); got.status != http.StatusOK {
+		t.Errorf("the upload got %d %s", got.status, got.body)
+	}
+}
+
 func TestAStrangersBodyIsNotWaitedFor(t *testing.T) {
 	f := start(t, func(f *fixture) { f.limits.idle = time.Hour })
 	for lines, want := range map[int]string{0: "403", 2 * maxHeaderNames: "431"} {

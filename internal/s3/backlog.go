@@ -21,6 +21,9 @@ const maxBacklog = 32 << 20
 // that is free, so a steady slow client behind it looks stalled for minutes. The proxy itself judges that client.
 const proxiedSpans = 10
 
+// yieldAfter is long enough for a quick client to take any document.
+const yieldAfter = time.Second
+
 // backlog writes to a socket until a deadline, and to the spool after it. It sits under net/http and TLS, since
 // neither can go on after a write has timed out.
 type backlog struct {
@@ -33,6 +36,9 @@ type backlog struct {
 	// At judgeAt, the client must have taken enough of owed: what the socket held at the last judgement, and was given since.
 	judgeAt time.Time
 	owed    int
+
+	// needed, if set, reports whether others wait for memory that the writer holds. It then gets only yieldAfter for a write.
+	needed func() bool
 }
 
 func (q *request) newBacklog(socket *cork.Conn) backlog {
@@ -89,9 +95,13 @@ func (b *backlog) sendPatiently(p []byte) (sent int, _ error) {
 			}
 			b.owed, b.judgeAt = unsent, time.Now().Add(b.idle)
 		}
-		n, err := b.sendBy(b.judgeAt, p[sent:])
+		until := b.judgeAt
+		if b.needed != nil {
+			until = time.Now().Add(yieldAfter)
+		}
+		n, err := b.sendBy(until, p[sent:])
 		sent, b.owed = sent+n, b.owed+n
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || b.needed != nil && b.needed()) {
 			return sent, err
 		}
 	}
