@@ -41,7 +41,9 @@ func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {
 
 func TestSlowReadersOfAnswersStopNoUploadWithNoRoomInTheSpool(t *testing.T) {
 	const readers = streamingBytes>>20 + 1 // they fill their bucket's half of the budget
-	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) { f.limits.gate = make(leavingGate, 2*readers) })
+	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) {
+		f.limits.gate, f.limits.admission = make(leavingGate, 2*readers), defaultLimits().admission
+	})
 	document := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat(">", maxKeyBytes)+"</Key></Object>", maxPageKeys) + "</Delete>"
 	for range readers {
 		slow := f.open(f.signed(http.MethodPost, "/files?delete", document), 0)

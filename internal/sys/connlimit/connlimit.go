@@ -29,7 +29,7 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
 	c := &connections{limit: int64(limit)}
 	handler := server.Handler
-	server.ConnState = c.track
+	server.ConnState, server.ErrorLog = c.track, spare(server.ErrorLog)
 	inner := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if inner != nil {
