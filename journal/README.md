@@ -260,6 +260,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Connections with no key locked a port (K118)](strangers-who-locked-a-port.md)
 - [Slow readers of DeleteObjects stopped uploads (K119)](slow-readers-of-deletions.md)
 - [Short headers took a server past its memory (K120)](headers-that-took-memory.md)
+- [Failed TLS handshakes flooded the log](handshakes-that-flooded-the-log.md)
 - [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)
 - [Slow forms passed the memory limit (K122)](slow-forms-and-memory.md)
 - [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)

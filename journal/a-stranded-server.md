@@ -8,6 +8,6 @@
 
 **Fix.** It also fails if most routes have a quorum that the controller hears, and none that has answered this server for 3 s. Of two parts of a cluster, at most one is so.
 
-**Cost.** Requests that it has already taken still wait.
+**Cost.** Requests that it has already taken still wait for up to 20 s, which is open. The shipped HAProxy file resends the reads among them, and breaks off the small writes.
 
-**Test.** `TestAServerThatReachesFewOthersIsCutOff`.
+**Test.** `TestAServerThatReachesFewOthersIsCutOff`. `TestAServerThatIsCutOffRefusesTheCallsThatItHasTaken` is expected to fail.

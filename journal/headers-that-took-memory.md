@@ -4,6 +4,8 @@
 
 **Cause.** net/http keeps about 100 bytes for a line, and kept them while it waited for the body of a request that had been refused.
 
-**Fix.** A request with over 1,200 names gets 431 at once, and a stranger's body is awaited for one second. **Still open:** a header that never ends is held for 20 s, since net/http parses it before Baton sees it.
+**Fix.** A request with over 1,200 names gets 431 at once, and a stranger's body is awaited for one second. net/http parses a header before Baton sees it, so one that never ends is bounded at the socket: a connection may read 3 KiB of a header, and all together 2 MiB more. While that is used up, those that have held some for half a second are closed. 3,000 endless headers of 32 KB now take a server to 286 MiB.
 
-**Test.** `TestAStrangersBodyIsNotWaitedFor`.
+**Cost.** During such a flood, a request with a larger header, or a TLS upload, waits for its turn.
+
+**Test.** `TestAStrangersBodyIsNotWaitedFor`, `TestEndlessHeadersShareABoundedStore`.
