@@ -6,6 +6,6 @@
 
 **Fix.** It never does. The server still exits, and its next start tries the same store again. An index of pieces is not rebuilt for it either.
 
-**Cost.** A lasting bad sector in an index no longer clears itself. The server keeps exiting, or leaves that disk of pieces out of use, until the operator empties or replaces the disk.
+**Cost.** A lasting bad sector in an index no longer cleared itself, until [a later fix](a-bad-sector-in-an-index.md).
 
 **Tests.** `TestTheMachinesTroublesAreNeverDamage`, `TestACompactionThatCannotSucceedIsFatal`, `TestAStartThatCannotReadTheJournalIsNoProofOfDamage`.

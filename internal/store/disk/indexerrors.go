@@ -12,7 +12,7 @@ import (
 //
 // Pebble marks only some of them itself: a table of the wrong size, or a bad options file, gives a plain error. So the
 // rule goes by who raised the error. If the system did not, it is about what the files hold. If the system did, it is
-// damage only if a file is gone. A read that the device fails says nothing of the bytes.
+// damage only if a file is gone. A read that the device fails says nothing of the bytes, but see sectors.go.
 func classify(err error) error {
 	if err == nil {
 		return nil

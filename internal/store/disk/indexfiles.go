@@ -54,7 +54,11 @@ func (f *indexFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func (f *indexFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return withDescriptor(func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	file, err := withDescriptor(func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	if err != nil {
+		return nil, err
+	}
+	return &indexFile{File: file, files: f.FS, name: name}, nil
 }
 
 func (f *indexFiles) OpenDir(name string) (vfs.File, error) {
