@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/sys/inodes"
 )
 
 const (
@@ -54,7 +56,7 @@ type file struct {
 func Open(dir string) (*Spool, error) {
 	s := new(Spool)
 	for range fileCount {
-		f, err := os.CreateTemp(dir, "spool")
+		f, err := inodes.Create(dir, func() (*os.File, error) { return os.CreateTemp(dir, "spool") })
 		if err == nil {
 			s.files = append(s.files, &file{File: f, turn: make(chan struct{}, 1)})
 			err = os.Remove(f.Name())

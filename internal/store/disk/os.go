@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton.example/baton/internal/sys/inject"
+	"baton.example/baton/internal/sys/inodes"
 )
 
 // maxBuffers is the most that one pwritev call takes.
@@ -87,7 +88,8 @@ func (d osDir) SyncDir() error                   { return quotaAsFull(d.dir.Sync
 func (d osDir) Close() error                     { return d.dir.Close() }
 
 func (d osDir) open(name string, flags int) (File, error) {
-	f, err := withDescriptor(func() (*os.File, error) { return os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600) })
+	open := func() (*os.File, error) { return os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600) }
+	f, err := withDescriptor(func() (*os.File, error) { return inodes.Create(d.dir.Name(), open) })
 	if err != nil {
 		return nil, quotaAsFull(err)
 	}

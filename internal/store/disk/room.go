@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton.example/baton/internal/sys/inodes"
 )
 
 // IsFull reports whether a device or a quota has refused something for lack of room.
@@ -33,7 +35,8 @@ type patientFS struct {
 }
 
 func (p patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.open(name, func() (vfs.File, error) { return p.FS.Create(name, category) })
+	create := func() (vfs.File, error) { return p.FS.Create(name, category) }
+	return p.open(name, func() (vfs.File, error) { return inodes.Create(p.PathDir(name), create) })
 }
 
 func (p patientFS) OpenDir(name string) (vfs.File, error) {
