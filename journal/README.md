@@ -184,7 +184,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K41: racing Completes got 500](racing-completes.md)
 - [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
 - [K43: a server that had turned records away counted as a copy](records-turned-away.md)
-- [K44: a group waits for a needless salvage (open)](a-needless-salvage.md)
+- [K44: a group waits for a needless salvage (open in part)](a-needless-salvage.md)
 - [K46: ErrIndeterminate with no fault](a-hedge-that-was-dropped-too-late.md)
 - [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)
 - [A stranger's disk of 0.2.0 had its pieces deleted (K48)](a-strangers-disk-of-0.2.0.md)
@@ -296,13 +296,15 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
 - [A restore succeeded, and left what a salvage had undone](a-restore-after-a-salvage.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
-- [A server cannot start with no inode at all (open)](no-inode-at-all.md)
+- [A server could not start with no inode at all](no-inode-at-all.md)
+- [A bad sector in an index needed an operator](a-bad-sector-in-an-index.md)
+- [A machine that reboots beside a dead owner (open after a crash)](a-reboot-beside-a-dead-owner.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
 - [A slow part is refused for its earlier sending (open)](a-part-refused-for-its-earlier-sending.md)
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
 - [A write of over 24 MiB that was held up undoes a later one](a-held-up-write-of-over-24-mib.md)
-- [After a salvage, drains still wait for a renewal (open)](a-drain-long-after-a-salvage.md)
+- [After a salvage, drains still waited for a renewal](a-drain-long-after-a-salvage.md)
 - [An import brought back buckets, quotas and CORS rules that had been removed](an-import-that-revived-buckets.md)
 - [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
 - [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server"
@@ -13,6 +14,8 @@ import (
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/inodes"
+	"baton.example/baton/internal/sys/tip"
 )
 
 // openRecords first checks that the directories are this server's. Nothing is written to one whose label says otherwise.
@@ -45,11 +48,30 @@ func peekFolder(path string) identity.Folder {
 
 // openPieces leaves out a disk that does not work, and fails if none does.
 func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *server.Erasure, st *records.Store) (*pieces.Store, error) {
-	return pieces.Open(pieces.Options{
+	held, err := pieces.Open(pieces.Options{
 		Runtime: rt, Log: log, EraseWithin: erasure.Within, KeepFree: func() int64 { return roomForRecords(st) },
+		TipOf:  func(dir string) pieces.Tip { return tip.Open(pieces.FolderIn(dir), log) },
 		Disks:  pieces.Directories{Paths: f.dirs, IndexCache: f.plan.PieceIndexCache, Synced: f.synced}.Disks(),
 		Tuning: pieces.Tuning{QueueBytes: max(f.plan.PieceQueue/int64(len(f.dirs)), 4*record.MaxBlobSize)},
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range held.Disks() {
+		if d.Err == nil {
+			go keepInodes(d.Name, log)
+		}
+	}
+	return held, nil
+}
+
+// keepInodes runs until the process ends.
+func keepInodes(dir string, log *slog.Logger) {
+	for ; ; time.Sleep(time.Minute) {
+		if err := inodes.Keep(dir); err != nil {
+			log.Debug("cannot hold spare inodes", "dir", dir, "error", err)
+		}
+	}
 }
 
 // roomForRecords is what the records may need of the first disk: as much again as they take, for the routes that come with a move.

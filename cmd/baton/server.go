@@ -223,6 +223,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	starting()
+	defer node.Leave()
 	defer exitSoon(log)
 	watch.WatchConfig(node.Objects().Config)
 	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)

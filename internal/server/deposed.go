@@ -15,6 +15,8 @@ func (s *Server) Deposed() error {
 		return nil
 	}
 	switch self := s.follower.newest.Current().Server(r.peers.Self); {
+	case self.Boot == r.peers.Boot && r.stopping.Load():
+		return errLeaving
 	case self.Boot == r.peers.Boot:
 		return nil
 	case self.Log == r.registered:

@@ -14,7 +14,8 @@ import (
 // The disk check of rule 8 has three outcomes.
 //
 //	lost      somebody has seen the log go further. The disk counts for nothing that came before this boot.
-//	whole     the machine's Tip proves that the last process has ended, and showed no more than the disk has. It may be vouched for.
+//	whole     the machine's Tip, or a witness that heard the last process Leave, proves that it has ended and showed no more
+//	          than the disk has. It may be vouched for.
 //	in doubt  neither. Its last writes may be gone, and a silent server may be the only one to know. It is never vouched for,
 //	          and a pull that needs it reads every other owner too.
 
@@ -54,7 +55,7 @@ func (s *Server) lastShown(boot *config.Server) (_ record.Position, known bool) 
 
 // checkDisk fills in what this boot says of its disk. before is the last boot. An empty disk, another server's or an old copy is lost.
 func (s *Server) checkDisk(cfg *config.Config, before *config.Server, boot *config.Boot) error {
-	seen, err := s.askWitnesses(cfg, before)
+	seen, left, err := s.askWitnesses(cfg, before)
 	if err != nil {
 		return err
 	}
@@ -65,33 +66,38 @@ func (s *Server) checkDisk(cfg *config.Config, before *config.Server, boot *conf
 	}
 	forgot, err := owner.ForgotAFloor(s.Store, cfg, before)
 	boot.Intact = !forgot && !slices.ContainsFunc(seen, func(p record.Position) bool { return !s.Store.Continues(p) })
-	boot.InDoubt = boot.Intact && !known && cfg.Format >= config.DoubtFormat
+	boot.InDoubt = boot.Intact && !known && !left && cfg.Format >= config.DoubtFormat
 	return err
 }
 
-// askWitnesses returns how far the controller, and the servers that answer, have seen the log of a boot go.
-func (s *Server) askWitnesses(cfg *config.Config, boot *config.Server) (seen []record.Position, err error) {
+// askWitnesses returns how far the controller, and the servers that answer, have seen the log of a boot go,
+// and whether one of them has heard that it went no further.
+func (s *Server) askWitnesses(cfg *config.Config, boot *config.Server) (seen []record.Position, left bool, err error) {
 	req := &wire.Request{Witness: &wire.Witness{Server: boot.ID}}
 	reply, err := s.control.Call(req, controlAttempt, controlAttempt)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	hear := func(r *wire.Reply) {
+	for _, r := range append(s.askAll(witnesses(cfg, boot.ID), req), reply) {
 		if r != nil && r.Witness != nil && r.Witness.Boot == boot.Boot {
 			seen = append(seen, r.Witness.Log)
+			left = left || r.Witness.Last
 		}
 	}
-	hear(reply)
+	return seen, left, nil
+}
 
-	answers, asked := env.NewMailbox[*wire.Reply](s.Runtime), witnesses(cfg, boot.ID)
+// askAll returns nil for each witness that has not answered in time.
+func (s *Server) askAll(asked []*config.Server, req *wire.Request) (replies []*wire.Reply) {
+	answers := env.NewMailbox[*wire.Reply](s.Runtime)
 	for _, other := range asked {
 		s.Network.Send(other.Address, req, witnessWait, func(r *wire.Reply, _ error) { answers.Put(r) })
 	}
 	for range asked {
 		r, _ := answers.Take(env.Forever)
-		hear(r)
+		replies = append(replies, r)
 	}
-	return seen, nil
+	return replies
 }
 
 // witnesses returns the servers that the disk check asks. Those that share a route follow this server's log.

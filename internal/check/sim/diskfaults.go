@@ -13,7 +13,7 @@ import (
 // dataFile has all the pieces of a simulated disk.
 const dataFile = "data-0"
 
-// unseenRollback is how far a disk of pieces may go back, by the guarantees, without counting as a fault.
+// unseenRollback is how far a disk of pieces may go back, if its machine also loses power, without counting as a fault.
 const unseenRollback = time.Second
 
 // The marks of disks that hold only pieces.
@@ -39,8 +39,13 @@ type pieceLoss struct {
 	process *world.Process
 	at      config.Version
 	step    int
-	// hidden says that the server may never notice: the disk went back by less than unseenRollback.
-	hidden bool
+	// slight says that the disk went back by less than unseenRollback. hidden says that the server may never notice,
+	// since its machine has lost power before it could.
+	slight, hidden bool
+}
+
+func (n *node) hidesPieceLoss() bool {
+	return n.pieceLoss.hidden || n.pieceLoss.slight && (n.tip == nil || n.tip.noted.Run == 0)
 }
 
 // lostPiecesOf reports whether that loss may have touched a group, and no complete epoch has made it good.
@@ -114,7 +119,7 @@ func (s *sim) damageDisk(n *node) {
 
 func (s *sim) replaceBay(n *node, b *bay, how Mark) {
 	if how == diskRolledBack && b.backup != nil {
-		n.pieceLoss.hidden = n.pieceLoss.hidden || s.Elapsed()-b.backedUp < unseenRollback
+		n.pieceLoss.slight = s.Elapsed()-b.backedUp < unseenRollback
 		s.load(n, b, b.backup.Synced(s.Rand))
 		return
 	}
@@ -160,7 +165,7 @@ func (s *sim) didWithout(before *config.Config, id record.GroupID, member config
 	for _, n := range s.nodes {
 		// A disk that has gone back may yet pass the disk check.
 		unknown := n.rotten || n.unregistered != nil && n.unregistered.left != nil || config.Epoch(n.hiddenAt) > g.Complete ||
-			n.pieceLoss.hidden && s.lostPiecesOf(n, g)
+			n.hidesPieceLoss() && s.lostPiecesOf(n, g)
 		if unknown && g.HasMember(n.id) && n.id != member {
 			s.reach(UnseenSecondFault)
 			s.overdrawn, s.salvaging = append(s.overdrawn, id), true

@@ -58,6 +58,7 @@ func (n *node) diskName(i int) string { return fmt.Sprint(n.name, "/", i) }
 
 // mountPieces returns what a server that starts now finds.
 func (n *node) mountPieces() (mounted []pieces.Disk) {
+	n.pieceLoss.hidden = n.hidesPieceLoss()
 	for i, d := range n.disks() {
 		if i > 0 && n.bays[i-1].absent {
 			mounted = append(mounted, pieces.Absent(n.diskName(i)))

@@ -3,12 +3,16 @@ package sim
 import (
 	"slices"
 
+	"baton.example/baton/internal/check/memtip"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
 
-// tip is a machine's server.Tip. A power cut clears it.
-type tip struct{ last, noted record.Position }
+// tip is a machine's server.Tip, and has those of its disks of pieces. A power cut clears it.
+type tip struct {
+	last, noted record.Position
+	pieces      memtip.Tips
+}
 
 func (t *tip) Last() record.Position { return t.last }
 
@@ -19,7 +23,7 @@ func (t *tip) handOn() *tip {
 	if t == nil {
 		return &tip{}
 	}
-	return &tip{t.noted, t.noted}
+	return &tip{t.noted, t.noted, t.pieces}
 }
 
 // inDoubt reports whether a route needs both of its other owners on account of this server, or will once it has booted.

@@ -104,6 +104,45 @@ func TestAProcessThatRestartsOnItsMachineServesBesideADeadOwner(t *testing.T) {
 	s.mustServe(put, c)
 }
 
+// reboot stops a server in good order, and then its machine.
+func (s *script) reboot(n *node) {
+	n.process.Do(time.Minute, n.leave)
+	s.cutPower(n)
+}
+
+func TestAServerThatRebootsInGoodOrderServesBesideADeadOwner(t *testing.T) {
+	s, a, b, c := trio(t)
+	s.kill(b)
+	for range 2 {
+		put := s.beginPut(a, false)
+		s.awaitOK("the put", put)
+		s.reboot(a)
+		s.boot(a)
+		s.mustServe(put, c)
+	}
+}
+
+// Only the last words of the server tell the third owner of the write.
+func TestADiskThatGoesBackInAnOrderlyRebootOutvotesNobody(t *testing.T) {
+	s, a, b, c := trio(t)
+	backup := a.disk.Clone(s.Rand)
+	s.net.Meddle = func(p *world.Packet) {
+		pair := []*node{a, b}
+		p.Lost = p.Lost || named(pair, p.From) != named(pair, p.To) && (p.Request == nil || !p.Request.From.Last)
+	}
+	put := s.beginPut(a, false)
+	s.awaitOK("the put", put)
+	s.kill(b)
+	s.reboot(a)
+	s.replaceDisk(a, backup.Synced(s.Rand))
+	s.net.Meddle = func(*world.Packet) {}
+	s.boot(a)
+	s.until("the boot", a.serving)
+	s.readsOnly(put, c, 30*time.Second)
+	s.boot(b)
+	s.mustServe(put, c)
+}
+
 func TestADiskInDoubtServesOnceTheDeadOwnerIsGivenUp(t *testing.T) {
 	s, a, b, c := trio(t)
 	s.kill(b)

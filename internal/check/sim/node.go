@@ -47,6 +47,7 @@ type node struct {
 	store   *records.Store
 	pieces  *pieces.Store
 	coord   *object.Service
+	leave   func()
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
 	seen map[config.ServerID]wire.Sender
 
@@ -144,7 +145,7 @@ func (s *sim) boot(n *node) {
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)
 		}
-		n.coord = srv.Objects()
+		n.coord, n.leave = srv.Objects(), srv.Leave
 		if s.ownClocks {
 			n.coord.Records.Now = p.Now
 		}
@@ -179,7 +180,7 @@ func (s *sim) openPieces(n *node, erasure *server.Erasure) {
 	tuning := pieces.Small()
 	tuning.Reserve = s.tuning.Reserve * 3 / 2
 	st, err := pieces.Open(pieces.Options{
-		Runtime: n.process, Disks: n.mountPieces(),
+		Runtime: n.process, Disks: n.mountPieces(), TipOf: cmp.Or(n.tip, &tip{}).pieces.Of,
 		Log: s.logger(n.name), EraseWithin: erasure.Within, Tuning: tuning,
 	})
 	if err != nil {

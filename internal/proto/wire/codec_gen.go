@@ -11895,8 +11895,8 @@ func (z *ScanVerdict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sender) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Server.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Server")
@@ -11924,6 +11924,7 @@ func (z *Sender) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Format")
 		return
 	}
+	o = msgp.AppendBool(o, z.Last)
 	return
 }
 
@@ -11996,6 +11997,14 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Last, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12010,7 +12019,7 @@ func (z *Sender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sender) Msgsize() (s int) {
-	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize() + msgp.Uint8Size + msgp.BoolSize + z.Format.Msgsize()
+	s = 1 + z.Server.Msgsize() + z.Boot.Msgsize() + z.Config.Msgsize() + z.Log.Msgsize() + msgp.Uint8Size + msgp.BoolSize + z.Format.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -54,6 +54,8 @@ type Sender struct {
 	Unheard bool
 	// Format is the cluster's, as far as it knows. The records that it sends may have the fields of that format.
 	Format format.Level
+	// Last says that this boot has ended, and showed no more of its log.
+	Last bool
 }
 
 // Request has exactly one of its pointers set.

@@ -103,8 +103,12 @@ func (p *Peers) Observe(from wire.Sender) {
 	p.mu.Lock()
 	p.heardFormat.Store(max(p.heardFormat.Load(), uint32(from.Format)))
 	k := p.peer(from.Server)
+	last := from.Last || from.Boot == k.furthest.Boot && k.furthest.Last
 	if cmp.Or(cmp.Compare(from.Boot, k.furthest.Boot), cmp.Compare(from.Log.Seq, k.furthest.Log.Seq)) > 0 {
 		k.furthest = from
+	}
+	if from.Boot == k.furthest.Boot {
+		k.furthest.Last = last
 	}
 	p.mu.Unlock()
 	if from.Config > p.Newest.Current().Version {

@@ -29,6 +29,7 @@ func (v *volume) apply(f frame) error {
 		for _, o := range f.Ops {
 			t.apply(o)
 		}
+		t.state.Head = max(t.state.Head, f.Head)
 	})
 }
 
@@ -125,8 +126,7 @@ func (t *txn) apply(o op) {
 		t.state.Scrubbed = o.Value
 	case opStart:
 		t.state.Files = max(t.state.Files, o.Files)
-		t.runs = t.runs.Begin(o.Run, t.state.Head, uint64(t.state.Head))
-		t.rows.Set(runTable.start(), encode(t.runs))
+		t.beginRun(t.runs, o.Run, t.state.Head)
 	}
 }
 

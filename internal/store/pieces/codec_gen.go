@@ -70,8 +70,8 @@ func (z extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *frame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ops)))
 	for za0001 := range z.Ops {
@@ -81,6 +81,18 @@ func (z *frame) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	o, err = z.Head.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Head")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Used))
+	o = msgp.AppendUint64(o, uint64(z.Written))
 	return
 }
 
@@ -122,6 +134,46 @@ func (z *frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Run.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Head.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Used")
+				return
+			}
+			z.Used = page(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Written")
+				return
+			}
+			z.Written = page(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -140,6 +192,7 @@ func (z *frame) Msgsize() (s int) {
 	for za0001 := range z.Ops {
 		s += z.Ops[za0001].Msgsize()
 	}
+	s += z.Run.Msgsize() + z.Head.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -51,7 +51,7 @@ func fillFrame(batch []*change) (ops []op, taken int) {
 
 // commit only syncs if there are no ops.
 func (v *volume) commit(ops []op) error {
-	f := frame{Number: v.state.Applied + 1, Ops: ops}
+	f := v.nextFrame(ops)
 	err := v.watched(func() error {
 		if len(ops) > 0 {
 			if err := v.data.writeFrame(f); err != nil {
@@ -63,6 +63,7 @@ func (v *volume) commit(ops []op) error {
 	if err != nil || len(ops) == 0 {
 		return err
 	}
+	v.noteTip(f)
 	return v.watched(func() error { return v.apply(f) })
 }
 

@@ -47,7 +47,8 @@ package pieces
 //   - A write, a sync or the index is refused for room: The puts under way fail as full. Everything else is written again
 //     once there is room.
 //   - A damaged, missing or stale index at a start: It is rebuilt from the pieces' headers. Dropped pieces that were not
-//     yet erased come back as garbage.
+//     yet erased come back as garbage. The disk keeps its history if it passes the checks of history.go.
+//   - The machine has seen the disk go further: Its history ends, so its groups count as lost.
 //   - Both copies of the label are damaged, or the device has no room at all: The disk is left untouched, and out of use.
 //
 // # Format

@@ -13,8 +13,8 @@ import (
 // A frame is written only once the one before it is synced, so only the last can name pieces that a crash tore.
 const (
 	logStart page = 1 // after the label
-	// frameRoom is what a frame has for ops, after its seal, its number and their count.
-	frameRoom = pageSize - sealSize - 16
+	// frameRoom is what a frame has for ops, after its seal, its five numbers and their count.
+	frameRoom = pageSize - sealSize - 52
 )
 
 func (d *dataFiles) framePage(number uint64) page { return logStart + page(number)%d.LogPages }

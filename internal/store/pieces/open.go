@@ -34,6 +34,9 @@ func (v *volume) open(tuning Tuning) error {
 	if err := v.forgetCut(torn); err != nil {
 		return err
 	}
+	if err := v.checkTip(lastOf(frames)); err != nil {
+		return err
+	}
 	if err := v.begin(torn); err != nil {
 		return err
 	}
@@ -206,7 +209,7 @@ func (v *volume) onIndexFailure(err error) {
 // last frame. They fit, because they came from one frame and their ops are shorter than puts.
 func (v *volume) begin(torn []op) error {
 	left, listed := v.loadLeftovers()
-	start := op{Kind: opStart, Run: record.Run(v.rt.Uint64() | 1), Files: len(v.data.files)}
+	start := op{Kind: opStart, Run: v.newRun(), Files: len(v.data.files)}
 	for _, ops := range [][]op{torn, {start}} {
 		if len(ops) == 0 {
 			continue

@@ -19,10 +19,7 @@ const (
 // Pieces that were dropped and not yet erased come back. One of them can share pages with a live piece, if both have
 // the same bytes there. Nothing tells which is which, so the second is returned, to be put again.
 func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ error) {
-	state := stateRow{Salt: v.data.Salt}
-	if len(frames) > 0 {
-		state.Applied = frames[len(frames)-1].Number
-	}
+	state := stateRow{Salt: v.data.Salt, Applied: lastOf(frames).Number, Head: lastOf(frames).Head}
 	if err := v.watched(func() error { return v.emptyIndex(state) }); err != nil {
 		return nil, err
 	}
@@ -43,6 +40,11 @@ func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ erro
 			if err != nil {
 				return nil, err
 			}
+		}
+	}
+	if len(displaced) == 0 { // a crash would lose those
+		if err := v.keepHistory(frames); err != nil {
+			return nil, err
 		}
 	}
 	if err := v.checkpoint(); err != nil {

@@ -36,6 +36,12 @@ type header struct {
 type frame struct {
 	Number uint64
 	Ops    []op
+	// The rest is zero before format 4. Run is the one before the frame, or zero if the disk had no history.
+	Run record.Run
+	// Head is the disk's after the frame.
+	Head record.Seq
+	// Used is what pieces took before the frame, and Written what the files had for them.
+	Used, Written page
 }
 
 type opKind uint8
@@ -106,7 +112,7 @@ type partRow struct {
 type stateRow struct {
 	Salt     uint64
 	Applied  uint64     // the number of the last frame
-	Head     record.Seq // counts arrivals and births, for all groups
+	Head     record.Seq // rises with each arrival and birth, in any group
 	Files    int
 	Used     page // by pieces, also those of dropped groups
 	Dropped  int  // groups that still have rows

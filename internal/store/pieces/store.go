@@ -57,7 +57,9 @@ type Options struct {
 	// KeepFree, if set, returns the room that the records may need on the first disk. While other disks have room, pieces leave
 	// that much free there, and 1/20 of the disk. It is asked every second.
 	KeepFree func() int64
-	Tuning   Tuning
+	// TipOf, if set, returns the tip of a disk, by its name.
+	TipOf  func(disk string) Tip
+	Tuning Tuning
 }
 
 // Piece is a whole copy of a blob, or one of its shards.

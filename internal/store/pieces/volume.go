@@ -23,6 +23,7 @@ type volume struct {
 	disk        Disk
 	eraseWithin func() time.Duration
 	onFailure   func(*volume)
+	tip         Tip // may be nil
 
 	// These are set before opened opens, if the disk works.
 	tuning Tuning
@@ -66,6 +67,9 @@ func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
 		rt: o.Runtime, log: o.Log.With("disk", d.name()), disk: d, eraseWithin: o.EraseWithin, onFailure: onFailure,
 		tasks: env.NewGroup(o.Runtime), space: newSpace(), unreadable: map[record.BlobID]struct{}{},
 		queue: queue{groups: map[record.GroupID]*queuedGroup{}},
+	}
+	if o.TipOf != nil {
+		v.tip = o.TipOf(d.name())
 	}
 	for _, wake := range []*env.Signal{&v.wakeWriter, &v.wakeCommitter, &v.wakeCheckpoint, &v.wakeEraser, &v.wakeReaper} {
 		*wake = v.tasks.NewSignal()

@@ -31,15 +31,32 @@ func (c *Comparison) IsOver(down []config.ServerID) bool {
 	return len(c.goals) == 0
 }
 
-// harmlessStrays counts a group's surplus pieces that were released after this server had left it. After a salvage or
-// a restore there is no telling: the record that names one may have yet to come back.
+// harmlessStrays counts a group's surplus pieces that were released after this server had left it. There is no telling
+// while its disks may be backups that a salvage has done without: the record that names one may have yet to come back with them.
 func (h *Holder) harmlessStrays(cfg *config.Config, id record.GroupID) int64 {
-	if c := cfg.Group(id); c != nil && c.Salvaged || c == nil && cfg.Server(h.Peers.Self).Lost != 0 || cfg.Server(h.Peers.Self).WrittenOff {
-		return 0
-	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	self, c := cfg.Server(h.Peers.Self), cfg.Group(id)
+	if self.WrittenOff || self.Lost > h.stock.Cleared && (c == nil || c.Salvaged) {
+		return 0
+	}
 	return h.shedder.kept[id].unnamed
+}
+
+// noteCleared looks whether every group on the disks has completed with this server since it last failed the disk check.
+// The caller holds mu.
+func (h *Holder) noteCleared() {
+	cfg := h.Peers.Feed.Current()
+	lost := cfg.Server(h.Peers.Self).Lost
+	if lost <= h.stock.Cleared || len(h.stock.Shelves) < len(h.Pieces.Disks()) {
+		return
+	}
+	for _, id := range h.Pieces.Groups() {
+		if !h.isMember(cfg, id) || cfg.Group(id).Complete < config.Epoch(lost) {
+			return
+		}
+	}
+	h.stock.Cleared, h.stock.unsaved = lost, true
 }
 
 // HasStrays reports whether this server has pieces of a group that it is no member of, or that has been deleted.

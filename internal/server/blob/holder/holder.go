@@ -112,7 +112,7 @@ func (h *Holder) Start() {
 	h.Tasks.Go(h.run)
 	h.Tasks.Go(func() {
 		// Until the stored inventory has every disk, one that took a group could go unmissed.
-		if h.saveInventoryNow() == nil {
+		if h.SaveInventory() == nil {
 			h.Pieces.StartMover()
 		}
 	})
@@ -128,6 +128,7 @@ func (h *Holder) run() {
 		h.mu.Unlock()
 		if now := h.Runtime.Elapsed(); now >= nextTick {
 			nextTick = now + tick
+			h.locked(h.noteCleared)
 			h.announce()
 			h.maintain()
 			h.checkDisks()

@@ -13,7 +13,7 @@ import (
 	"baton.example/baton/internal/store/pieces"
 )
 
-// inventoryEvery is how far the stored inventory may lag. A disk that goes back by less passes for whole.
+// inventoryEvery is how far the stored inventory may lag. Only its pieces.Tip shows that a disk has gone back by less.
 const inventoryEvery = time.Second
 
 var errNotListed = fmt.Errorf("%w: the group has left its disk", pieces.ErrDiskFailed)
@@ -30,7 +30,9 @@ type Keeper interface {
 // inventory is what this server should have, and what it has lost (rule D2).
 type inventory struct {
 	// Wiped is the last boot that failed the disk check, of those that Losses allows for.
-	Wiped   config.Version
+	Wiped config.Version
+	// Cleared is the last such boot after which the holders have had all that its disks brought.
+	Cleared config.Version `json:",omitempty"`
 	Shelves []shelf
 	// Away has the last marks of the disks that have gone, until they are back or no disk is missing.
 	Away   []record.Position

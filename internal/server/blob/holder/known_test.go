@@ -1,47 +1,33 @@
 package holder
 
 import (
-	"errors"
-	"slices"
+	"fmt"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/check/known"
 )
 
-// The inventory lags by a second, so it says nothing of the last write.
-func TestADiskThatGoesBackByUnderASecondIsAFault(t *testing.T) {
+// Nothing shows that the blank disks, which are now away, have acknowledged no blob.
+func TestAGroupCompletesOnceItsHoldersHaveLeftTheirBlankDisks(t *testing.T) {
 	r, a, b, c := newRig(t)
-	r.put(a, b, c)
+	r.fill(3, a, b, c)
 	r.wait(aWhile)
-	r.kill(c)
-	home := slices.Index(a.disks, r.diskOf(a))
-	old := a.disks[home].Synced(r.Rand)
-	r.put(a, b)
-	r.kill(b)
-	r.kill(a)
-	a.disks[home] = old
-	r.boot(a)
-	r.wait(aWhile)
-	var broken error
-	if len(r.group().Faults()) == 0 {
-		broken = errors.New("a holder has lost an acknowledged blob, and counts as whole")
+	own := []server{{disks: a.disks, inventory: a.inventory}, {disks: b.disks, inventory: b.inventory}, {disks: c.disks, inventory: c.inventory}}
+	for _, s := range r.servers[:3] {
+		r.wipe(s)
+		r.boot(s)
 	}
-	known.Bug(t, broken)
-}
-
-func TestADrainLongAfterASalvageWaitsForNoReleasedBlob(t *testing.T) {
-	r, a, b, c := newRig(t)
-	r.salvagedWithout(a, b, c)
-	released := r.put(r.servers[3:6]...)
 	r.wait(aWhile)
-	leaver := r.giveUp(1)[0]
-	wideRig{rig: r}.release(released, slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return s == leaver })...)
-	released.undecided = true
-	r.boot(leaver)
-	r.wait(aWhile)
+	for i, s := range r.servers[:3] {
+		s.disks, s.inventory, s.wiped = own[i].disks, own[i].inventory, true
+		r.boot(s)
+	}
+	r.wait(time.Minute)
+	r.checkCopies(3)
 	var broken error
-	if leaver.holder.HasStrays() {
-		broken = errors.New("a drain would wait until the next renewal")
+	if g := r.group(); !g.IsComplete() {
+		broken = fmt.Errorf("every holder has every blob, and the group waits for a salvage, with the faults %v", g.Faults())
 	}
 	known.Bug(t, broken)
 }

@@ -226,3 +226,22 @@ func TestAGroupThatIsSpreadOverALateDiskDoesNotAwaitADeadOne(t *testing.T) {
 	plugIn()
 	r.expectFaults()
 }
+
+// The inventory lags by a second, so it says nothing of the last write.
+func TestADiskThatGoesBackByUnderASecondIsAFault(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.put(a, b, c)
+	r.wait(aWhile)
+	r.kill(c)
+	home := slices.Index(a.disks, r.diskOf(a))
+	old := a.disks[home].Synced(r.Rand)
+	r.put(a, b)
+	r.kill(b)
+	r.kill(a)
+	a.disks[home] = old
+	r.boot(a)
+	r.wait(aWhile)
+	if len(r.group().Faults()) == 0 {
+		t.Fatal("faults: a holder has lost an acknowledged blob, and counts as whole")
+	}
+}

@@ -171,7 +171,7 @@ func TestACursorIsVoidOnceItsMemberHasGoneBack(t *testing.T) {
 	r.wait(aWhile)
 	lift := r.block(from(c, everything))
 	liftA := r.block(from(a, fetches))
-	r.kill(a)
+	r.cutPower(a)
 	a.disks, a.inventory = backup, inventory // so nobody notices
 	r.boot(a)
 	late := r.put(a, b)

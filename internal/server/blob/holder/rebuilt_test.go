@@ -1,11 +1,8 @@
 package holder
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"baton.example/baton/internal/check/known"
 )
 
 // bootWithDamagedIndex restarts a server as after a run that found the index of group 1's disk damaged.
@@ -22,7 +19,6 @@ func (r *rig) bootWithDamagedIndex(s *server) {
 	r.boot(s)
 }
 
-// A rebuild cannot prove that it has found every piece, so each counts as a lost disk.
 func TestAGroupCompletesAfterTwoHoldersHaveRebuiltTheirIndexes(t *testing.T) {
 	r, a, b, c := newRig(t)
 	r.fill(3, a, b, c)
@@ -34,9 +30,7 @@ func TestAGroupCompletesAfterTwoHoldersHaveRebuiltTheirIndexes(t *testing.T) {
 	r.controlling = true
 	r.wait(time.Minute)
 	r.checkCopies(3)
-	var broken error
 	if g := r.group(); !g.IsComplete() {
-		broken = fmt.Errorf("every holder has every blob, and the group waits for a salvage, with the faults %v", g.Faults())
+		t.Fatalf("faults: every holder has every blob, and the group waits for a salvage, with the faults %v", g.Faults())
 	}
-	known.Bug(t, broken)
 }

@@ -36,15 +36,15 @@ func (h *Holder) retire(r *wire.Retire) *wire.Reply {
 	reply, disks := &wire.Reply{Room: h.Pieces.Room()}, h.Disks()
 	if i := slices.IndexFunc(disks, func(d wire.DiskState) bool { return filepath.Clean(d.Dir) == filepath.Clean(r.Dir) }); i >= 0 {
 		reply.Disk = &disks[i]
-	} else if err := h.saveInventoryNow(); err != nil {
+	} else if err := h.SaveInventory(); err != nil {
 		return wire.Fail(err)
 	}
 	return reply
 }
 
-// saveInventoryNow comes before a disk may be destroyed. If the stored inventory still showed groups on it,
+// SaveInventory comes before a disk may be destroyed. If the stored inventory still showed groups on it,
 // the next start would count a fault in each of them, and wait for the disk to return.
-func (h *Holder) saveInventoryNow() error {
+func (h *Holder) SaveInventory() error {
 	h.mu.Lock()
 	h.reconcile()
 	wait := h.saveInventory()

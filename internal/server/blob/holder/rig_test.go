@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/memtip"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
@@ -69,6 +70,7 @@ type server struct {
 	// inventory is kept with its records. wiped says that it has lost those since its last boot.
 	inventory keeper
 	wiped     bool
+	tips      memtip.Tips
 	// stale keeps new configs from it.
 	stale bool
 
@@ -324,6 +326,7 @@ func (r *rig) cutPower(s *server) {
 	for _, d := range s.disks {
 		d.PowerLoss()
 	}
+	s.tips = memtip.Tips{}
 }
 
 func (r *rig) wipe(s *server) {
@@ -337,6 +340,7 @@ func (r *rig) boot(s *server) {
 	r.kill(s)
 	p, log := r.NewProcess(s.name), slog.New(slog.NewTextHandler(&s.logged, nil))
 	o := pieces.Options{Runtime: p, Log: log, Tuning: pieces.Small(), EraseWithin: func() time.Duration { return time.Hour }}
+	o.TipOf = s.tips.Of
 	for i, d := range s.disks {
 		if s.absent[d] {
 			o.Disks = append(o.Disks, pieces.Absent(fmt.Sprint(i)))

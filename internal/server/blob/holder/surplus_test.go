@@ -42,7 +42,7 @@ func TestAGivenUpMemberHandsBackTheLastCopy(t *testing.T) {
 			home := slices.Index(a.disks, r.diskOf(a))
 			old, inventory := a.disks[home].Synced(r.Rand), a.inventory
 			write()
-			r.kill(a)
+			r.cutPower(a)
 			a.disks[home], a.inventory = old, inventory
 			r.boot(a)
 		},
@@ -150,4 +150,32 @@ func TestAHolderIsNotHealedForASlotThatHasLeftIt(t *testing.T) {
 	lift()
 	r.settle()
 	r.expectFaults()
+}
+
+func TestADrainLongAfterASalvageWaitsForNoReleasedBlob(t *testing.T) {
+	for _, onceLost := range []bool{false, true} {
+		r, a, b, c := newRig(t)
+		r.salvagedWithout(a, b, c)
+		if onceLost {
+			r.wipe(r.servers[4])
+			r.boot(r.servers[4])
+			r.awaitComplete()
+		}
+		released := r.put(r.servers[3:6]...)
+		r.wait(aWhile)
+		leaver := r.giveUp(1)[0]
+		wideRig{rig: r}.release(released, slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return s == leaver })...)
+		released.undecided = true
+		r.boot(leaver)
+		r.wait(aWhile)
+		if leaver.holder.HasStrays() {
+			t.Error("a drain would wait until the next renewal")
+		}
+		leaver.wiped = true
+		r.boot(leaver)
+		r.wait(aWhile)
+		if !leaver.holder.HasStrays() {
+			t.Error("a drain would let go of a backup's piece, whose record may yet come back")
+		}
+	}
 }

@@ -1,4 +1,4 @@
-//go:build known && faults
+//go:build faults
 
 package test
 
@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 )
 
@@ -34,18 +32,14 @@ func TestAServerStartsOnADiskWithNoInodeLeft(t *testing.T) {
 	u, dir := c.user("s1"), filepath.Clean(c.Process("s1").Dir)
 	must(t, errors.Join(u.createBucket("hoard"), u.put("hoard", "kept", []byte("saved"))))
 	must(t, os.WriteFile(dir+".stop", nil, 0o600))
-	outOfRoom := regexp.MustCompile("no room at all|no space left on device")
-	var broken error
 	c.eventually(func() error {
 		log, err := os.ReadFile(dir + ".log")
 		if err != nil {
 			return err
 		}
-		err = u.expect("hoard", "kept", []byte("saved"))
-		if err != nil && outOfRoom.Match(log) {
-			broken, err = fmt.Errorf("the server waits or exits for want of an inode: %w", err), nil
+		if err := u.expect("hoard", "kept", []byte("saved")); err != nil {
+			return fmt.Errorf("%w, and the server has logged:\n%s", err, log)
 		}
-		return err
+		return nil
 	})
-	known.Bug(t, broken)
 }
