@@ -6,6 +6,6 @@
 
 **Fix.** `mirror --restore` writes with `If-None-Match: *`, and each file once. It cannot tell a deleted name from one that is yet to come, so it fills only buckets that it has created, to which no team has a key until the import. `mirror --lost` writes a file only while a read says that it is lost, with `If-Match` on its ETag, and only if the backup has that very version.
 
-**Cost.** Teams wait for a whole restore, unless the operator gives `--accept-revival`. One gap is left: the holder of root or admin credentials who deletes a name before it is restored sees it come back.
+**Cost.** A restore refuses a bucket that it has not created. Deletes in one that it has [needed a fix of their own](a-delete-ahead-of-a-restore.md).
 
 **Test.** `TestARestoreAndTheDailyBackupUndoNothing`, `TestLosingTwoZones`.

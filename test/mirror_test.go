@@ -171,9 +171,9 @@ func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
 	mirrored(t, next.File, vault.File, backup, "0 copied, 2 unchanged, 0 deleted, not designs/refused, not designs/saved, not later/file", "--delete")
 
 	must(t, u.put("designs", "saved", []byte("new")))
-	must(t, u.delete("designs", "file"))
 	must(t, u.createBucket("later"))
 	mirrored(t, vault.File, next.File, restore, "1 copied, 3 unchanged, 0 deleted, not later/", "--restore")
+	must(t, u.delete("designs", "file"))
 	mirrored(t, vault.File, next.File, restore, "1 copied, 4 unchanged, 0 deleted", "--restore", "--accept-revival")
 	for key, want := range map[string][]byte{"file": nil, "raced": []byte("new"), "saved": []byte("new"), "refused": old} {
 		must(t, u.expect("designs", key, want))

@@ -62,3 +62,31 @@ func TestABackupThatHasLostItsStateKeepsWhatTheClusterMayHaveLost(t *testing.T) 
 	mirrored(t, salvaged, to, t.TempDir(), "1 copied, 0 unchanged, 0 deleted, not designs/lost, not designs/undone", "--delete")
 	must(t, errors.Join(v.expect("designs", "lost", saved), v.expect("designs", "undone", saved)))
 }
+
+func TestARestoreUndoesNoDeleteInABucketThatItHasCreated(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v, saved := c.user("s2"), vault.user("s1"), []byte("saved")
+	for _, bucket := range []string{"designs", "stuck"} {
+		must(t, errors.Join(v.createBucket(bucket), v.put(bucket, "early", saved), v.put(bucket, "late", saved)))
+	}
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		refuse := r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/late")
+		if refuse {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refuse
+	})
+	mirrored(t, vault.File, troubled, state, "2 copied, 0 unchanged, 0 deleted, not designs/late, not stuck/late", "--restore")
+	wantCode(t, "deleting ahead of the restore", "BucketIsBeingRestored", u.delete("designs", "late"))
+
+	// The cluster knows that nothing has been deleted, so the restore needs no state.
+	lost := t.TempDir()
+	mirrored(t, vault.File, c.File, lost, "1 copied, 1 unchanged, 0 deleted", "--restore", "--bucket", "designs")
+	must(t, u.delete("designs", "late"))
+	mirrored(t, vault.File, troubled, state, "0 copied, 1 unchanged, 0 deleted, not stuck/late", "--restore", "--bucket", "stuck", "--accept-loss")
+	must(t, u.delete("stuck", "late"))
+
+	mirrored(t, vault.File, c.File, state, "0 copied, 2 unchanged, 0 deleted, not designs/late, not stuck/late", "--restore")
+	must(t, errors.Join(u.expect("designs", "late", nil), u.expect("stuck", "late", nil)))
+}

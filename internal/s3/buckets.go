@@ -4,8 +4,10 @@ import (
 	"encoding/xml"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"strings"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 )
 
@@ -52,7 +54,14 @@ func (q *request) createBucket() error {
 	if settings.LocationConstraint != "" && !q.takesRegion(settings.LocationConstraint) {
 		return badRequest("InvalidLocationConstraint", "The only region is "+q.region()+".")
 	}
-	if err := q.Backend.CreateBucket(q.bucket); err != nil {
+	act := q.Backend.CreateBucket
+	switch q.query.Get(extension.RestoreParam) {
+	case extension.RestoreBegin:
+		act = q.Backend.BeginRestore
+	case extension.RestoreEnd:
+		act = q.Backend.EndRestore
+	}
+	if err := act(q.bucket); err != nil {
 		return err
 	}
 	q.set("Location", "/"+q.bucket)
@@ -62,6 +71,13 @@ func (q *request) createBucket() error {
 func (q *request) headBucket() error {
 	if err := q.Backend.HeadBucket(q.bucket); err != nil {
 		return err
+	}
+	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk {
+		restoring, err := q.Backend.Restoring(q.bucket)
+		if err != nil {
+			return err
+		}
+		q.set(extension.RestoringHeader, strconv.FormatBool(restoring))
 	}
 	q.set(regionHeader, q.region())
 	return q.respond(http.StatusOK)

@@ -18,6 +18,9 @@ func (q *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
+	if err := q.refuseWhileRestoring(); err != nil {
+		return err
+	}
 	var version record.Version
 	err = q.deleting(q.key, func() (err error) {
 		version, err = q.Backend.Write(write)
@@ -28,6 +31,15 @@ func (q *request) deleteObject() error {
 	}
 	q.setVersion(version)
 	return q.respond(http.StatusNoContent)
+}
+
+// refuseWhileRestoring keeps a file from being deleted ahead of a restore, which would bring it back.
+func (q *request) refuseWhileRestoring() error {
+	restoring, err := q.Backend.Restoring(q.bucket)
+	if restoring {
+		return &apiError{http.StatusConflict, "BucketIsBeingRestored", "The bucket is being restored, and takes no deletes until that has ended."}
+	}
+	return err
 }
 
 type deleteRequest struct {
@@ -70,6 +82,9 @@ func (q *request) deleteObjects() error {
 		return badRequest("MalformedXML", "Delete must hold from 1 to 1,000 Object elements, and otherwise only Quiet.")
 	}
 	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+		return err
+	}
+	if err := q.refuseWhileRestoring(); err != nil {
 		return err
 	}
 	failures := make([]error, len(order.Objects))

@@ -32,6 +32,9 @@ type Backend interface {
 	CreateBucket(name string) error
 	DeleteBucket(name string) error
 	HeadBucket(name string) error
+	BeginRestore(bucket string) error
+	EndRestore(bucket string) error
+	Restoring(bucket string) (bool, error)
 	Latest() (*config.Config, error)
 	Recent() (*config.Config, error)
 	Config() *config.Config

@@ -238,6 +238,15 @@ func (b *Backend) CreateBucket(name string) error {
 	return nil
 }
 
+// BeginRestore marks no bucket, like a cluster of an earlier format.
+func (b *Backend) BeginRestore(name string) error { return b.CreateBucket(name) }
+
+// EndRestore has no mark to clear.
+func (b *Backend) EndRestore(name string) error { return b.HeadBucket(name) }
+
+// Restoring reports false.
+func (*Backend) Restoring(string) (bool, error) { return false, nil }
+
 // DeleteBucket deletes an empty bucket.
 func (b *Backend) DeleteBucket(name string) error {
 	return b.in(name, func(id record.BucketID, records map[string]record.Record) error {

@@ -24,8 +24,8 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	if d.Config.Format < 3 {
 		token = 0
 	}
-	if req.Action == wire.CreateBucket {
-		return d.createBucket(req.Name, token, req.Began)
+	if req.Action == wire.CreateBucket || req.Action == wire.BeginRestore {
+		return d.createBucket(req, token)
 	}
 	b := d.Config.Bucket(req.ID)
 	if b == nil {
@@ -33,6 +33,10 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	}
 	if req.Action == wire.SetCORS {
 		return d.setCORS(b, req.CORS, token, req.Began)
+	}
+	if req.Action == wire.EndRestore {
+		d.Delta.EndRestores = append(d.Delta.EndRestores, b.ID)
+		return &wire.Reply{}
 	}
 	routes := OfBucket(d.Config, b)
 	if !d.Timed || slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.Claimed[r.ID]; return claimed }) {
@@ -125,7 +129,8 @@ func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.
 	return &wire.Reply{}
 }
 
-func (d *Draft) createBucket(name string, token config.Token, began config.Time) *wire.Reply {
+func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.Reply {
+	name, began := req.Name, req.Began
 	switch {
 	case name == "":
 		return wire.Fail(errors.New("a bucket needs a name"))
@@ -151,7 +156,7 @@ func (d *Draft) createBucket(name string, token config.Token, began config.Time)
 		return core.NotReady("a new bucket needs three servers besides those that are being redeployed")
 	}
 	d.created[name] = true
-	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token})
+	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token, Restoring: req.Action == wire.BeginRestore})
 	return &wire.Reply{}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -28,6 +30,11 @@ type job struct {
 	known  *note // of the bucket
 	// emptied is set if the source has deleted the bucket.
 	emptied bool
+	// guarded is set while the destination's bucket refuses deletes, and ended once it has ceased to.
+	guarded, ended bool
+
+	pending sync.WaitGroup // its files
+	failed  atomic.Bool
 }
 
 func (b *job) run(ctx context.Context) error {
@@ -35,12 +42,12 @@ func (b *job) run(ctx context.Context) error {
 	if b.emptied {
 		from = nil
 	}
-	return walk(ctx, from, b.To, b.bucket, func(p pair) {
+	err := walk(ctx, from, b.To, b.bucket, func(p pair) {
 		file := api.File{Bucket: b.bucket, Key: p.key}
 		known, err := b.memory.recall(b.place, p.key)
 		switch {
 		case err != nil:
-			b.count(ctx, file, gone, err)
+			b.start(ctx, file, func() (outcome, error) { return gone, err })
 		case !p.from.exists() && b.Delete:
 			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p.key, known) })
 		case !p.from.exists():
@@ -57,6 +64,23 @@ func (b *job) run(ctx context.Context) error {
 		default:
 			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
 		}
+	})
+	if err != nil || !b.guarded {
+		return err
+	}
+	return b.endRestore(ctx)
+}
+
+// start is Mirror.start for one of the bucket's files.
+func (b *job) start(ctx context.Context, file api.File, deal func() (outcome, error)) {
+	b.pending.Add(1)
+	b.Mirror.start(ctx, file, func() (outcome, error) {
+		defer b.pending.Done()
+		o, err := deal()
+		if err != nil {
+			b.failed.Store(true)
+		}
+		return o, err
 	})
 }
 

@@ -33,7 +33,7 @@ type Mirror struct {
 	// Unless AcceptLoss is set, the destination keeps what the source may have lost, and a restore names what a salvage may have undone.
 	Delete, AcceptLoss bool
 	// Restore replaces nothing at the destination, and writes each file once.
-	// Unless AcceptRevival is set, it writes only into buckets that it has created.
+	// Unless AcceptRevival is set, it writes only into buckets that it has created, which in Baton refuse deletes until it has ended.
 	Restore, AcceptRevival bool
 	// Progress is called after each file, by one goroutine at a time.
 	Progress func(*Result)

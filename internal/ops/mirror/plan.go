@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/api"
 )
 
@@ -51,7 +52,7 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 	lineage := lineageOf(jobs)
 	var begun []*job
 	for _, b := range jobs {
-		if err := b.begin(lineage); err != nil {
+		if err := b.begin(ctx, lineage); err != nil {
 			m.count(ctx, api.File{Bucket: b.bucket}, gone, err)
 			continue
 		}
@@ -113,22 +114,31 @@ func (m *Mirror) createBucket(ctx context.Context, name string) error {
 	if err := m.memory.remember(unborn(name), "", note{Restored: m.Restore}); err != nil {
 		return err
 	}
+	if m.Restore {
+		return m.To.createBucket(ctx, name, restoreStep(extension.RestoreBegin))
+	}
 	return m.To.createBucket(ctx, name)
 }
 
 // begin notes the bucket. A restore refuses one that others may have used, since it cannot tell a deleted file from one that is yet to come.
-func (b *job) begin(lineage birth) error {
+func (b *job) begin(ctx context.Context, lineage birth) error {
 	known := b.known
 	created, err := b.memory.recall(unborn(b.bucket), "")
 	if err != nil {
 		return err
 	}
-	ours := known != nil && known.Restored || created != nil && created.Restored
+	if b.Restore {
+		if b.guarded, err = b.To.restoring(ctx, b.bucket); err != nil {
+			return fmt.Errorf("reading the destination: %w", err)
+		}
+	}
+	b.ended = known != nil && known.Guarded && !b.guarded
+	ours := b.guarded || known != nil && known.Restored || created != nil && created.Restored
 	if b.Restore && !ours && !b.AcceptRevival {
 		return errors.New("this restore has not created the bucket, so it could bring back files that were deleted from it: " +
-			"restore before baton import, or add --accept-revival")
+			"begin the restore before baton import, or add --accept-revival")
 	}
-	if want := (note{Source: b.source, Lineage: lineage, Restored: ours}); known == nil || *known != want {
+	if want := (note{Source: b.source, Lineage: lineage, Restored: ours, Guarded: b.guarded || b.ended}); known == nil || *known != want {
 		if err := b.memory.remember(b.place, "", want); err != nil {
 			return err
 		}

@@ -2,19 +2,20 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"baton.example/baton/client/shared/extension"
 )
 
 // restore writes a file that the destination lacks. It replaces none.
 func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error) {
 	result, present := unchanged, p.to.exists()
 	if !present {
-		if known != nil && known.Restored && !b.AcceptRevival {
-			return gone, errors.New("it has been restored once, and since then deleted, or lost in a salvage: to bring it back add --accept-revival")
+		if mayBeDeleted := b.ended || !b.guarded && known != nil && known.Restored; mayBeDeleted && !b.AcceptRevival {
+			return gone, fmt.Errorf("%w: it may have been deleted since an earlier run: to bring it back add --accept-revival", errKept)
 		}
 		source, _, err := b.copy(ctx, transfer{bucket: b.bucket, key: p.key, ifNoneMatch: aws.String("*")}, p.from.ETag)
 		switch {
@@ -32,6 +33,18 @@ func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error)
 		}
 	}
 	return result, b.memory.remember(b.place, p.key, note{Source: b.source, Salvaged: b.toSalvaged, Restored: true})
+}
+
+// endRestore lets the bucket take deletes, once no file is left that a later run would write.
+func (b *job) endRestore(ctx context.Context) error {
+	b.pending.Wait()
+	if b.failed.Load() && !b.AcceptLoss {
+		return nil
+	}
+	if err := b.To.createBucket(ctx, b.bucket, restoreStep(extension.RestoreEnd)); err != nil {
+		return fmt.Errorf("ending its restore: %w", err)
+	}
+	return nil
 }
 
 // checkNotUndone fails if the destination's file may be older than the backup's.

@@ -21,6 +21,7 @@ import (
 	"github.com/aws/smithy-go"
 	smithyendpoints "github.com/aws/smithy-go/endpoints"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"baton.example/baton/client/shared/extension"
@@ -160,14 +161,31 @@ func (s *Store) buckets(ctx context.Context) (_ map[string]birth, salvaged salva
 	return births, salvaged, nil
 }
 
-func (s *Store) createBucket(ctx context.Context, name string) error {
+func (s *Store) createBucket(ctx context.Context, name string, options ...func(*s3.Options)) error {
 	in := &s3.CreateBucketInput{Bucket: &name}
 	if s.region != defaultRegion {
 		in.CreateBucketConfiguration = &types.CreateBucketConfiguration{LocationConstraint: types.BucketLocationConstraint(s.region)}
 	}
-	_, err := s.CreateBucket(ctx, in)
+	_, err := s.CreateBucket(ctx, in, options...)
 	if _, retried := errors.AsType[*types.BucketAlreadyOwnedByYou](err); retried {
 		return nil
 	}
 	return err
+}
+
+// restoreStep gives a call a value of extension.RestoreParam.
+func restoreStep(step string) func(*s3.Options) {
+	add := middleware.BuildMiddlewareFunc("RestoreStep",
+		func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
+			u := in.Request.(*smithyhttp.Request).URL
+			u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+extension.RestoreParam+"="+step, "&")
+			return next.HandleBuild(ctx, in)
+		})
+	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(add, middleware.After) })
+}
+
+// restoring reports whether a bucket has refused every delete since a restore created it.
+func (s *Store) restoring(ctx context.Context, bucket string) (bool, error) {
+	answer, err := s.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket}, restoreStep(extension.RestoreAsk))
+	return err == nil && rawHeaders(answer.ResultMetadata).Get(extension.RestoringHeader) == "true", err
 }

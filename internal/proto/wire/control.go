@@ -151,6 +151,9 @@ const (
 	ReopenBucket
 	DeleteBucket
 	SetCORS
+	// BeginRestore is CreateBucket for a bucket that is marked as Restoring, and EndRestore clears that mark.
+	BeginRestore
+	EndRestore
 )
 
 // BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.

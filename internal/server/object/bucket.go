@@ -15,12 +15,14 @@ func (s *Service) HeadBucket(name string) error { return s.Records.ProbeBucket(n
 
 // CreateBucket returns once the bucket exists. A server that has not heard of it finds it when it is first asked.
 // Some clients create their bucket before every upload, so the owners may say that it exists, without the control plane.
-func (s *Service) CreateBucket(name string) error {
+func (s *Service) CreateBucket(name string) error { return s.createBucket(name, wire.CreateBucket) }
+
+func (s *Service) createBucket(name string, action wire.BucketAction) error {
 	began := s.arrival()
 	if s.Config().BucketNamed(name) != nil && s.Records.ProbeBucket(name, coord.ControlPatience) == nil {
 		return ErrBucketExists
 	}
-	reply, err := s.change(wire.BucketChange{Action: wire.CreateBucket, Name: name, Began: began})
+	reply, err := s.change(wire.BucketChange{Action: action, Name: name, Began: began})
 	switch {
 	case err != nil:
 		return err
