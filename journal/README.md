@@ -141,7 +141,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 ## Bugs, one by one
 
-A K number is the bug's place in the list of those that testers found in 0.3.0. The testers are models.
+A K number is the bug's place in the list of those that testers found in 0.3.0. The testers are models. [The limits and contradictions of its manual](limits-and-contradictions.md) have a page of their own.
 
 - [M holders were away, and one bit had flipped (K1)](m-holders-away-and-a-flipped-bit.md)
 - [A holder was healed for a slot that had left it (K2)](healed-for-a-slot-that-had-left.md)
