@@ -261,6 +261,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Slow readers of DeleteObjects stopped uploads (K119)](slow-readers-of-deletions.md)
 - [Short headers took a server past its memory (K120)](headers-that-took-memory.md)
 - [Failed TLS handshakes flooded the log](handshakes-that-flooded-the-log.md)
+- [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
 - [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)
 - [Slow forms passed the memory limit (K122)](slow-forms-and-memory.md)
 - [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"syscall"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/ops/local"
 )
@@ -28,6 +29,7 @@ func TestMetricsShowSyncsQueuesAndAPeerThatHangs(t *testing.T) {
 	c.awaitMetric(`baton_background_waiting{class="repair"}`)
 	c.awaitMetric(`baton_peers_failing{call="writing records"} 0`)
 	must(t, c.Pause("s3"))
+	time.Sleep(3 * time.Second) // until calls have timed out
 	c.awaitMetric(`baton_peer_slowest_wait_seconds{call="writing records",peer="s3"} (0\.[5-9]|[1-9][.\d]*$)`)
 	c.awaitMetric(`baton_peers_failing{call="writing records"} 1`)
 	must(t, syscall.Kill(c.PID("s3"), syscall.SIGCONT))

@@ -23,10 +23,12 @@ func (p *Peers) Summaries() (all []Summary) {
 				continue
 			}
 			// A server that has left is called no more, so its last failure would stand for good.
+			wait := c.wait(now)
 			if c.failing(now) && server.Leaves == 0 {
 				s.Failing++
+				wait = max(wait, c.took) // each call that times out ends the silence, and is in no average
 			}
-			if wait := c.wait(now); wait > s.Wait {
+			if wait > s.Wait {
 				s.Slowest, s.Wait = server.Name, wait
 			}
 		}
