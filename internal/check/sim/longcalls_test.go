@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
 )
 
 func TestASlowAttemptAtAPartThatHasLandedUndoesNoLaterSending(t *testing.T) {
@@ -183,23 +184,33 @@ func saveK(etag string, condition func(*record.Record) error) func(*object.Servi
 	}
 }
 
+// sendK begins a multipart upload to the key "k", and sends its only part.
+func sendK(c *object.Service) (u record.Upload, err error) {
+	u.File = "k"
+	if u.ID, err = c.CreateUpload("b", u.File, nil, nil); err != nil {
+		return u, err
+	}
+	return u, s3test.WritePart(c, "b", u, 1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"})
+}
+
+func completeK(c *object.Service, u record.Upload, etag string) error {
+	_, err := c.Complete(object.Completion{
+		Bucket: "b", Upload: u, ETag: etag,
+		Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
+			return []record.Part{stored[0].Part}, record.Meta{ETag: etag}, nil
+		},
+	})
+	return err
+}
+
 // saveKInParts saves the key "k" with an ETag, by a multipart upload.
 func saveKInParts(etag string) func(*object.Service) error {
-	return func(c *object.Service) (err error) {
-		u := record.Upload{File: "k"}
-		if u.ID, err = c.CreateUpload("b", "k", nil, nil); err != nil {
+	return func(c *object.Service) error {
+		u, err := sendK(c)
+		if err != nil {
 			return err
 		}
-		if err := s3test.WritePart(c, "b", u, 1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"}); err != nil {
-			return err
-		}
-		_, err = c.Complete(object.Completion{
-			Bucket: "b", Upload: u, ETag: etag,
-			Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
-				return []record.Part{stored[0].Part}, record.Meta{ETag: etag}, nil
-			},
-		})
-		return err
+		return completeK(c, u, etag)
 	}
 }
 
@@ -294,5 +305,36 @@ func writeK(w object.Write) func(*object.Service) error {
 		w.Bucket, w.Key, w.Body, w.Size = "b", "k", blob.From(strings.NewReader("x")), 1
 		_, err := c.Write(w)
 		return err
+	}
+}
+
+func TestOfTwoEqualCompletesBesideASaveOneSucceeds(t *testing.T) {
+	s := newSlowWriter(t)
+	for round := range 300 {
+		var u record.Upload
+		s.do(t, s.n, func(c *object.Service) (err error) { u, err = sendK(c); return err })
+		var outcomes []error
+		after := func(n *node, delay time.Duration, call func(*object.Service)) {
+			s.on(n, func(c *object.Service) {
+				env.Sleep(n.process, delay)
+				call(c)
+			})
+		}
+		for _, n := range s.nodes[:2] {
+			after(n, s.UpTo(10*s.syncTime), func(c *object.Service) {
+				err := completeK(c, u, "assembled")
+				outcomes = append(outcomes, err)
+			})
+		}
+		after(s.nodes[2], s.UpTo(20*s.syncTime), func(c *object.Service) {
+			if err := saveK("plain", nil)(c); err != nil {
+				s.Fail(err)
+			}
+		})
+		s.awaitOrFail(t, "the Completes", func() bool { return len(outcomes) == 2 })
+		s.Run(100 * ms)
+		if outcomes[0] != nil && outcomes[1] != nil {
+			t.Fatalf("round %d: %v", round, outcomes)
+		}
 	}
 }

@@ -57,6 +57,8 @@ func (s *Service) Complete(req Completion) (file record.Record, err error) {
 	switch origin := m.madeAs(&present, req.ETag); {
 	case readErr != nil:
 		return record.Record{}, readErr
+	case origin.IsZero() && m.wasReplaced(&req, watch):
+		return record.Record{Meta: record.Meta{ETag: req.ETag}}, nil
 	case origin.IsZero() && errors.Is(err, errPassed):
 		return record.Record{}, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
 	case origin.IsZero():
@@ -65,6 +67,16 @@ func (s *Service) Complete(req Completion) (file record.Record, err error) {
 		return record.Record{Origin: origin, Meta: record.Meta{ETag: req.ETag}}, nil
 	}
 	return present, nil
+}
+
+// wasReplaced reports whether an upload that has ended during a call was spent on the call's file, and a concurrent write has
+// replaced that. It does not matter then whether any attempt wrote the file.
+func (m *multipart) wasReplaced(req *Completion, watch *coord.Watch) bool {
+	if req.If != nil || watch == nil {
+		return false
+	}
+	state, err := m.read(m.Name())
+	return err == nil && !state.Live && state.Meta.ETag == req.ETag && watch.Replaced()
 }
 
 // untilSteady repeats a step for as long as it fails because the upload's record has changed.
@@ -112,7 +124,7 @@ func (m *multipart) complete(req *Completion, watch *coord.Watch, waited func() 
 	}
 	// While the claim is this call's alone, no other attempt has made the file, and none can once the upload has ended.
 	if w.Blind && held.alone && lostToRival(err) && watch.Replaced() {
-		switch _, err := m.swap(held.origin, m.gated(coord.Write{Abandoned: req.Abandoned})); {
+		switch _, err := m.swap(held.origin, m.gated(held.spent())); {
 		case err == nil:
 			m.tidySoon()
 			return record.Record{Meta: file.Meta}, nil

@@ -66,6 +66,11 @@ func (c *claim) again(mark string) coord.Write {
 // open returns a write that gives the claim back.
 func (c *claim) open() coord.Write { return bodiless(record.Meta{Headers: c.headers}) }
 
+// spent returns a write that ends the upload under the claim. It keeps the ETag, which tells it from an Abort's.
+func (c *claim) spent() coord.Write {
+	return coord.Write{Value: record.Record{Meta: record.Meta{ETag: c.etag}}}
+}
+
 func (m *multipart) settles() bool { return m.Config().Format >= 4 }
 
 // writeID is that of every attempt at making one file of the upload.
@@ -165,7 +170,7 @@ func (m *multipart) settle(c claim) (ended bool, err error) {
 	}
 	next := c.open()
 	if m.mayBeMade(&present, &c) {
-		next = coord.Write{}
+		next = c.spent()
 	}
 	_, err = m.swap(c.origin, next)
 	return err == nil && !next.Value.Live, lookAgain(err)
