@@ -111,3 +111,24 @@ func TestAHedgedReservationSharesNoSecond(t *testing.T) {
 		t.Error("the unused reservation counts as another save")
 	}
 }
+
+func TestAFileInABucketThatWasMadeAgainSaysWhetherItsSecondIsShared(t *testing.T) {
+	for pause, want := range map[time.Duration]bool{0: true, time.Second: false} {
+		s := newSlowWriter(t)
+		s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
+		s.do(t, s.nodes[0], putOf("b", "k", 1))
+		first := s.metaOfK()
+		s.do(t, s.nodes[0], putOf("b", "k", -1))
+		s.do(t, s.nodes[0], deleteB)
+		s.Run(pause)
+		s.do(t, s.nodes[0], createB)
+		s.do(t, s.nodes[0], putOf("b", "k", 1))
+		second := s.metaOfK()
+		if same := first.Modified/int64(time.Second) == second.Modified/int64(time.Second); same != want {
+			t.Fatalf("after %v, the two saves are in one second: %v", pause, same)
+		}
+		if second.SharedSecond != want {
+			t.Errorf("after %v, the new file says %v", pause, second.SharedSecond)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package coord
 import (
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -32,5 +33,12 @@ func (w *writer) markDate() {
 	}
 	meta := &w.Value.Meta
 	w.dates.marked = w.Value.Origin
-	meta.SharedSecond = w.Value.Live && w.config.Format >= sharedSecondFormat && w.dates.latest >= meta.Modified-meta.Modified%int64(time.Second)
+	second := meta.Modified - meta.Modified%int64(time.Second)
+	meta.SharedSecond = w.Value.Live && w.config.Format >= sharedSecondFormat && (w.dates.latest >= second || w.remadeSince(config.Time(second)))
+}
+
+// remadeSince reports whether the bucket may follow one of its name that was deleted at or after a time.
+func (o *op) remadeSince(t config.Time) bool {
+	b := o.config.Bucket(o.key.Bucket)
+	return b.Created >= t && o.config.Passed(config.CallOn(b.Name, t-1), b.Created, new(config.Delta))
 }
