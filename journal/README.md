@@ -290,7 +290,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
 - [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
 - [A file's second is marked wrongly (partly open)](seconds-that-are-marked-wrongly.md)
-- [A hedged reservation marks a file's second as shared (open)](a-hedged-reservation-shared-a-second.md)
+- [A hedged reservation marked a file's second as shared](a-hedged-reservation-shared-a-second.md)
 - [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)
 - [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
@@ -302,7 +302,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A machine that reboots beside a dead owner (open after a crash)](a-reboot-beside-a-dead-owner.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)
 - [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
-- [A slow part is refused for its earlier sending (open)](a-part-refused-for-its-earlier-sending.md)
+- [A slow part was refused for its earlier sending](a-part-refused-for-its-earlier-sending.md)
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
 - [A write of over 24 MiB that was held up undoes a later one](a-held-up-write-of-over-24-mib.md)
 - [After a salvage, drains still waited for a renewal](a-drain-long-after-a-salvage.md)
@@ -315,13 +315,13 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Behind HAProxy, calls waited a minute for a paused server (partly open)](a-call-that-waited-behind-haproxy.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
-- [Late calls of the Go client undo later ones (partly open)](late-calls-of-the-go-client.md)
+- [Late calls of the Go client undid later ones](late-calls-of-the-go-client.md)
 - [Late calls on buckets undid later ones](late-calls-on-buckets.md)
-- [Long writes are taken for late ones (partly open)](long-writes-taken-for-late.md)
+- [Long writes were taken for late ones](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
 - [One member's reboot stops the control plane while a zone is down (open)](a-reboot-while-a-zone-is-down.md)
-- [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)
+- [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
 - [Racing overwrites pass a quota (open)](racing-overwrites-and-a-quota.md)
 - [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
@@ -330,6 +330,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A restore brought back a file that was deleted ahead of it (partly open)](a-delete-ahead-of-a-restore.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
+- [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
 
 ## Past runs
 

@@ -8,9 +8,9 @@
 
 **Fix.** The claim is ordered with the key's versions, and no attempt replaces a value from after it. The write that replaces the file has a claim that was left settled.
 
-**Still open.** If that fails too, nothing else settles the claim, and the key's tombstone is forgotten at the route's next floor. A repeat then brings the file back.
-Owners would have to keep the tombstone while there is a claim. The case had been taken out of the test, and a reviewer (a model) found that it fails.
+A reviewer (a model) found that a repeat still brought the file back if nothing settled the claim before the key's tombstone was forgotten.
+So an owner keeps a tombstone while an upload to its key is claimed, and passes it on to new owners.
 
-**Cost.** A repeat whose key has had a plain write since gets 500 or 404.
+**Cost.** A repeat whose key has had a plain write since gets 500 or 404. Forgetting a tombstone takes one more look in the index.
 
-**Test.** `TestARepeatedCompleteBringsNoFileBack`, `TestThePartsOfADeletedFileGoThoughItsCompleteDied`. `TestARepeatedCompleteBringsNoFileBackOnceItsDeleteIsForgotten` is expected to fail.
+**Test.** `TestARepeatedCompleteBringsNoFileBack`, `TestARepeatedCompleteBringsNoFileBackOnceItsDeleteIsOld`, `TestThePartsOfADeletedFileGoThoughItsCompleteDied`.

@@ -4,8 +4,8 @@
 
 **Cause.** A write that has waited for over 100 ms may have lost its client, so it replaces nothing that began since. A copy's own work counts as such a wait. It could succeed as replaced only by a write that came after its commit began.
 
-**Fix.** A copy of over 1 MiB notes the key's state as it begins, so any plain write since then has replaced it, and it succeeds. Still open: a copy or Complete gets 503 if the rival is conditional or a Complete, a Complete can on a key that is saved without pause, and so can a copy to a new key that outlasts `grace` and a handover.
+**Fix.** A copy of over 1 MiB notes the key's state as it begins, so any plain write since then has replaced it, and it succeeds. That became [a rule for all long writes](long-writes-taken-for-late.md).
 
-**Cost.** One more read for each such copy.
+**Cost.** One more query for each such copy.
 
-**Test.** `TestALongCopySucceedsBehindASaveThatCameMeanwhile`.
+**Test.** `TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile`.

@@ -1,4 +1,4 @@
-# Long writes are taken for late ones (partly open)
+# Long writes were taken for late ones
 
 **Found by** two testers (models), with no fault. [The fix for writes that were held up](a-write-that-was-held-up.md) brought it in.
 
@@ -7,6 +7,14 @@ A copy or such a PUT to a new key got 503 if it outlasted `grace` and a handover
 
 **Cause.** A copy's own work counts as being held up, and so does all of a body that the server reads slowly. Such a write, or one that is sent only once, yields to whatever came since. Only [a plain rival](a-copy-onto-a-busy-key.md) lets it succeed as replaced.
 
-**Fix.** A body counts as held up only for its last 128 MiB, which is more than the sockets on its way hold. A PUT of over 8 MiB notes the key's state as it begins, as a copy does, at the cost of one read. The rest is open.
+**Fix.** A body counts as held up only for its last 128 MiB, which is more than the sockets on its way hold. The rest is in `coord/late.go`:
 
-**Test.** `TestABodyThatTheServerHasHeldUpDatesFromThen` shows the bound. `TestALongCopyOutlastsAConditionalWriteAndAHandover`, `TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause` and `TestAStreamedUploadOutlastsAConditionalWrite` are expected to fail.
+- A late write's value says when its call began, and whether its client gave a condition. A late write goes on top of a call that began before it, and succeeds unseen just before a later one with no condition.
+- A copy, a large PUT and a Complete watch their key from the start. So they know which writes are concurrent, and remember a delete that the owners forget.
+- A stream of the Go client [shows at its end](late-calls-of-the-go-client.md) that its client is still there.
+
+**What is left.** A conditional write that began later and succeeded has seen the key without the long write, so that cannot go before it. A hidden close may mean that the long write's client has gone, so it must not go after it either. It is refused, and the guarantees say so.
+
+**Cost.** One query at the start of each such call, and four reads in each `grace` while it is late. Two more fields in a record.
+
+**Test.** `TestABodyThatTheServerHasHeldUpDatesFromThen`, `TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile`, `TestALongCopyGoesOnTopOfAWriteThatWasHeldUpSinceBeforeIt`, `TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause`, `TestAStreamedUploadOutlastsAConditionalWriteIfItsClientDoes`.

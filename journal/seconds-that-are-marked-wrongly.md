@@ -6,6 +6,11 @@
 
 **Cause.** The proposals that do not fit an owner's list stand for every key of the route, and count as a rival. A new bucket has none of the old one's records.
 
-**Fix.** Proposals of parts, which stay after their commit, no longer count. Those of files still do, and the new bucket is not mended. A second tester (a model) found that parts can also push a file's own reservation out of the list, which then counts as its rival. That is open too.
+**Fix.** Proposals of parts, which stay after their commit, no longer count. They also leave the list before any file's: a second tester (a model) found that they pushed out a file's own reservation, which then counted as its rival.
+A file from its bucket's first second is marked if the config shows that a bucket of that name was deleted in that second.
 
-**Test.** `TestPartsOfOtherKeysShareNoFilesSecond`, `TestPartsThatOverflowAreNoRivalsOfAFile`. `TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared` and `TestPartsOfOtherKeysShareNoReservedFilesSecond` are expected to fail.
+**Still open.** Proposals of files that do not fit the list still count, so a file can be marked if over 128 later writes are under way on its route. That refuses, and serves nothing wrong.
+
+**Cost.** None.
+
+**Test.** `TestPartsOfOtherKeysShareNoFilesSecond`, `TestPartsThatOverflowAreNoRivalsOfAFile`, `TestPartsOfOtherKeysShareNoReservedFilesSecond`, `TestAFileInABucketThatWasMadeAgainSaysWhetherItsSecondIsShared`. `TestWritesOfOtherKeysShareNoFilesSecond` is expected to fail.

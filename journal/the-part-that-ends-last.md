@@ -6,6 +6,8 @@
 
 **Cause.** A part kept the version that was reserved before it was sent.
 
-**Fix.** Only an attempt that comes after a later sending keeps its reserved version.
+**Fix.** A part takes its version at its commit. Only an attempt that comes after a later sending keeps its reserved one. If another sending came while its body was on its way, its client [must show that it is still there](late-calls-of-the-go-client.md).
+
+**Cost.** Such a part is sent twice, if it can be.
 
 **Test.** `TestTheSendingOfAPartThatEndsLastCounts`.
