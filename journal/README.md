@@ -323,7 +323,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [One member's reboot stops the control plane while a zone is down (open)](a-reboot-while-a-zone-is-down.md)
 - [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
-- [Racing overwrites pass a quota (open)](racing-overwrites-and-a-quota.md)
+- [Racing overwrites passed a quota](racing-overwrites-and-a-quota.md)
+- [K38: a write outlived its claim on a quota (partly open)](a-claim-that-lapsed.md)
+- [C19: replacing a file in parts needs room for both](replacing-in-parts-under-a-quota.md)
 - [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)

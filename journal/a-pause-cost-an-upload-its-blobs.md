@@ -8,4 +8,6 @@
 
 **Cost.** The sweep of failed writes can begin that much later. A longer pause still fails the upload, cleanly.
 
+**Why some pause must.** Nobody can tell a paused server from a dead one, whose blobs must be swept in the end, and the client's bytes cannot be read twice. So every limit has a pause that outlasts it. A longer limit would hold up the sweep for that long whenever any server dies. `TestAnUploadOutlastsALongPauseOfItsServer` is expected to fail.
+
 **Test.** `TestTheSweepTakesNoBlobOfAnUploadWhoseServerPauses`.

@@ -4,6 +4,8 @@
 
 **Cause.** Its holds had lapsed during the pause, and it took its own silence for proof.
 
-**Fix.** After a pause, a server waits for holds to be renewed before it trusts its table. A partition of over 10 s between it and the server of the download still cuts such a download.
+**Fix.** After a pause, a server waits for holds to be renewed before it trusts its table. It may also be cut off from the download's server. So it asks the blobs' holders too, some of which that server must reach.
 
-**Test.** `TestAPausedOwnerFreesNoDownloadOfADeletedBucket`.
+**Cost.** One more message to each holder for a page of a deleted bucket's notes.
+
+**Test.** `TestAPausedOwnerFreesNoDownloadOfADeletedBucket` and `TestADownloadOfADeletedBucketOutlastsAPartition`.

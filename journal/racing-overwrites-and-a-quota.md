@@ -1,13 +1,13 @@
-# Racing overwrites pass a quota (open)
+# Racing overwrites passed a quota
 
 **Found by** a tester (a model).
 
 **How it showed.** Sixteen clients overwrote six keys with files of 1 or 900,000 bytes. A quota of 2,000,000 bytes then held 2,700,003.
 
-**Cause.** A replacement that is no larger claims no room. A smaller overwrite lands first, another key takes the room that it frees, and the replacement grows the file again.
+**Cause.** A replacement that was no larger claimed no room. A smaller overwrite landed first, another key took the room that it freed, and the replacement grew the file again.
 
-**Fix.** None yet. A claim for the whole size would let steady overwrites starve new files that fit. A conditional commit would give plain overwrites in a full bucket the failures of conditional ones.
+**Fix.** Every write that the allowance does not cover claims its whole size, and says how much of that it expects to free. A write that adds something must fit beside the whole of the others' claims. A replacement needs no count unless it hears of a write that adds something, and then checks for both. So a new file waits only for the replacements that came before it, and cannot be starved.
 
-**Cost.** None.
+**Cost.** In a full bucket a replacement takes two more round trips, for its claim and a second read. It can wait for a write that adds something, and is refused as late if that takes over 100 ms and its key is saved meanwhile.
 
-**Test.** `TestRacingOverwritesKeepToTheQuota` is expected to fail.
+**Test.** `TestRacingOverwritesKeepToTheQuota` and `TestSteadyReplacementsKeepOutNoFileThatFits`.

@@ -3,14 +3,11 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/known"
-	"baton.example/baton/internal/check/s3test"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -84,33 +81,6 @@ func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-func TestASplitBucketIsCountedRightJustAfterARestart(t *testing.T) {
-	const size = 400 << 10
-	s := splitWithQuota(t, 2, 0, 500<<10)
-	for range 2 { // so that servers share some routes and not others
-		s.commandAndRun(t, 20*time.Second, func(c *admin.Client) error { _, err := c.Move(api.Move{Routes: 1, Replace: 1}); return err })
-	}
-	s.do(t, s.nodes[0], putOf("b", "large", size))
-	var broken error
-	for i := range s.nodes {
-		s.Run(20 * time.Second)
-		for _, n := range s.nodes {
-			s.kill(n)
-		}
-		up := slices.Delete(slices.Clone(s.nodes), i, i+1)
-		for _, n := range up {
-			s.boot(n)
-		}
-		s.awaitOrFail(t, "the boots", func() bool { return !slices.ContainsFunc(up, func(n *node) bool { return !n.serving() }) })
-		s.do(t, up[0], getOf("b", "large"))
-		if u := s.usageThrough(t, up[0]); u.Bytes != size {
-			broken = errors.Join(broken, fmt.Errorf("a file of %d bytes counts as %+v", size, u))
-		}
-		s.boot(s.nodes[i])
-	}
-	known.Bug(t, broken)
-}
-
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
 	s, a, b, c := trio(t)
 	s.kill(b)
@@ -146,37 +116,6 @@ func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
 		t.Fatal("the upload has not ended")
 	}
 	known.Bug(t, only(t, coord.ErrUnavailable, err))
-}
-
-func TestADownloadOfADeletedBucketOutlastsAPartition(t *testing.T) {
-	const size = 12 * record.MaxBlobSize
-	s := scripted(t, 4, time.Hour, "b")
-	reader, began, ended := s.bystander(), false, false
-	s.do(t, reader, putOf("b", "k", size))
-	var err error
-	s.on(reader, func(co *object.Service) {
-		var file *s3test.File
-		file, err = s3test.Read(co, "b", "k", s3test.Whole)
-		if err == nil {
-			_, err = file.Body.SendTo(blob.Into(&slowClient{reader.process, func() { began = true }}))
-		}
-		ended = true
-	})
-	s.awaitOrFail(t, "the download", func() bool { return began })
-	owner := s.node(s.config.Route(1).Last().Owners[0])
-	s.do(t, reader, putOf("b", "k", -1))
-	s.do(t, reader, deleteB)
-	s.Run(6 * time.Second)
-	if ended {
-		t.Fatalf("the download has ended before the partition, with %v", err)
-	}
-	mend := s.net.Cut(reader.name, owner.name)
-	s.Run(15 * time.Second)
-	mend()
-	if !s.RunUntil(3*time.Minute, func() bool { return ended }) {
-		t.Fatal("the download has not ended")
-	}
-	known.Bug(t, err)
 }
 
 // datedK saves the key "k", and returns what its record says of its date.

@@ -60,7 +60,7 @@ func scriptedMutants() []scriptedMutant {
 		{"list-trusts-the-new-owners", "check/sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",
 			one("server/coord/candidates.go", " && config.Covered(r.windows, t.holders)", "")},
 		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
-		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/object/claims.go", "s.tellKeepers(claim)", "")},
+		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/object/claims.go", "_, _ = c.renew()", "")},
 
 		{"complete-without-bodies", "check/sim", "TestAMoveToTwoFullServersSettlesAndServes", "the floor rose although",
 			one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},

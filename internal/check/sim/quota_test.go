@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/object"
 )
@@ -104,7 +105,7 @@ func TestAFullBucketTakesNoWriteWhileItsCountIsSlow(t *testing.T) {
 	}
 }
 
-// A replacement that is no larger claims no room. Its file shrinks before it lands, and another takes what that frees.
+// The file of a replacement that is no larger shrinks before that lands, and another write wants what this frees.
 func TestRacingOverwritesKeepToTheQuota(t *testing.T) {
 	const size, limit = 10_000, 15_000
 	s := splitWithQuota(t, 0, 0, limit)
@@ -124,14 +125,12 @@ func TestRacingOverwritesKeepToTheQuota(t *testing.T) {
 	s.Run(50 * ms)
 	_ = s.try(quick, putOf("b", "b", size))
 	s.Run(5 * time.Second)
-	var broken error
 	if u := s.usageThrough(t, quick); u.Bytes > limit+limit/100 {
-		broken = fmt.Errorf("a quota of %d bytes holds %d", limit, u.Bytes)
+		t.Errorf("a quota of %d bytes holds %d", limit, u.Bytes)
 	}
-	known.Bug(t, broken)
 }
 
-// Its claim lapses while its commit is on the way, and another write takes the room.
+// Its claim lapses while its commit is on the way, and another write wants the room.
 func TestAWriteThatStallsKeepsToTheQuota(t *testing.T) {
 	s := splitWithQuota(t, 0, 1, 0)
 	stalled, other := s.nonOwners()[0], s.nonOwners()[1]
@@ -147,6 +146,190 @@ func TestAWriteThatStallsKeepsToTheQuota(t *testing.T) {
 	s.Run(4 * time.Second)
 	_ = s.try(other, putOf("b", "second", 10))
 	s.Run(5 * time.Second)
+	if u := s.usageThrough(t, other); u.Files > 1 {
+		t.Errorf("a quota of one file holds %d", u.Files)
+	}
+}
+
+// The record that it has sent is refused, so it sends another.
+func TestAWriteThatResumesTakesItsRoomAgain(t *testing.T) {
+	for _, taken := range []bool{false, true} {
+		s := splitWithQuota(t, 0, 1, 0)
+		stalled, other := s.nonOwners()[0], s.nonOwners()[1]
+		sent, outcome := false, errors.New("stuck")
+		s.net.Meddle = func(p *world.Packet) {
+			if p.Request.Commit != nil && p.From == stalled.name {
+				p.Reset, sent = true, true
+			}
+		}
+		s.on(stalled, func(c *object.Service) { outcome = putOf("b", "first", 10)(c) })
+		s.awaitOrFail(t, "the commit", func() bool { return sent })
+		stalled.process.Pause()
+		s.Run(5 * time.Second)
+		s.net.Meddle = s.meddle
+		if taken {
+			s.do(t, other, putOf("b", "second", 10))
+		}
+		stalled.process.Resume()
+		s.Run(5 * time.Second)
+		if u := s.usageThrough(t, other); u.Files != 1 || (outcome != nil) != taken {
+			t.Errorf("with the room taken: %v, a quota of one file holds %d, and the write got the error %v", taken, u.Files, outcome)
+		}
+	}
+}
+
+// The record is on one owner, so two agree on a count without it, until repair spreads it.
+func TestAWriteWhoseServerDiesKeepsToTheQuota(t *testing.T) {
+	s := splitWithQuota(t, 0, 1, 0)
+	dying, other, lone := s.nonOwners()[0], s.nonOwners()[1], s.node(s.config.Route(1).Last().Owners[0])
+	sent := false
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Request.Commit != nil && p.From == dying.name {
+			p.Lost, sent = p.To != lone.name, true
+		}
+		p.Lost = p.Lost || p.Request.Scan != nil
+	}
+	s.on(dying, func(c *object.Service) { _ = putOf("b", "first", 10)(c) })
+	s.awaitOrFail(t, "the commit", func() bool { return sent })
+	s.Run(10 * ms)
+	s.kill(dying)
+	_ = s.try(other, putOf("b", "second", 10)) // either may be stored
+	s.net.Meddle = s.meddle
+	s.Run(20 * time.Second)
+	if u := s.usageThrough(t, other); u.Files != 1 {
+		t.Errorf("a quota of one file holds %d", u.Files)
+	}
+}
+
+func TestAClaimOutlastsARestartOfItsKeepers(t *testing.T) {
+	s := splitWithQuota(t, 2, 1, 0)
+	s.Run(5 * time.Second)
+	keepers := s.config.RouteOf(record.Key{Bucket: 1}).Last().Owners
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return keepers.Has(n.id) })
+	slow, other, sent := others[0], others[1], false
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Request.Commit != nil && p.From == slow.name {
+			p.Reset, sent = true, true
+		}
+		p.Reset = p.Reset || sent && p.Request.Claim != nil && p.From == slow.name
+	}
+	s.on(slow, func(c *object.Service) { _ = putOf("b", "first", 10)(c) }) // either may be refused
+	s.awaitOrFail(t, "the commit", func() bool { return sent })
+	for _, id := range keepers {
+		s.kill(s.node(id))
+		s.boot(s.node(id))
+	}
+	s.After(2*time.Second, func() { s.net.Meddle = s.meddle })
+	_ = s.try(other, putOf("b", "second", 10))
+	s.Run(10 * time.Second)
+	if u := s.usageThrough(t, other); u.Files != 1 {
+		t.Errorf("a quota of one file holds %d", u.Files)
+	}
+}
+
+func TestSteadyReplacementsKeepOutNoFileThatFits(t *testing.T) {
+	s := splitWithQuota(t, 0, 0, 15_000)
+	s.do(t, s.nodes[0], putOf("b", "a", 10_000))
+	saving := true
+	for _, n := range slices.Concat(s.nodes, s.nodes) {
+		s.on(n, func(c *object.Service) {
+			for saving {
+				if err := putOf("b", "a", 10_000)(c); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	s.Run(100 * ms)
+	began := s.Elapsed()
+	s.do(t, s.nodes[0], putOf("b", "b", 4000))
+	if took := s.Elapsed() - began; took > time.Second {
+		t.Errorf("it took %v", took)
+	}
+	saving = false
+	s.Run(time.Second)
+}
+
+// The file's own route stays where it is, so nothing refuses the record that is on its way.
+func TestAClaimOutlastsAHandoverOfItsKeepers(t *testing.T) {
+	s := splitWithQuota(t, 1, 1, 0)
+	keepers, name := s.config.RouteOf(record.Key{Bucket: 1}), "first"
+	for s.config.RouteOf(record.Key{Bucket: 1, Name: name}).ID == keepers.ID {
+		name += "!"
+	}
+	stalled, other, sent, heldUntil := s.nodes[0], s.nodes[1], false, s.Now().Add(2500*ms)
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Request.Commit != nil && p.Reply == nil && p.From == stalled.name {
+			p.Delay, sent = p.Delay+2500*ms, true
+		}
+		p.Lost = sent && p.Request.Claim != nil && p.From == stalled.name && s.Now().Before(heldUntil)
+	}
+	s.on(stalled, func(c *object.Service) { _ = putOf("b", name, 10)(c) }) // either may be refused
+	s.awaitOrFail(t, "the commit", func() bool { return sent })
+	s.commandAndRun(t, 0, func(c *admin.Client) error {
+		_, err := c.Move(api.Move{From: s.node(keepers.Last().Owners[0]).name, Replace: 3})
+		return err
+	})
+	s.awaitOrFail(t, "the handover", func() bool {
+		r := s.config.Route(keepers.ID)
+		return r.Window(r.Settled).Owners != keepers.Last().Owners
+	})
+	_ = s.try(other, putOf("b", "second", 10))
+	s.Run(10 * time.Second)
+	if u := s.usageThrough(t, other); u.Files != 1 {
+		t.Errorf("a quota of one file holds %d", u.Files)
+	}
+}
+
+func TestASplitBucketIsCountedRightJustAfterARestart(t *testing.T) {
+	const size = 400 << 10
+	s := splitWithQuota(t, 2, 0, 500<<10)
+	for range 2 { // so that servers share some routes and not others
+		s.commandAndRun(t, 20*time.Second, func(c *admin.Client) error { _, err := c.Move(api.Move{Routes: 1, Replace: 1}); return err })
+	}
+	s.do(t, s.nodes[0], putOf("b", "large", size))
+	for i := range s.nodes {
+		s.Run(20 * time.Second)
+		for _, n := range s.nodes {
+			s.kill(n)
+		}
+		up := slices.Delete(slices.Clone(s.nodes), i, i+1)
+		for _, n := range up {
+			s.boot(n)
+		}
+		s.awaitOrFail(t, "the boots", func() bool { return !slices.ContainsFunc(up, func(n *node) bool { return !n.serving() }) })
+		s.do(t, up[0], getOf("b", "large"))
+		if u := s.usageThrough(t, up[0]); u.Bytes != size {
+			t.Errorf("a file of %d bytes counts as %+v", size, u)
+		}
+		s.boot(s.nodes[i])
+	}
+}
+
+// Claims are kept in memory, and a keeper's 3 s of silence outlast only those whose records arrive in that time.
+func TestAStalledRecordKeepsToTheQuotaThoughItsKeepersRestart(t *testing.T) {
+	s := splitWithQuota(t, 1, 1, 0)
+	keepers, name := s.config.RouteOf(record.Key{Bucket: 1}), "first"
+	for s.config.RouteOf(record.Key{Bucket: 1, Name: name}).ID == keepers.ID {
+		name += "!"
+	}
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return keepers.Last().Owners.Has(n.id) })
+	stalled, other, sent := others[0], others[1], false
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Request.Commit != nil && p.Reply == nil && p.From == stalled.name {
+			p.Delay, sent = p.Delay+8*time.Second, true
+		}
+	}
+	s.on(stalled, func(c *object.Service) { _ = putOf("b", name, 10)(c) }) // either may be refused
+	s.awaitOrFail(t, "the commit", func() bool { return sent })
+	stalled.process.Pause()
+	for _, id := range keepers.Last().Owners {
+		s.kill(s.node(id))
+		s.boot(s.node(id))
+	}
+	s.Run(4 * time.Second)
+	_ = s.try(other, putOf("b", "second", 10))
+	s.Run(15 * time.Second)
 	var broken error
 	if u := s.usageThrough(t, other); u.Files > 1 {
 		broken = fmt.Errorf("a quota of one file holds %d", u.Files)

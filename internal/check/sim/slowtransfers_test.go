@@ -110,3 +110,36 @@ func TestTheSweepTakesNoBlobOfAnUploadWhoseServerPauses(t *testing.T) {
 		t.Fatalf("the upload has ended: %v, with %v", ended, err)
 	}
 }
+
+func TestADownloadOfADeletedBucketOutlastsAPartition(t *testing.T) {
+	const size = 12 * record.MaxBlobSize
+	s := scripted(t, 4, time.Hour, "b")
+	reader, began, ended := s.bystander(), false, false
+	s.do(t, reader, putOf("b", "k", size))
+	var err error
+	s.on(reader, func(co *object.Service) {
+		var file *s3test.File
+		file, err = s3test.Read(co, "b", "k", s3test.Whole)
+		if err == nil {
+			_, err = file.Body.SendTo(blob.Into(&slowClient{reader.process, func() { began = true }}))
+		}
+		ended = true
+	})
+	s.awaitOrFail(t, "the download", func() bool { return began })
+	owner := s.node(s.config.Route(1).Last().Owners[0])
+	s.do(t, reader, putOf("b", "k", -1))
+	s.do(t, reader, deleteB)
+	s.Run(6 * time.Second)
+	if ended {
+		t.Fatalf("the download has ended before the partition, with %v", err)
+	}
+	mend := s.net.Cut(reader.name, owner.name)
+	s.Run(15 * time.Second)
+	mend()
+	if !s.RunUntil(3*time.Minute, func() bool { return ended }) {
+		t.Fatal("the download has not ended")
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -24,7 +24,7 @@ type Held struct {
 	Counting bool
 }
 
-// RouteCount is what a server holds of one route.
+// RouteCount is what a server holds of one route. Its window is zero if the server has yet to catch up after a restart.
 type RouteCount struct {
 	Reach               Reach
 	Files, Bytes, Parts int64

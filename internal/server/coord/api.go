@@ -54,6 +54,8 @@ type Write struct {
 	Abandoned func() bool
 	// Allowed, when set, is asked just before the record is sent. Its error is the write's.
 	Allowed func(record.BucketID) error
+	// HasRoom, when set, is asked before each sending of the record, even one that is in doubt. Its error is the write's.
+	HasRoom func() error
 	// Waited, when set, says how long ago the call arrived whole. A write that is late replaces nothing that began since.
 	Waited func() time.Duration
 	// Since, when set, was made for a write that is sent only once. It replaces nothing that began since, and never expires.

@@ -232,6 +232,11 @@ func (w *writer) commit() (err error) {
 			return errAgain
 		}
 	}
+	if w.HasRoom != nil {
+		if err := w.HasRoom(); err != nil {
+			return err
+		}
+	}
 	if w.Allowed != nil && w.exposure != inDoubt {
 		if err := w.Allowed(w.key.Bucket); err != nil {
 			return err

@@ -1,7 +1,8 @@
 package object
 
 import (
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -12,107 +13,106 @@ import (
 
 // A claim tells other writes about one that the bucket's count does not show yet. Claims are kept in memory by the owners
 // of one of the bucket's routes. Each goes to two of them, so of any two writes at least one hears of the other.
+//
+// A record is sent only while its claim holds, and may arrive much later. So a claim that is not released keeps its room
+// until a keeper has committed the key again, after which the record is either in the count or refused.
 const (
 	// claimLife is how long a claim lasts unless it is renewed, and so how long a dead server's can hold room.
 	claimLife    = 3 * time.Second
 	claimRenewal = claimLife / 3
 	claimTimeout = 2 * time.Second
-	maxClaims    = 1 << 17
 )
 
-// claim asks for room, and holds it until the latch is opened.
-// It returns at least the sum of the other writes' claims. If the keepers do not answer, the quota goes by the count alone.
-func (s *Service) claim(bucket record.BucketID, g growth) (ended *env.Latch, rivals growth) {
-	claim := wire.Claim{Bucket: bucket, ID: s.rt.Uint64(), Files: g.files, Bytes: g.bytes, Records: g.records}
-	replies, _ := s.Records.AskOwners(keepersKey(bucket), wire.Request{Claim: &claim}, claimTimeout)
+// demand is the room that writes ask for. They add only adds if the files that they replace stay as they are,
+// and most if those are deleted first.
+type demand struct{ most, adds growth }
+
+func (d demand) plus(o demand) demand  { return demand{d.most.plus(o.most), d.adds.plus(o.adds)} }
+func (d demand) minus(o demand) demand { return demand{d.most.minus(o.most), d.adds.minus(o.adds)} }
+
+func demandOf(c *wire.Claim) demand {
+	most := growth{c.Files, c.Bytes, c.Records}
+	return demand{most, most.minus(growth{c.FreesFiles, c.FreesBytes, c.FreesRecords})}
+}
+
+func (d demand) claimOn(k record.Key, id uint64) *wire.Claim {
+	frees := d.most.minus(d.adds)
+	return &wire.Claim{
+		Bucket: k.Bucket, Name: k.Name, ID: id, Files: d.most.files, Bytes: d.most.bytes, Records: d.most.records,
+		FreesFiles: frees.files, FreesBytes: frees.bytes, FreesRecords: frees.records,
+	}
+}
+
+// roomClaim is a write's own side of its claim.
+type roomClaim struct {
+	*Service
+	sent *wire.Claim
+	// told are the keepers as the claim was made.
+	told []config.ServerID
+	// until is the Runtime.Elapsed before which two keepers are sure to have the claim. Once it has passed, it stays.
+	until atomic.Int64
+	ended env.Latch
+}
+
+// claimFor asks for room, and renews the claim until it is released or left.
+// It returns at least the sum of the other writes' claims. heard is false if too few keepers have answered.
+func (s *Service) claimFor(k record.Key, d demand) (_ *roomClaim, rivals demand, heard bool) {
+	c := &roomClaim{Service: s, sent: d.claimOn(k, s.rt.Uint64()), told: s.keepers(k.Bucket)}
+	c.until.Store(int64(s.rt.Elapsed() + claimLife))
+	rivals, err := c.renew()
+	s.rt.Go(func() {
+		for !c.ended.Wait(s.rt, claimRenewal) && c.holds() {
+			_, _ = c.renew() // there is time for another try
+		}
+	})
+	return c, rivals, err == nil
+}
+
+// renew returns the other writes' claims.
+func (c *roomClaim) renew() (rivals demand, err error) {
+	asked := c.rt.Elapsed()
+	if len(c.told) > len(config.Owners{}) {
+		c.tellKeepers(c.sent) // some are not asked until their window starts
+	}
+	replies, err := c.Records.AskOwners(keepersKey(c.sent.Bucket), wire.Request{Claim: c.sent}, claimTimeout)
 	for _, r := range replies {
 		// Two keepers may know different claims, so their sums are added. Counting one twice only delays a write.
-		rivals = rivals.plus(growthOf(r.Claimed))
+		rivals = rivals.plus(demandOf(r.Claimed))
 	}
-	ended = new(env.Latch)
-	s.rt.Go(func() {
-		for !ended.Wait(s.rt, claimRenewal) {
-			s.tellKeepers(claim)
-		}
-		s.tellKeepers(wire.Claim{Bucket: claim.Bucket, ID: claim.ID})
-	})
-	return ended, rivals
+	if err == nil && c.holds() {
+		c.until.Store(int64(asked + claimLife))
+	}
+	return rivals, err
 }
+
+// holds reports whether every write since the claim was made has heard of it.
+func (c *roomClaim) holds() bool {
+	isNew := func(id config.ServerID) bool { return !slices.Contains(c.told, id) }
+	return c.rt.Elapsed() < time.Duration(c.until.Load()) && !slices.ContainsFunc(c.keepers(c.sent.Bucket), isNew)
+}
+
+// release is for a write of which nothing can still arrive.
+func (c *roomClaim) release() {
+	c.leave()
+	c.tellKeepers(&wire.Claim{Bucket: c.sent.Bucket, ID: c.sent.ID})
+}
+
+// leave lets the claim lapse, so that the keepers settle its write.
+func (c *roomClaim) leave() { c.ended.Open() }
 
 // keepersKey is a key of the route whose owners keep a bucket's claims.
 func keepersKey(bucket record.BucketID) record.Key { return record.Key{Bucket: bucket} }
 
-func (s *Service) tellKeepers(claim wire.Claim) {
-	r := s.Config().RouteOf(keepersKey(claim.Bucket))
+func (s *Service) keepers(bucket record.BucketID) []config.ServerID {
+	r := s.Config().RouteOf(keepersKey(bucket))
 	if r == nil {
-		return
+		return nil
 	}
-	for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
-		s.peers.Send(id, wire.Request{Claim: &claim}, claimTimeout, func(*wire.Reply, error) {})
-	}
+	return config.OwnersOf(r.Consulted(r.Last().Num))
 }
 
-func growthOf(c *wire.Claim) growth { return growth{c.Files, c.Bytes, c.Records} }
-
-// KeepClaim makes, renews or releases another server's claim, and answers with the sum of the bucket's other claims.
-func (s *Service) KeepClaim(claim *wire.Claim) *wire.Reply {
-	g := s.meters.claims.put(claim, s.rt.Elapsed())
-	return &wire.Reply{Claimed: &wire.Claim{Files: g.files, Bytes: g.bytes, Records: g.records}}
-}
-
-// claimTable is the claims that this server keeps.
-type claimTable struct {
-	mu     sync.Mutex
-	claims map[uint64]keptClaim
-	totals map[record.BucketID]growth
-	// queue has an element for each time that a claim was put, in order. Only a claim's last one ends it.
-	queue []claimExpiry
-}
-
-// keptClaim stays after its release, with no growth, so that a late copy of the claim takes no room.
-type keptClaim struct {
-	bucket  record.BucketID
-	growth  growth
-	expires time.Duration
-}
-
-type claimExpiry struct {
-	id uint64
-	at time.Duration
-}
-
-func (t *claimTable) put(claim *wire.Claim, now time.Duration) (others growth) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.claims == nil {
-		t.claims, t.totals = map[uint64]keptClaim{}, map[record.BucketID]growth{}
-	}
-	t.expire(now)
-	next := keptClaim{claim.Bucket, growthOf(claim), now + claimLife}
-	old, known := t.claims[claim.ID]
-	if known && old.growth == (growth{}) {
-		next.growth = growth{}
-	}
-	t.claims[claim.ID] = next
-	t.queue = append(t.queue, claimExpiry{claim.ID, next.expires})
-	t.add(claim.Bucket, next.growth.minus(old.growth))
-	return t.totals[claim.Bucket].minus(next.growth)
-}
-
-func (t *claimTable) expire(now time.Duration) {
-	for len(t.queue) > 0 && (t.queue[0].at <= now || len(t.queue) >= maxClaims) {
-		due := t.queue[0]
-		t.queue = t.queue[1:]
-		if kept := t.claims[due.id]; kept.expires == due.at {
-			t.add(kept.bucket, growth{}.minus(kept.growth))
-			delete(t.claims, due.id)
-		}
-	}
-}
-
-func (t *claimTable) add(bucket record.BucketID, g growth) {
-	t.totals[bucket] = t.totals[bucket].plus(g)
-	if t.totals[bucket] == (growth{}) {
-		delete(t.totals, bucket)
+func (s *Service) tellKeepers(claim *wire.Claim) {
+	for _, id := range s.keepers(claim.Bucket) {
+		s.peers.Send(id, wire.Request{Claim: claim}, claimTimeout, func(*wire.Reply, error) {})
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/sys/env"
 )
 
 const (
@@ -37,8 +36,17 @@ func (g growth) within(room growth) bool {
 	return g.files <= max(room.files, 0) && g.bytes <= max(room.bytes, 0) && g.records <= max(room.records, 0)
 }
 
+// fitsWhere reports whether g fits in each of the ways in which some write makes the bucket grow.
+func (g growth) fitsWhere(grown, room growth) bool {
+	return (grown.files == 0 || g.files <= room.files) && (grown.bytes == 0 || g.bytes <= room.bytes) && (grown.records == 0 || g.records <= room.records)
+}
+
 func (g growth) plus(o growth) growth {
 	return growth{g.files + o.files, g.bytes + o.bytes, g.records + o.records}
+}
+
+func (g growth) orMore(o growth) growth {
+	return growth{max(g.files, o.files), max(g.bytes, o.bytes), max(g.records, o.records)}
 }
 
 func (g growth) minus(o growth) growth {
@@ -92,6 +100,8 @@ type measurement struct {
 	servers int64
 }
 
+func (m measurement) usable() bool { return m.Certainty != wire.Unknown && !m.lacksRoute }
+
 func (m *meter) room(seen measurement) growth {
 	return limitOf(m.quota).minus(growth{seen.Files, seen.Bytes, seen.Files + seen.parts})
 }
@@ -127,12 +137,16 @@ func (m *meter) likelyFits(g growth) bool {
 
 // admit decides on a write that has made its claim, by a measurement that began after that.
 // It makes this server's part of the room that is left its allowance.
-func (m *meter) admit(g, rivals growth, seen measurement) bool {
+//
+// Any file that a rival replaces may have been deleted just before the count, so rivals count at their most. A write that adds
+// nothing has to fit too if a rival adds something, since that rival may not have heard of it.
+func (m *meter) admit(own, others demand, seen measurement) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	uncounted := m.spent.minus(seen.ended)
-	room := m.room(seen).minus(seen.doubt).minus(rivals)
-	ok := g.within(room.minus(uncounted))
+	g, rivals := own.adds, others.most
+	room := m.room(seen).minus(seen.doubt).minus(seen.guessed).minus(rivals)
+	ok := g.fitsWhere(own.adds.plus(others.adds), room.minus(uncounted))
 	if ok {
 		room = room.minus(g)
 	}
@@ -145,7 +159,7 @@ func (m *meter) admit(g, rivals growth, seen measurement) bool {
 
 // refusal says why a write does not fit beside what is stored, however the writes under way end. It is nil if it may fit.
 func (m *meter) refusal(g growth, seen measurement) error {
-	room, limit := m.room(seen).plus(seen.doubt), limitOf(m.quota)
+	room, limit := m.room(seen).plus(seen.doubt).plus(seen.guessed), limitOf(m.quota)
 	switch {
 	case g.within(room):
 		return nil
@@ -158,15 +172,6 @@ func (m *meter) refusal(g growth, seen measurement) error {
 		return fmt.Errorf("%w: it holds %d bytes, and may hold %d", ErrOverQuota, seen.Bytes, limit.bytes)
 	}
 	return fmt.Errorf("%w: it holds %d bytes, this write adds %d, and it may hold %d", ErrOverQuota, seen.Bytes, g.bytes, limit.bytes)
-}
-
-// charge is the room that a write holds until it ends. The zero charge holds none.
-type charge struct{ release func() }
-
-func (c charge) end() {
-	if c.release != nil {
-		c.release()
-	}
 }
 
 func (s *Service) measureFor(m *meter, id record.BucketID) measurement {
@@ -219,76 +224,20 @@ func (w quota) checkRoom() error {
 	return err
 }
 
-// takeRoom holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
-// so it depends on no control plane, and a handover or restart loses nothing that lasts longer than a write.
-func (w quota) takeRoom() (charge, error) {
-	m, g := w.metered()
-	switch {
-	case m == nil:
-		return charge{}, nil
-	case m.spend(g):
-		return charge{func() { m.end(g) }}, nil
-	}
-	return w.claimRoom(m, g)
-}
-
-// claimRoom claims first and counts second. So any other write is among the claims, or is in the count,
-// or will hear of this one. Rivals that keep each other out all withdraw, and try again after random waits.
-func (w quota) claimRoom(m *meter, most growth) (charge, error) {
-	began := w.rt.Elapsed()
-	count := func() measurement {
-		seen := w.measureFor(m, w.key.Bucket)
-		if w.rt.Elapsed()-began > doubtFor {
-			seen.doubt = growth{}
-		}
-		return seen
-	}
-	var backoff env.Backoff
-	for likely := m.likelyFits(most); w.rt.Elapsed()-began < coord.Patience; likely = false {
-		g, tried := most, w.rt.Elapsed()
-		if !likely {
-			// A write that cannot fit makes no claim, which could keep out one that can.
-			var err error
-			if g, err = w.addition(m, most, count()); err != nil || g == (growth{}) {
-				return charge{}, err
-			}
-		}
-		claim, rivals := w.claim(w.key.Bucket, g)
-		// If the owners answer and none can count the bucket, the write is admitted unchecked: a quota must not stop a bucket that serves.
-		if seen := count(); !seen.unanswered && (seen.Certainty == wire.Unknown || m.admit(g, rivals, seen)) {
-			return charge{func() { w.releaseOnceCounted(claim) }}, nil
-		}
-		claim.Open()
-		backoff.Wait(w.rt, w.rt.Elapsed()-tried)
-	}
-	return charge{}, fmt.Errorf("%w: other writes hold the rest of the quota", coord.ErrUnavailable)
-}
-
 // addition returns what the write adds beyond the file that it replaces, or an error if that cannot fit.
-func (w quota) addition(m *meter, g growth, seen measurement) (growth, error) {
-	// If no owner has answered, this read also waits for them, as the write would.
-	present, err := w.Records.Confirmed(w.key, coord.Patience)
-	if err != nil {
+func (w quota) addition(m *meter, most growth, seen measurement) (growth, error) {
+	g, err := w.beyondPresent(most)
+	if err != nil || !seen.usable() {
 		return g, err
-	}
-	if present.Live {
-		g = growth{bytes: max(w.size-present.Size, 0)}
-	}
-	if seen.Certainty == wire.Unknown {
-		return g, nil
 	}
 	return g, m.refusal(g, seen)
 }
 
-// releaseOnceCounted ends the claim of a write that has ended. A split bucket's count has only two thirds of the write
-// until the third owner has it too.
-func (w quota) releaseOnceCounted(claim *env.Latch) {
-	if b := w.Config().Bucket(w.key.Bucket); b == nil || len(b.Routes) == 1 {
-		claim.Open()
-		return
+func (w quota) beyondPresent(most growth) (growth, error) {
+	// If no owner has answered, this read also waits for them, as the write would.
+	present, err := w.Records.Confirmed(w.key, coord.Patience)
+	if present.Live {
+		return growth{bytes: max(w.size-present.Size, 0)}, err
 	}
-	w.rt.Go(func() {
-		env.Sleep(w.rt, splitGrace)
-		claim.Open()
-	})
+	return most, err
 }

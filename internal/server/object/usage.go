@@ -53,8 +53,10 @@ type usage struct {
 	wire.BucketUsage
 	parts int64
 	doubt growth
-	// unanswered says that no server has answered in time, as when this one has stalled.
-	unanswered bool
+	// guessed is how far off the count can be while owners are counting a split bucket's routes, and their shares stand in.
+	guessed growth
+	// lacksRoute says that no owner that has caught up has spoken for some route. No quota may go by what stands in for that.
+	lacksRoute bool
 }
 
 // amount is what one server holds of one route.
@@ -74,6 +76,11 @@ type routeReadings struct {
 	// shares are the route's share of each server's count of the whole bucket. counts are of the route alone.
 	shares, counts []reading
 	servers        []config.ServerID
+	// unproven are the counts of owners that have yet to catch up, as after a restart.
+	unproven []amount
+	// counting is set if a server will soon have a count, and whole is the most that any has of all the bucket.
+	counting bool
+	whole    growth
 }
 
 // measure asks each owner of the buckets once. Once two have answered for every route, it gives the others only grace.
@@ -97,7 +104,7 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 	for _, id := range slices.Sorted(maps.Keys(questions)) {
 		s.peers.Post(answers, id, wire.Request{Measure: questions[id]}, measureTimeout)
 	}
-	deadline, unheard, answered := s.rt.Elapsed()+measureTimeout, len(readings), 0
+	deadline, unheard := s.rt.Elapsed()+measureTimeout, len(readings)
 	for range questions {
 		a, ok := answers.Take(deadline - s.rt.Elapsed())
 		if !ok {
@@ -106,7 +113,7 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 		if a.Problem() != nil {
 			continue
 		}
-		unheard, answered = unheard-credit(cfg, readings, a), answered+1
+		unheard -= credit(cfg, readings, a)
 		if unheard == 0 {
 			deadline = min(deadline, s.rt.Elapsed()+grace)
 		}
@@ -117,7 +124,6 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 	all := make([]usage, len(buckets))
 	for i, b := range buckets {
 		all[i] = usageOf(cfg, b, readings)
-		all[i].unanswered = answered == 0
 	}
 	return all
 }
@@ -142,11 +148,18 @@ func credit(cfg *config.Config, readings map[config.RouteID]*routeReadings, answ
 				share := cfg.Route(reach.Route).Span.Share() / held.Share
 				a := amount{float64(held.Files) * share, float64(held.Bytes) * share, float64(held.Parts) * share}
 				r.shares = append(r.shares, reading{a, answer.From, reach.Window, mixed})
+				r.counting = r.counting || held.Counting
+				r.whole = r.whole.orMore(growth{held.Files, held.Bytes, held.Files + held.Parts})
 			}
 		}
 		for _, c := range held.Counts {
-			if r := of(c.Reach.Route); r != nil {
-				r.counts = append(r.counts, reading{amount{float64(c.Files), float64(c.Bytes), float64(c.Parts)}, answer.From, c.Reach.Window, false})
+			a := amount{float64(c.Files), float64(c.Bytes), float64(c.Parts)}
+			if c.Reach.Window == 0 {
+				if r := readings[c.Reach.Route]; r != nil {
+					r.unproven = append(r.unproven, a)
+				}
+			} else if r := of(c.Reach.Route); r != nil {
+				r.counts = append(r.counts, reading{a, answer.From, c.Reach.Window, false})
 			}
 		}
 	}
@@ -182,6 +195,9 @@ func (all *routeReadings) current(r *config.Route, among []reading) (amounts []a
 func countsByRoute(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*routeReadings) bool {
 	return !slices.ContainsFunc(b.Routes, func(ref config.RouteRef) bool {
 		r, all := cfg.Route(ref.ID), readings[ref.ID]
+		if len(all.shares) == 0 && len(all.unproven) > 0 {
+			return false
+		}
 		return len(all.current(r, all.counts)) < min(max(len(all.current(r, all.shares)), 1), config.Quorum)
 	})
 }
@@ -189,6 +205,8 @@ func countsByRoute(cfg *config.Config, b *config.Bucket, readings map[config.Rou
 func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*routeReadings) usage {
 	u := usage{BucketUsage: wire.BucketUsage{Name: b.Name, Quota: b.Quota}}
 	var sum amount
+	var most growth
+	counting := false
 	heard, counted, byRoute := 0.0, true, countsByRoute(cfg, b, readings)
 	for _, ref := range b.Routes {
 		r, said := cfg.Route(ref.ID), readings[ref.ID]
@@ -196,9 +214,12 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*
 		if byRoute {
 			all = said.current(r, said.counts)
 		}
+		counting, most = counting || said.counting, most.plus(said.whole)
 		if len(all) == 0 {
-			counted = false
-			continue
+			counted, u.lacksRoute = false, true
+			if all = said.unproven; !byRoute || len(all) == 0 {
+				continue
+			}
 		}
 		a, sure := mean(all), len(all) == len(config.Owners{}) && len(r.Planned) == 0 && len(config.OwnersOf(r.Windows)) == len(all)
 		sure = sure && !slices.ContainsFunc(said.shares, func(x reading) bool { return x.mixed })
@@ -215,6 +236,10 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*
 	}
 	u.Files, u.Bytes, u.Certainty = int64(math.Round(sum.files/heard)), int64(math.Round(sum.bytes/heard)), wire.Estimated
 	u.parts = int64(math.Round(sum.parts / heard))
+	if counting && !byRoute && len(b.Routes) > 1 {
+		// No route holds more than its owner does of the whole bucket.
+		u.guessed = most
+	}
 	if counted {
 		u.Certainty = wire.Counted
 	}

@@ -84,17 +84,18 @@ func (c *content) store() (err error) {
 }
 
 // Commit implements Staged. It keeps within the bucket's quota.
-func (c *content) Commit(meta record.Meta) (record.Version, error) {
+func (c *content) Commit(meta record.Meta) (_ record.Version, err error) {
 	req, waited := &c.req, c.waited()
 	c.value.Meta = meta
+	room := &charge{quota: c.quotaOf(c.key, c.value.Size)}
 	if c.value.Live {
-		room, err := c.quotaOf(c.key, c.value.Size).takeRoom()
-		if err != nil {
+		if err := room.take(); err != nil {
 			return record.Version{}, err
 		}
-		defer room.end()
+		defer func() { room.end(err) }()
 	}
 	w := c.gated(coord.Write{Value: c.value, If: req.If, Abandoned: req.Abandoned, Call: req.Call, Reserved: req.Reserved, Since: req.Since, Watch: c.watch}, c.checks...)
+	w.HasRoom = room.confirm
 	if !record.Internal(c.key.Name) { // any other is written once
 		w.Waited = waited
 	}

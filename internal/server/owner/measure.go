@@ -46,9 +46,11 @@ func (o *Owner) measure(id record.BucketID) wire.Held {
 	for _, r := range c.RoutesIn(record.Span{Bucket: id, To: 1<<64 - 1}) {
 		v := o.apply(c, r.ID)
 		window := o.reach(v)
+		reach := wire.Reach{Route: r.ID, Window: window}
 		if window != 0 {
-			reach := wire.Reach{Route: r.ID, Window: window}
 			held.Routes = append(held.Routes, reach)
+		}
+		if window != 0 || v.holding != nil && r.Windows[0].Owners.Has(o.Self) {
 			if count, known := o.Store.CountOf(r.Span); known {
 				held.Counts = append(held.Counts, wire.RouteCount{Reach: reach, Files: count.Files, Bytes: count.Bytes, Parts: count.Parts})
 			}

@@ -15,7 +15,7 @@ package reclaim
 //     frees what lost notes left.
 //   - Holds: A download of several blobs tells the key's owners twice a second, and nothing that it holds is dropped. A
 //     hold lapses after 10 s. Once its bucket is deleted it tells every server, and they wait 2 s to hear of that, and
-//     as long again after a pause.
+//     as long again after a pause. They also ask the blobs' holders, which a download cannot do without.
 //
 // # Erasing in time
 //

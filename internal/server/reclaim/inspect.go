@@ -35,6 +35,7 @@ func (r *Reclaimer) examine(notes []owner.Note) (all []*inquiry) {
 			q.windows, q.answers, tested = route.Windows[:1], nil, append(tested, q)
 		}
 	}
+	r.askHoldersOfDeleted(cfg, all)
 	r.ask(later, tested, true)
 	for _, q := range tested {
 		q.verdict, q.unread = sweepVerdict(&q.windows[0], q.answers), unread(q.answers)
