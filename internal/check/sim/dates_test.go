@@ -132,3 +132,16 @@ func TestAFileInABucketThatWasMadeAgainSaysWhetherItsSecondIsShared(t *testing.T
 		}
 	}
 }
+
+// datedK saves the key "k", and returns what its record says of its date.
+func (s *sim) datedK(t *testing.T) (meta record.Meta) {
+	s.do(t, s.nodes[0], putOf("b", "k", 1))
+	s.do(t, s.nodes[0], func(c *object.Service) error {
+		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
+		if err == nil {
+			meta = file.Meta
+		}
+		return err
+	})
+	return meta
+}

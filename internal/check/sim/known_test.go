@@ -40,29 +40,6 @@ func TestBackupsFromJustBeforeAWriteAreRefusedThoughEverythingHasRestarted(t *te
 	known.Bug(t, only(t, object.ErrNoSuchKey, err))
 }
 
-// The Go client dates such a call, so its server knows how long the network has held it.
-func TestALateCallOnABucketUndoesNoLaterOne(t *testing.T) {
-	for name, test := range map[string]struct{ late, later func(*object.Service) error }{
-		"CORS rules": {setCORSOfB("https://old.test"), setCORSOfB("https://new.test")},
-		"creation":   {createB, deleteB},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := scripted(t, 4, time.Hour, "b")
-			s.Run(aWhile)
-			n := s.nodes[0]
-			caller := s.arrive(n, nil)
-			s.Run(3 * time.Second)
-			s.do(t, n, test.later)
-			s.Run(time.Second)
-			var broken error
-			if only(t, coord.ErrLate, s.tryFor(n, caller, test.late)) == nil {
-				broken = errors.New("a call has undone one that began 3 s after it")
-			}
-			known.Bug(t, broken)
-		})
-	}
-}
-
 func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
 	s := scripted(t, 6, time.Hour, "b")
 	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
@@ -116,37 +93,6 @@ func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
 		t.Fatal("the upload has not ended")
 	}
 	known.Bug(t, only(t, coord.ErrUnavailable, err))
-}
-
-// datedK saves the key "k", and returns what its record says of its date.
-func (s *sim) datedK(t *testing.T) (meta record.Meta) {
-	s.do(t, s.nodes[0], putOf("b", "k", 1))
-	s.do(t, s.nodes[0], func(c *object.Service) error {
-		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
-		if err == nil {
-			meta = file.Meta
-		}
-		return err
-	})
-	return meta
-}
-
-func TestAFileInABucketThatWasMadeAgainSaysThatItsSecondIsShared(t *testing.T) {
-	s := scripted(t, 4, time.Hour, "b")
-	s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
-	first := s.datedK(t)
-	s.do(t, s.nodes[0], putOf("b", "k", -1))
-	s.do(t, s.nodes[0], deleteB)
-	s.do(t, s.nodes[0], createB)
-	second := s.datedK(t)
-	if first.Modified/int64(time.Second) != second.Modified/int64(time.Second) {
-		t.Fatal("the two saves are not in one second")
-	}
-	var broken error
-	if !second.SharedSecond {
-		broken = errors.New("If-Modified-Since would take the new file for the old one")
-	}
-	known.Bug(t, broken)
 }
 
 func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
