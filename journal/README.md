@@ -262,6 +262,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Short headers took a server past its memory (K120)](headers-that-took-memory.md)
 - [Failed TLS handshakes flooded the log](handshakes-that-flooded-the-log.md)
 - [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
+- [A redeploy made nginx refuse everybody](a-redeploy-shut-nginx.md)
+- [Behind a proxy, a form got an http URL](a-forms-location-behind-a-proxy.md)
+- [Behind HAProxy, `aws s3 sync` skipped files and exited 0 (open)](a-sync-that-skipped-files.md)
 - [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)
 - [Slow forms passed the memory limit (K122)](slow-forms-and-memory.md)
 - [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)

@@ -4,6 +4,8 @@ package test
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -18,4 +20,20 @@ func TestHAProxyBreaksOffALargeUploadIfItsServerFreezes(t *testing.T) {
 		broken = errors.New("the upload is still waiting")
 	}
 	known.Bug(t, broken)
+}
+
+// A write that fails leaves the AWS CLI's thread unable to use TLS, and the CLI then skips files in silence.
+func TestHAProxyTakesTheRestOfAnUploadWhoseServerHasDied(t *testing.T) {
+	const size = 256 << 20
+	conn := stubBehindHAProxy(t, func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.CopyN(io.Discard, r.Body, 1<<20)
+		panic(http.ErrAbortHandler)
+	})
+	_, err := fmt.Fprintf(conn, "PUT /files/k HTTP/1.1\r\nHost: any\r\nContent-Length: %d\r\n\r\n", size)
+	must(t, err)
+	step := make([]byte, 1<<20)
+	for sent := 0; sent < size && err == nil; sent += len(step) {
+		_, err = conn.Write(step)
+	}
+	known.Bug(t, err)
 }

@@ -147,3 +147,34 @@ func TestNginxPassesTheLargestHeaderOfAnAnswer(t *testing.T) {
 	same(t, "the status", response.StatusCode, http.StatusOK)
 	same(t, "the scheme", response.Header.Get("Location"), "https")
 }
+
+// nginx avoids a server for 10 s after one failure. A redeploy can pass all of them in less.
+func TestNginxServesOnceEveryServerHasFailedAndIsBack(t *testing.T) {
+	var failing atomic.Bool
+	var endpoints []string
+	for range 3 {
+		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			if failing.Load() {
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		t.Cleanup(server.Close)
+		endpoints = append(endpoints, server.URL)
+	}
+	url, dir := behindNginx(t, endpoints...)
+	trust, err := certs.Trust(filepath.Join(dir, "ca.pem"))
+	must(t, err)
+	status := func(method string) int {
+		r, err := http.NewRequestWithContext(t.Context(), method, url+"/files/k", nil)
+		must(t, err)
+		response, err := (&http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}).RoundTrip(r)
+		must(t, err)
+		must(t, response.Body.Close())
+		return response.StatusCode
+	}
+	failing.Store(true)
+	same(t, "the status while all fail", status(http.MethodGet), http.StatusBadGateway)
+	failing.Store(false)
+	same(t, "a read's status", status(http.MethodGet), http.StatusOK)
+	same(t, "a write's status", status(http.MethodPut), http.StatusOK)
+}

@@ -17,6 +17,9 @@ import (
 // maxBacklog is more than a download has in hand when its client falls behind, and more than any document.
 const maxBacklog = 32 << 20
 
+// forwardedProtoHeader is set by proxies, to the scheme that their client has used.
+const forwardedProtoHeader = "X-Forwarded-Proto"
+
 // proxiedSpans is how many idle timeouts a proxy gets at once. Its sockets hold megabytes, and it takes more only when a third of
 // that is free, so a steady slow client behind it looks stalled for minutes. The proxy itself judges that client.
 const proxiedSpans = 10
@@ -43,7 +46,7 @@ type backlog struct {
 
 func (q *request) newBacklog(socket *cork.Conn) backlog {
 	idle := q.limits.idle
-	if q.r.Header["X-Forwarded-Proto"] != nil {
+	if q.r.Header[forwardedProtoHeader] != nil {
 		idle *= proxiedSpans
 	}
 	return backlog{turn: &q.turn, idle: idle, socket: socket.Conn, spooled: q.Spool.Queue()}

@@ -115,9 +115,25 @@ func (q *request) adoptForm() (err error) {
 		}
 		headers[name] = append(headers[name], values...)
 	}
-	q.r = q.r.WithContext(q.r.Context()) // a copy, since net/http still needs the original
+	if next := f.redirect(); next != nil && len(next.String()) > maxRedirectBytes {
+		return invalidArgument("The field success_action_redirect may take 8 KiB once it is escaped.")
+	}
+	headers[forwardedProtoHeader] = q.r.Header[forwardedProtoHeader] // the proxy's, and not the form's
+	q.r = q.r.WithContext(q.r.Context())                             // a copy, since net/http still needs the original
 	q.r.Header = headers
 	return nil
+}
+
+// maxRedirectBytes keeps the answer's header within what proxies take.
+const maxRedirectBytes = 8 << 10
+
+// redirect returns where the form sends its browser afterwards, or nil.
+func (f *form) redirect() *url.URL {
+	next, err := url.Parse(f.fields.Get("success_action_redirect"))
+	if err != nil || next.Host == "" {
+		return nil
+	}
+	return next
 }
 
 // postObject stores a form's file. A write needs its size first, which a form does not state, so the file waits in the spool.
@@ -177,7 +193,7 @@ func (q *request) spoolPatiently(spooled *spool.Queue, data []byte) error {
 func (q *request) answerForm(etag string) error {
 	location := q.location(strings.TrimSuffix(q.r.URL.Path, "/") + "/" + q.key)
 	fields := q.form.fields
-	if next, err := url.Parse(fields.Get("success_action_redirect")); err == nil && next.Host != "" {
+	if next := q.form.redirect(); next != nil {
 		added := "bucket=" + q.bucket + "&key=" + url.QueryEscape(q.key) + "&etag=" + url.QueryEscape(quoted(etag))
 		next.RawQuery = strings.TrimPrefix(next.RawQuery+"&"+added, "&")
 		q.set("Location", next.String())

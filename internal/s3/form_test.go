@@ -83,6 +83,27 @@ func TestAFormChoosesItsAnswer(t *testing.T) {
 	}
 }
 
+// An answer with too large a header would count against its server in a proxy.
+func TestAFormWithAHugeRedirectIsRefused(t *testing.T) {
+	f := start(t)
+	f.put("up/k", "old")
+	signed := f.signForm(time.Minute, []any{"starts-with", "$success_action_redirect", ""})
+	got := f.post(f.formRequest(signed, fields{"success_action_redirect": "https://app.test/" + strings.Repeat("é", 12000)}, "new"))
+	if got.status != http.StatusBadRequest {
+		t.Errorf("got status %d", got.status)
+	}
+	f.holds("up/k", "old")
+}
+
+func TestAFormsLocationHasItsProxysScheme(t *testing.T) {
+	f := start(t)
+	r := f.formRequest(f.signForm(time.Minute), nil, "")
+	r.Header.Set("X-Forwarded-Proto", "https")
+	if got := f.post(r).header.Get("Location"); !strings.HasPrefix(got, "https://") {
+		t.Errorf("the location is %q", got)
+	}
+}
+
 func TestAFormIsHeldToItsPolicy(t *testing.T) {
 	f := start(t)
 	f.put("up/k", "old")
