@@ -301,6 +301,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A restore succeeded, and left what a salvage had undone](a-restore-after-a-salvage.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A server could not start with no inode at all](no-inode-at-all.md)
+- [A damaged copy beside a whole stripe was not made again](a-copy-beside-a-stripe.md)
 - [A bad sector in an index needed an operator](a-bad-sector-in-an-index.md)
 - [A machine that reboots beside a dead owner (open after a crash)](a-reboot-beside-a-dead-owner.md)
 - [A server in a crash loop was never replaced](a-crash-loop.md)

@@ -259,7 +259,7 @@ func (s *sim) threePieces(k record.Key, file *record.Record) error {
 			if g == nil {
 				return fmt.Errorf("the group of blob %v has been deleted", blobText(b.ID))
 			}
-			// Where coding has stopped, a whole stripe may keep some of its copies. One that rots is not made again (rule B6).
+			// Where coding has stopped, a whole stripe may keep only some of its copies: the others went while it was under way.
 			lacksCopy := slices.ContainsFunc(g.Holders[:config.Copies], func(id config.ServerID) bool { return !s.hasPiece(s.node(id), b.ID) })
 			if g.IsWide() && (s.isCodable(g, b) || lacksCopy) {
 				if err := s.wholeStripe(g, b, content, offset); err != nil {

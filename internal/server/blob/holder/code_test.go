@@ -473,6 +473,25 @@ func TestTheCopyOfACodedBlobDoesNotSpread(t *testing.T) {
 	r.checkTidy(true)
 }
 
+// Coding stops where a stripe alone would not be safe, so the copies beside it are no surplus.
+func TestACopyBesideAWholeStripeIsMadeAgainWhereCodingHasStopped(t *testing.T) {
+	r := newWideRig(t, 3, 3)
+	x := r.save(1)
+	for slot := range r.group().Holders {
+		r.plant(x, slot)
+	}
+	settings := r.config.Settings
+	settings.Code = config.NoCode
+	r.change(config.Delta{Settings: &settings})
+	r.wait(aWhile)
+	r.rot(r.holder(2), x)
+	r.call(r.holder(2), wire.Request{GetCopy: &wire.GetCopy{Blob: x.ID, To: record.MaxBlobSize}})
+	r.wait(ample)
+	if !r.kinds(r.holder(2), x).Has(record.Copy) {
+		t.Error("copies: the damaged one has not been made again")
+	}
+}
+
 // The coder has heard that the first blob is dead, and will never code it.
 func TestADeadCopyHoldsUpNoSurplusBehindIt(t *testing.T) {
 	r := newWideRig(t, 3, 3)

@@ -57,6 +57,10 @@ func TestADiskThatGoesWhileItsServerIsDownIsAFaultUntilItReturns(t *testing.T) {
 func TestADiskThatComesBackOlderOrWithoutItsStandInIsStillAFault(t *testing.T) {
 	for name, comeBack := range map[string]func(r *rig, a *server, home int, old *disk.Mem){
 		"older": func(_ *rig, a *server, home int, old *disk.Mem) { a.disks[home] = old },
+		"older, after a power cut": func(r *rig, a *server, home int, old *disk.Mem) {
+			r.cutPower(a)
+			a.disks[home] = old
+		},
 		"alone": func(r *rig, a *server, home int, _ *disk.Mem) {
 			r.put(a, r.servers[1])
 			clear(a.absent)

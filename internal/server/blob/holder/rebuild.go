@@ -41,6 +41,9 @@ func (h *Holder) rebuild(g *group, c *config.Group, ids []record.BlobID) (r rebu
 	wanted := map[record.BlobID]record.PieceKinds{}
 	for _, s := range r.blobs {
 		wanted[s.blob] = s.wanted(g.needs)
+		if !h.Peers.Feed.Current().Codes(c) { // the stripe alone may not be safe, so no copy is surplus
+			wanted[s.blob] |= s.all() & g.needs & record.Copy.Set()
+		}
 	}
 	r.uncalled = slices.DeleteFunc(ids, func(id record.BlobID) bool { return wanted[id.Blob()].Has(id.Kind()) })
 
