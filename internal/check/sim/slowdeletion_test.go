@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
 )
 
 // emptiedWithAnOwnerDown returns a bucket of tombstones, each page of which takes long to list.
@@ -30,6 +31,32 @@ func emptiedWithAnOwnerDown(t *testing.T) *bigFolder {
 func TestABucketThatTakesLongToListIsDeleted(t *testing.T) {
 	f := emptiedWithAnOwnerDown(t)
 	f.do(t, f.outsider(), func(c *object.Service) error { return c.DeleteBucket("b") })
+}
+
+func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
+	for name, read := range map[string]func(*object.Service) error{
+		"HeadBucket": func(c *object.Service) error { return c.HeadBucket("b") },
+		"read":       func(c *object.Service) error { _, err := c.Records.Get(coord.Named("b", "k"), true); return err },
+		"listing": func(c *object.Service) error {
+			_, err := c.List("b", coord.Selection{Prefix: "none", Limit: 1})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := emptiedWithAnOwnerDown(t)
+			n, reading := f.outsider(), true
+			f.on(n, func(c *object.Service) {
+				for reading {
+					if err := read(c); err != nil && !errors.Is(err, coord.ErrNoSuchBucket) {
+						t.Errorf("the reader: %v", err)
+					}
+					env.Sleep(n.process, time.Second)
+				}
+			})
+			f.do(t, n, deleteB)
+			reading = false
+		})
+	}
 }
 
 func TestAPageCostsLittleWithAnOwnerDown(t *testing.T) {

@@ -57,6 +57,7 @@ func (c *Coordinator) FindBucket(name string) (*config.Config, *config.Bucket, e
 // so it needs no control plane.
 func (c *Coordinator) ProbeBucket(name string, timeout time.Duration) error {
 	o := c.newOp(Named(name, "")).within(timeout)
+	o.peek = new(peek) // it shows no file
 	return o.run(func() error {
 		_, err := o.query(question{})
 		return err

@@ -82,6 +82,7 @@ type op struct {
 	ownWindow record.WindowNum
 	// closing lets the request run under a closed window.
 	closing bool
+	peek    *peek // set while a read peeks, and shared with the requests that it makes
 	// onProgress, when set, is called after each step of a long request.
 	onProgress func()
 

@@ -46,4 +46,4 @@ package coord
 // Deleting a bucket appends a closed window, under which other requests wait, and lists the bucket under it. That fences
 // the older windows, so a racing write is either seen or never acknowledged. The deleter then writes a one-time verdict
 // record, and asks the controller to delete. A request that has waited 2 s writes the opposite verdict, and goes on if
-// that wins. So no request depends on the controller.
+// that wins. A read that finds no file neither waits nor votes. So no request depends on the controller, unless "delete" has won.

@@ -48,7 +48,15 @@ type lister struct {
 	misses, plainLeft int
 }
 
-func (o *op) list(s Selection) (Page, error) {
+func (o *op) list(s Selection) (page Page, err error) {
+	err = o.peeking(func() (bool, error) {
+		page, err = o.fillPage(s)
+		return len(page.Files) > 0, err
+	})
+	return page, err
+}
+
+func (o *op) fillPage(s Selection) (Page, error) {
 	l := lister{op: o, Selection: s, routes: map[config.RouteID]*op{}}
 	for !l.page.Last && len(l.page.Files) < l.Limit {
 		var s *survey
@@ -125,7 +133,7 @@ func (l *lister) confirm(c *candidate) (err error) {
 		return ErrAbandoned
 	}
 	r := reader{op: l.newOp(ByID(record.Key{Bucket: l.key.Bucket, Name: c.Name}))}
-	r.closing = l.closing
+	r.closing, r.peek = l.closing, l.peek
 	c.Record, err = r.resolve()
 	c.Record.Inline = nil
 	return err

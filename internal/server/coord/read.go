@@ -59,7 +59,11 @@ func (c *Coordinator) Get(ref Ref, withBody bool) (record.Entry, error) {
 	if withBody {
 		r.inline = fromBest
 	}
-	winner, err := r.resolve()
+	var winner record.Record
+	err := r.peeking(func() (_ bool, err error) {
+		winner, err = r.resolve()
+		return winner.Live, err
+	})
 	return record.Entry{Key: r.key, Record: winner}, err
 }
 

@@ -101,7 +101,7 @@ func (l *lister) plan() (s *survey, servers []config.ServerID, err error) {
 		o := l.routes[ref.ID]
 		if o == nil {
 			o = l.newOp(ByID(l.key))
-			o.only, o.closing = ref.ID, l.closing
+			o.only, o.closing, o.peek = ref.ID, l.closing, l.peek
 			l.routes[ref.ID] = o
 		}
 		o.deadline = l.deadline

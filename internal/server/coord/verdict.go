@@ -12,7 +12,7 @@ import (
 // A bucket is closed while a DeleteBucket checks that it is empty. Only the controller can delete or reopen it, but
 // requests must not depend on the controller. So each closing has a verdict, which the bucket's own owners keep and
 // which is written once. The deleter asks the controller to delete only after "delete" has won, and other requests
-// run under the closed window only after "keep" has won.
+// run under the closed window only after "keep" has won. The exception is a read that finds no file: see peek.
 
 // verdictWait is how long a request leaves a closed bucket to its deleter, who normally needs milliseconds.
 const verdictWait = 2 * time.Second
@@ -72,7 +72,14 @@ func (o *op) outlastClosing() bool {
 	if o.config.ClosedAt(o.config.Bucket(cl.bucket)) != cl.at {
 		return true // another route has been reopened
 	}
+	if o.peek.isOn() {
+		return true
+	}
 	verdict, err := o.readFate(cl, o.deadline)
+	if err == nil && verdict == undecided && o.peek != nil {
+		o.peek.on = true
+		return true
+	}
 	if err == nil && verdict == undecided && o.staysClosed(verdictWait) {
 		verdict, err = o.decideFate(cl, keepBucket, o.deadline)
 	}
@@ -91,4 +98,23 @@ func (o *op) staysClosed(wait time.Duration) bool {
 			return false
 		}
 	}
+}
+
+// peek lets a read run under a closing that has no verdict, and cast no vote, so that readers do not hold up a deleter.
+// The bucket still existed when the verdict was read, and is empty if it is deleted. So finding no file is right whichever wins.
+// A file that is found may be one that the deleter's listing has missed, and must not be shown before "keep" has won.
+type peek struct{ on bool }
+
+func (p *peek) isOn() bool { return p != nil && p.on }
+
+// peeking runs a read as a peek, and again as any other request if it has found a file under a closing.
+func (o *op) peeking(read func() (found bool, err error)) error {
+	o.peek = new(peek)
+	found, err := read()
+	again := err == nil && found && o.peek.on
+	o.peek = nil
+	if again {
+		_, err = read()
+	}
+	return err
 }
