@@ -326,6 +326,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
 - [One member's reboot stops the control plane while a zone is down (open)](a-reboot-while-a-zone-is-down.md)
 - [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
+- [One member's reboot stopped the control plane while a zone was down](a-reboot-while-a-zone-is-down.md)
+- [A secret was retired while a process did not answer](a-secret-retired-past-a-silent-process.md)
+- [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
 - [Racing overwrites passed a quota](racing-overwrites-and-a-quota.md)
 - [K38: a write outlived its claim on a quota (partly open)](a-claim-that-lapsed.md)

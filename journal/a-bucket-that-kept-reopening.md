@@ -8,6 +8,9 @@
 
 **Fix.** From format 4 the deleter tells the controller every second that it is still listing. Other requests still wait 2 s at most.
 
-**Still open.** A second tester (a model) found that any request which has waited so long reopens the bucket, even a read, and the listing starts again.
+**Beside a reader.** A second tester (a model) found that any request which had waited so long voted to keep the bucket, even a read, and the listing started again.
+A read, listing or HeadBucket now runs under a closing that has no verdict, and casts no vote unless it finds a file. Finding none is right whichever verdict wins.
 
-**Test.** `TestABucketThatTakesLongToListIsDeleted`. `TestABucketThatTakesLongToListIsDeletedBesideAReader` is expected to fail.
+**Cost.** A read that does find a file in a closed bucket is made twice.
+
+**Test.** `TestABucketThatTakesLongToListIsDeleted`, `TestABucketThatTakesLongToListIsDeletedBesideAReader`.

@@ -137,3 +137,21 @@ func TestRotatingTheSecretUnderLoadFailsNoRequest(t *testing.T) {
 	words := slices.DeleteFunc(strings.Fields(string(current.Reveal())), func(word string) bool { return word == "retired" })
 	c.expectNowhere(append(words, "PRIVATE KEY", oldKey.SecretKey, newRoot.SecretKey)...)
 }
+
+func TestASecretIsNotRetiredBehindTheBackOfASilentProcess(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	key := ask[keyPair](c, "key", "create", "named", "--admin")
+	if changes := ask[json.RawMessage](c, "changes"); !strings.Contains(string(changes), key.AccessKey) {
+		t.Errorf("the changes do not name %s: %s", key.AccessKey, changes)
+	}
+	c.kill("s3")
+	ask[rotation](c, "secret", "rotate")
+	for _, name := range append(c.controls(), "s1", "s2") {
+		c.kill(name)
+		c.restart(name)
+	}
+	c.expectRefusal("secret retire", "s3 may lack the new secret")
+	c.restart("s3")
+	ask[rotation](c, "secret", "retire")
+}

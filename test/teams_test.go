@@ -204,8 +204,9 @@ func TestRevocationReachesAServerThatWasCutOff(t *testing.T) {
 
 	heal := links.partition(&cut{victim: "s4", pid: c.PID("s4"), deaf: true, mute: true})
 	cutAt := time.Now()
-	if r := c.revoke(revoked); !slices.Contains(r.Unreachable, "s4") {
-		t.Errorf("the revocation: %+v", r)
+	// The command would wait until even a group of servers had given the key up.
+	if r, err := c.operator.RevokeKey(revoked.AccessKey); err != nil || !slices.Contains(r.Unreachable, "s4") {
+		t.Errorf("the revocation: %+v, %v", r, err)
 	}
 	// s4 could answer this from its own config.
 	time.Sleep(time.Until(cutAt.Add(2 * time.Second)))

@@ -77,15 +77,15 @@ func revokeKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "revoke ACCESS_KEY",
 		Short:   "Revoke an access key, and with it every URL that it has signed",
-		Long:    "Returns once every server that can be reached refuses the key, and names the others.",
+		Long:    "Returns once no server takes the key, which is 20 s later if some cannot be reached. It fails if most cannot.",
 		Example: "  baton key revoke BATONAAAAAAAAAAAAAAA",
 		Args:    arguments(1),
 	}
-	return operate(cmd, func(client *admin.Client, args []string) (*api.Revoked, error) { return client.RevokeKey(args[0]) },
+	return operate(cmd, func(client *admin.Client, args []string) (*api.Revoked, error) { return client.EndKey(args[0]) },
 		func(w io.Writer, r *api.Revoked) {
 			fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
 			if len(r.Unreachable) > 0 {
-				fmt.Fprintf(w, "Could not reach %s. They refuse the key within 20 s, unless they are most of the servers and are cut off from the control plane.\n", strings.Join(r.Unreachable, ", "))
+				fmt.Fprintf(w, "Could not reach %s, where the key has lapsed by now.\n", strings.Join(r.Unreachable, ", "))
 			}
 		})
 }

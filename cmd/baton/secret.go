@@ -74,7 +74,7 @@ func retireCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "retire",
 		Short:   "Retire the old secret in the secret file, and put the new root credentials in cluster.json",
-		Long:    "It refuses while a process lacks the new secret. Run again, it names those that still accept the old one.",
+		Long:    "It refuses while a process lacks the new secret, or does not answer. Run again, it names those that still accept the old one.",
 		Example: "  baton secret retire",
 		Args:    cobra.NoArgs,
 	}
@@ -89,6 +89,9 @@ func retireCommand() *cobra.Command {
 		r := c.lackingNewest(processes)
 		if len(r.Behind) > 0 {
 			return nil, fmt.Errorf("%s would be locked out: restart them with the present %s first", strings.Join(r.Behind, ", "), r.SecretFile)
+		}
+		if len(r.Silent) > 0 && len(c.secret.Active()) > 1 {
+			return nil, fmt.Errorf("%s may lack the new secret, and did not answer: start them with the present %s first, or drain a server that is gone", strings.Join(r.Silent, ", "), r.SecretFile)
 		}
 		if err := c.replaceSecret(c.secret.Narrowed()); err != nil {
 			return nil, err

@@ -14,7 +14,6 @@ import (
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
-	"baton.example/baton/internal/sys/env"
 )
 
 // only returns an outcome that is nil or the bug's own error. Any other fails the test.
@@ -46,7 +45,7 @@ func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
 	rest := s.nonOwners()[1:]
 	most := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(rest, n) })
 	s.cutApart(most...)
-	s.revoke(key)
+	s.outside.Do(time.Minute, func() { _, _ = s.operator().RevokeKey(key.ID.String()) }) // it says that the key may still work
 	s.Run(time.Minute)
 	if s.config.Key(key.ID) != nil {
 		t.Fatal("the key is not revoked")
@@ -92,19 +91,5 @@ func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
 	if !s.RunUntil(5*time.Minute, func() bool { return ended }) {
 		t.Fatal("the upload has not ended")
 	}
-	known.Bug(t, only(t, coord.ErrUnavailable, err))
-}
-
-func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
-	f := emptiedWithAnOwnerDown(t)
-	n, reading := f.outsider(), true
-	f.on(n, func(c *object.Service) {
-		for reading {
-			_ = c.HeadBucket("b") // it may be refused, or find no bucket
-			env.Sleep(n.process, time.Second)
-		}
-	})
-	err := f.try(n, deleteB)
-	reading = false
 	known.Bug(t, only(t, coord.ErrUnavailable, err))
 }

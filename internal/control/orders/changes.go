@@ -22,6 +22,9 @@ func NoteChange[Args any](d *Draft, from *wire.Admin, args *Args) {
 	entry := config.Change{
 		Time: d.Now, By: fmt.Sprintf("%.100s", cmp.Or(from.By, "unknown")), Order: fmt.Sprintf("%.200s", strings.TrimSpace(from.Command+" "+arguments)),
 	}
+	if keys := d.Delta.CreateKeys; from.Command == api.CommandCreateKey && len(keys) > 0 {
+		entry.Order += ": " + keys[len(keys)-1].ID.String()
+	}
 	if len(d.Delta.PutPlans) > 0 {
 		entry.Plan = d.Delta.PutPlans[0].ID
 	}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/env"
 )
 
 // CreateKey returns a key that works on every server at once.
@@ -34,7 +36,17 @@ func (c *Client) Keys(query api.KeysQuery) ([]api.Key, error) {
 	return keys, nil
 }
 
-// RevokeKey returns once every server that can be reached refuses the key.
+// EndKey revokes a key, and returns once no server takes it.
+func (c *Client) EndKey(accessKey string) (*api.Revoked, error) {
+	revoked, err := c.RevokeKey(accessKey)
+	if err == nil && len(revoked.Unreachable) > 0 {
+		c.waiting(fmt.Sprintf("%s cannot be reached, and may take the key for another %v", strings.Join(revoked.Unreachable, ", "), api.KeysTrustedFor))
+		env.Sleep(c.rt, api.KeysTrustedFor)
+	}
+	return revoked, err
+}
+
+// RevokeKey returns once every server that can be reached refuses the key, and the others will within api.KeysTrustedFor.
 func (c *Client) RevokeKey(accessKey string) (*api.Revoked, error) {
 	id, ok := config.ParseKeyID(accessKey)
 	if !ok {
@@ -47,15 +59,38 @@ func (c *Client) RevokeKey(accessKey string) (*api.Revoked, error) {
 		return nil, err
 	}
 	if len(found) == 0 || found[0].AccessKey != id.String() {
-		return nil, Refusal(fmt.Sprintf("there is no key %s: it is mistyped, or has been revoked", id))
+		problem := fmt.Sprintf("there is no key %s: it is mistyped, or has been revoked", id)
+		// This may be the repeat of a revocation that most servers had missed.
+		if _, err := c.awaitRefusal(0); err != nil {
+			problem += ". If it has, " + err.Error()
+		}
+		return nil, Refusal(problem)
 	}
 	revoked, err := call[api.Revoked](c, api.CommandRevokeKey, api.RevokeKey{Key: id}, patience)
 	if err != nil {
 		return nil, err
 	}
 	revoked.Key = found[0]
-	if revoked.Unreachable, err = c.awaitEverywhere(revoked.Version); err != nil {
+	if revoked.Unreachable, err = c.awaitRefusal(revoked.Version); err != nil {
 		return nil, fmt.Errorf("the key is revoked, but %w", err)
 	}
 	return revoked, nil
+}
+
+// awaitRefusal is awaitEverywhere for a version that lacks a key, or for the present one if v is 0. It fails if most servers
+// cannot be reached: they confirm each other's config, and cannot tell a control plane that is cut off from one that is down.
+func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error) {
+	status, err := c.Status()
+	if err != nil {
+		return nil, fmt.Errorf("the servers could not be asked whether they know: %w", err)
+	}
+	if unreachable, err = c.awaitEverywhere(cmp.Or(v, status.Version)); err != nil {
+		return nil, err
+	}
+	staying := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Draining || s.Drained })
+	informed := slices.DeleteFunc(slices.Clone(staying), func(s api.Server) bool { return slices.Contains(unreachable, s.Name) })
+	if 2*len(informed) < len(staying) {
+		return nil, fmt.Errorf("most servers cannot be reached, and may go on taking it: reconnect or stop %s", strings.Join(unreachable, ", "))
+	}
+	return unreachable, nil
 }

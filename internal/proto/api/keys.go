@@ -88,6 +88,9 @@ type RevokeKey struct {
 // Arguments implements Logged.
 func (r RevokeKey) Arguments() (string, bool) { return r.Key.String(), true }
 
+// KeysTrustedFor is how long a server takes access keys after it has last heard from the controller, or from most servers.
+const KeysTrustedFor = 20 * time.Second
+
 // Revoked is the outcome of a revocation.
 type Revoked struct {
 	Key

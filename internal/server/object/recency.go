@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
@@ -22,7 +23,7 @@ const (
 	compareTimeout = time.Second
 	// anchoredFor is how long after hearing from the controller, or from most servers, this one honors keys at all.
 	// It bounds how long servers that are cut off together confirm each other's old config.
-	anchoredFor = 20 * time.Second
+	anchoredFor = api.KeysTrustedFor
 	// controllerLead is how long the controller has before every server is asked.
 	controllerLead = 250 * time.Millisecond
 )

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+)
+
+func TestARevocationIsNotConfirmedWhileMostServersTakeTheKey(t *testing.T) {
+	s := scripted(t, 6, time.Hour, "b")
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	rest := s.nonOwners()[1:]
+	s.cutApart(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(rest, n) })...)
+	for _, try := range []string{"the command", "its repeat"} {
+		var err error
+		s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
+		if err == nil || !strings.Contains(err.Error(), "may go on taking it") {
+			t.Errorf("%s: %v", try, err)
+		}
+	}
+	if s.config.Key(key.ID) != nil {
+		t.Error("the key is not revoked")
+	}
+}
+
+func TestARevocationIsConfirmedOnlyOnceTheServersOutOfReachRefuseTheKey(t *testing.T) {
+	s := scripted(t, 7, time.Hour, "b")
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	others := s.nonOwners()
+	owners := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(others, n) })
+	write := func() error { return s.tryFor(owners[0], s.arrive(owners[0], key), putOf("b", "f", 1)) }
+	if err := write(); err != nil {
+		t.Fatal(err)
+	}
+	s.cutApart(owners...)
+	s.commandAndRun(t, 0, func(c *admin.Client) error { _, err := c.EndKey(key.ID.String()); return err })
+	if write() == nil {
+		t.Error("the key writes after the command has returned")
+	}
+}
