@@ -48,12 +48,12 @@ func TestRunningMembersStopOnceTheyHearOfANewList(t *testing.T) {
 		t.Run(fmt.Sprint("asked by a server: ", asked), func(t *testing.T) {
 			p := runningPlane(t, 3)
 			p.teach(0, 1, 2, 3)
+			leader := p.leader().(*session)
 			list := feed.List{Controls: config.Controls{Members: p.addresses()}.Then([]string{"a:1", "b:1", "c:1"}), Epoch: 1_000_000, After: p.config.Version}
 			for _, s := range p.servers {
 				_, _, err := note(p.client, s.address, feed.Note{List: list})
 				must(0, err)
 			}
-			leader := p.leader().(*session)
 			if asked {
 				must(call(p.client, leader.self, &wire.Request{Watch: &wire.Watch{}, Payload: feed.Note{List: list}.Encode()}, time.Minute))
 			} else if leader.Append(p.config.Version+1, new(config.Delta).Encode()) == nil {
@@ -116,7 +116,13 @@ func TestAVersionThatAMemberLacksWaitsForAQuorumOfServers(t *testing.T) {
 				}
 				return nil
 			})
-			p.expectConfig(0, 1)
+			for _, m := range p.members[:2] {
+				if l := m.get(); l != nil {
+					if deltas, _, _ := l.Read(before, 0); len(deltas) > 0 {
+						t.Fatal("it can be read")
+					}
+				}
+			}
 			mend(p)
 			next, _, err := p.config.Apply(delta)
 			p.config = must(next, err)
