@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 )
 
 func TestARevocationIsNotConfirmedWhileMostServersTakeTheKey(t *testing.T) {
@@ -40,5 +41,17 @@ func TestARevocationIsConfirmedOnlyOnceTheServersOutOfReachRefuseTheKey(t *testi
 	s.commandAndRun(t, 0, func(c *admin.Client) error { _, err := c.EndKey(key.ID.String()); return err })
 	if write() == nil {
 		t.Error("the key writes after the command has returned")
+	}
+}
+
+func TestAServerThatWasReplacedDoesNotCountAmongMostServers(t *testing.T) {
+	s := scriptedWith(t, 4, config.Settings{LookBack: time.Second, RenewEvery: time.Hour, Grace: 2 * time.Second, ReplaceAfter: 3 * time.Second, ReplaceRoutes: 8}, "b")
+	s.kill(s.nodes[3])
+	s.Run(2 * time.Minute)
+	s.stopLedger()
+	s.kill(s.nodes[2])
+	for range 10 {
+		s.Run(3 * time.Second)
+		s.do(t, s.nodes[0], recent)
 	}
 }

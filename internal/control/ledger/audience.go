@@ -20,9 +20,9 @@ const (
 // audience is when each server last brought a report to this member. They go to the leader, and to others only if that does not answer.
 type audience map[config.ServerID]time.Time
 
-// hear passes over a server that does not get this member's answers.
+// hear passes over a server that does not get this member's answers. Those that have yet to boot ask for the latest version, and count as one.
 func (a audience) hear(req *wire.Request, answers bool) {
-	if req.Report != nil && (!answers || req.Report.Term != 0) {
+	if req.Report != nil && (!answers || req.Report.Term != 0) || req.Latest != nil {
 		a[req.From.Server] = time.Now()
 	}
 }

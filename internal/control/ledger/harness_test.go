@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type plane struct {
 
 type testMember struct {
 	address, dir string
+	witness      string // if it is not the first server
 	stop         func()
 
 	mu     sync.Mutex
@@ -137,7 +139,7 @@ func (p *plane) start(members ...int) {
 		var running sync.WaitGroup
 		running.Go(func() {
 			err := Run(ctx, Options{
-				Dir: m.dir, Listen: m.address, Self: m.address, Members: addresses, Witnesses: []string{p.servers[0].address},
+				Dir: m.dir, Listen: m.address, Self: m.address, Members: addresses, Witnesses: []string{cmp.Or(m.witness, p.servers[0].address)},
 				Secret: p.secret, Log: slog.New(slog.NewTextHandler(p.t.Output(), nil)).With("member", i),
 				Serve: func(l control.Ledger) (wire.Handler, func()) {
 					m.set(l)

@@ -38,7 +38,8 @@ type member struct {
 	net     wire.Network
 	archive *archive
 	routes  map[string]wire.Handler
-	keyFile string // for etcd
+	keyFile string    // for etcd
+	unable  time.Time // when seek last found that this member could not found an epoch
 
 	entering sync.Mutex // held from the end of a wait until session is set or the next wait has begun
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -260,6 +261,17 @@ func TestEveryProcessMayGetANewAddress(t *testing.T) {
 	}
 	p.expectRefusal("former members must be stopped")
 	callIn(3)
+	p.append(1)
+	p.expectConfig(0, 1, 2)
+}
+
+// The first member reaches no server, since it knows only of one that is down.
+func TestAnotherMemberFoundsIfTheFirstReachesNoServer(t *testing.T) {
+	p := newPlane(t, 3)
+	p.servers[3].stop()
+	first := slices.MinFunc(p.members, func(a, b *testMember) int { return strings.Compare(a.address, b.address) })
+	first.witness = p.servers[3].address
+	p.start(0, 1, 2)
 	p.append(1)
 	p.expectConfig(0, 1, 2)
 }

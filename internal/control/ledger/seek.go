@@ -17,11 +17,14 @@ const (
 	stragglerWait = 500 * time.Millisecond
 	// quietWait is how long a member waits before it logs why: every start has a short wait.
 	quietWait = 2 * time.Second
+	// turnWait is how long a member that could found an epoch leaves that to each member before it. It is several of their attempts.
+	turnWait = 5 * time.Second
 )
 
 // seek waits until the member is in an epoch. It returns nil once the member must stop.
 func (m *member) seek() *session {
 	began, logged := time.Now(), ""
+	m.unable = began
 	for {
 		// Read ctx first. If it has ended, no session can begin once the locks below are released, so none is left running.
 		stopping := m.ctx.Err() != nil
@@ -35,9 +38,12 @@ func (m *member) seek() *session {
 		}
 
 		attempt := time.Now()
-		err := m.joinOrFound(waiting, time.Since(began) > stragglerWait)
+		err := m.joinOrFound(waiting, time.Since(began))
 		if err == nil {
 			continue
+		}
+		if !errors.Is(err, errNotItsTurn) {
+			m.unable = time.Now()
 		}
 		if errors.Is(err, format.ErrUnsupported) {
 			m.fail(err) // so that a member that can read the config founds the epoch
@@ -54,7 +60,7 @@ func (m *member) seek() *session {
 	}
 }
 
-func (m *member) joinOrFound(waiting nonce, waitedForAll bool) error {
+func (m *member) joinOrFound(waiting nonce, waited time.Duration) error {
 	present, absent := m.poll()
 	promised := m.archive.contents().promised
 	if i := slices.IndexFunc(present, func(p answer[status]) bool { return p.value.Leads && p.value.Rank.Epoch >= promised }); i >= 0 {
@@ -74,13 +80,25 @@ func (m *member) joinOrFound(waiting nonce, waitedForAll bool) error {
 		return errors.New("the other members have no leader")
 	case count(absent, hasOtherMembers) > 0: // they may be running a control plane of their own
 		return fmt.Errorf("the members disagree on who they are: %s", describe(absent))
-	case len(present) < majority(m.Members) || len(absent) > 0 && !waitedForAll:
+	case len(present) < majority(m.Members) || len(absent) > 0 && waited <= stragglerWait:
 		return fmt.Errorf("too few control members answer: %s", describe(absent))
-	case present[0].address != m.Self:
-		return fmt.Errorf("%s founds the next epoch, and says: %s", present[0].address, cmp.Or(present[0].value.Problem, "it is about to"))
+	case present[0].address == m.Self:
+		return m.found(present, absent)
 	}
-	return m.found(present, absent)
+	// The first member may be cut off from the servers, so the others try too, each after its wait.
+	err := errors.New(cmp.Or(present[0].value.Problem, "it is about to"))
+	if waited > quietWait {
+		switch own := m.found(present, absent); {
+		case own == nil:
+			return nil
+		case errors.Is(own, errNotItsTurn):
+			err = fmt.Errorf("%w; %w", err, own)
+		}
+	}
+	return fmt.Errorf("%s founds the next epoch, and says: %w", present[0].address, err)
 }
+
+var errNotItsTurn = errors.New("this member will if that lasts")
 
 // found begins a new epoch with the members that are present, who are a majority and are all waiting.
 func (m *member) found(present, absent []answer[status]) error {
@@ -100,6 +118,13 @@ func (m *member) found(present, absent []answer[status]) error {
 	if err != nil {
 		return err
 	}
+	own := slices.IndexFunc(present, func(p answer[status]) bool { return p.address == m.Self })
+	if own < 0 {
+		return errHangs
+	}
+	if time.Since(m.unable) < time.Duration(own)*turnWait {
+		return errNotItsTurn
+	}
 	h.Members = m.Members
 	h.Epoch = max(h.Epoch, epoch(max(q.noted.Epoch, q.noted.List.Epoch))+1)
 	var lost []string
@@ -115,7 +140,7 @@ func (m *member) found(present, absent []answer[status]) error {
 	// An absent member gets an identity that never runs, and replaces it when it joins.
 	// The members start in turn, because an etcd that is starting makes the others' starts wait for it.
 	t := ticket{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h, Lost: lost}
-	if err := m.enter(present[0].value.Waiting, t); err != nil {
+	if err := m.enter(present[own].value.Waiting, t); err != nil {
 		return err
 	}
 	if named := c.Controls.Members; len(named) > 0 && !slices.Equal(named, m.Members) {
@@ -124,7 +149,7 @@ func (m *member) found(present, absent []answer[status]) error {
 		m.mu.Unlock()
 		s.tasks.Go(func() { m.announceList(s, c) })
 	}
-	for _, p := range present[1:] {
+	for _, p := range slices.Concat(present[:own], present[own+1:]) {
 		if _, err := foundCommand().call(m.net, p.address, founding{p.value.Waiting, t}); err != nil {
 			m.Log.Warn("a member did not enter the new epoch", "member", p.address, "error", err)
 		}

@@ -38,7 +38,7 @@ func (s *session) show() {
 		}
 		// A member that lacks the version counts the servers of the one before.
 		before = s.archive.contents().advance(before, max(p.released, 1)-1)
-		if !s.awaitNotes(voters(before), p.released) {
+		if !s.awaitNotes(before.Voters(), p.released) {
 			return
 		}
 		s.update(func(next *progress) { next.shown, next.anyShown = p.released, true })
@@ -134,11 +134,6 @@ func (s *session) heed(n feed.Note) {
 	if epoch(n.List.Epoch) > s.epoch && !slices.Equal(n.List.Members, s.members) {
 		s.end(errReplaced)
 	}
-}
-
-// voters returns the servers that are not being drained, in order of id.
-func voters(c *config.Config) []*config.Server {
-	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *config.Server) bool { return s.Leaves != 0 })
 }
 
 // isQuorum reports whether some servers outweigh the rest, so that any two quorums share a server. Each zone weighs the same,

@@ -169,7 +169,7 @@ func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent
 	left := leftServers(c)
 	silent = slices.DeleteFunc(slices.Clone(silent), func(a answer[config.Version]) bool { return left[a.address] })
 	wholes := count(q.present, stands(whole))
-	vouched := wholes >= majority(q.members) || wholes > 0 && isQuorum(voters(c), func(s *config.Server) bool { return q.informed[s.ID] })
+	vouched := wholes >= majority(q.members) || wholes > 0 && isQuorum(c.Voters(), func(s *config.Server) bool { return q.informed[s.ID] })
 	switch {
 	case rebuilding:
 	case len(silent) > answered:

@@ -88,9 +88,14 @@ func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error
 		return nil, err
 	}
 	staying := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Draining || s.Drained })
-	informed := slices.DeleteFunc(slices.Clone(staying), func(s api.Server) bool { return slices.Contains(unreachable, s.Name) })
-	if 2*len(informed) < len(staying) {
-		return nil, fmt.Errorf("most servers cannot be reached, and may go on taking it: reconnect or stop %s", strings.Join(unreachable, ", "))
+	mostAreAway := func(servers []api.Server) bool {
+		informed := slices.DeleteFunc(slices.Clone(servers), func(s api.Server) bool { return slices.Contains(unreachable, s.Name) })
+		return 2*len(informed) < len(servers)
+	}
+	// Servers count those that held slots when they were cut off, and may have been replaced since.
+	holders := slices.DeleteFunc(slices.Clone(staying), func(s api.Server) bool { return s.Slots == 0 })
+	if mostAreAway(staying) || mostAreAway(holders) {
+		return nil, fmt.Errorf("most servers cannot be reached, and may go on taking it: reconnect %s, or stop them, and drain those that are gone", strings.Join(unreachable, ", "))
 	}
 	return unreachable, nil
 }

@@ -87,7 +87,7 @@ func (s *Service) compareConfigs() bool {
 	return true
 }
 
-// anchorConfig catches up with the controller or, if that is slow, with most of the servers that are not drained.
+// anchorConfig catches up with the controller or, if that is slow, with most of the config's Voters.
 func (s *Service) anchorConfig() bool {
 	began, caughtUp := s.rt.Elapsed(), env.NewMailbox[bool](s.rt)
 	s.rt.Go(func() {
@@ -109,11 +109,9 @@ func (s *Service) anchorConfig() bool {
 
 func (s *Service) catchUpWithMost() bool {
 	cfg, answers, asked := s.Config(), env.NewMailbox[peers.Answer](s.rt), 0
-	for server := range cfg.Servers() {
-		if server.Leaves == 0 {
-			s.peers.Post(answers, server.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
-			asked++
-		}
+	for _, server := range cfg.Voters() {
+		s.peers.Post(answers, server.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
+		asked++
 	}
 	newest, heard := cfg.Version, 0
 	for left := asked; 2*heard <= asked; left-- {
