@@ -136,6 +136,9 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		if n, err := feed.DecodeNote(req.Payload); err == nil {
 			m.session.heed(n)
 		}
+		if req.Watch.MovedTo != "" {
+			m.session.moved.Store(req.Watch.Name, req.Watch.MovedTo)
+		}
 	}
 	handler, problem, controller := m.handler, m.problem, m.controller
 	m.audience.hear(req, handler != nil && m.session.Leads())
@@ -169,6 +172,9 @@ func (m *member) status(lost []string) (status, error) {
 	if len(lost) > 0 && m.waiting != 0 && !slices.Equal(lost, m.lost) {
 		m.Log.Warn("an operator has declared these lost for good", "lost", lost)
 		m.lost, m.declared, m.heardOnce, m.heard = lost, time.Now(), max(m.heardOnce, m.heard), 0
+	}
+	if len(lost) > 0 && m.session != nil && m.session.problem.Load() != nil {
+		m.session.lost.Store(&lost)
 	}
 	if time.Since(m.declared) > relistenFor {
 		m.heardOnce = 0

@@ -49,8 +49,9 @@ type session struct {
 	self    string
 	members []string
 	epoch   epoch
-	origin  config.Version // the version that the epoch began with
-	lost    []string
+	origin  config.Version           // the version that the epoch began with
+	lost    atomic.Pointer[[]string] // as last declared
+	moved   sync.Map                 // by name, the address of a server that has had another than the config's
 	net     wire.Network
 	log     *slog.Logger
 	archive *archive
@@ -91,9 +92,10 @@ func startSession(ctx context.Context, o *Options, net wire.Network, a *archive,
 		return nil, err
 	}
 	s := &session{
-		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin, lost: t.Lost, net: net, log: o.Log,
+		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin, net: net, log: o.Log,
 		archive: a, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
 	}
+	s.lost.Store(&t.Lost)
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	s.tasks.Go(func() { s.end(s.follow(t)) })
 	s.tasks.Go(func() {
@@ -271,7 +273,7 @@ func (s *session) admit(joiner string) (ticket, error) {
 	defer s.reconfiguring.Unlock()
 	peers, err := replaceIdentity(ctx, s.etcd.Server, s.members, joiner)
 	// The archive may be ahead of p. The joiner skips the deltas that it gets twice.
-	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Synced: p.synced, Lost: s.lost}, err
+	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Synced: p.synced, Lost: *s.lost.Load()}, err
 }
 
 func (s *session) promote() {

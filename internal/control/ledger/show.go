@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (s *session) show() {
 		}
 		// A member that lacks the version counts the servers of the one before.
 		before = s.archive.contents().advance(before, max(p.released, 1)-1)
-		if !s.awaitNotes(before.Voters(), p.released) {
+		if !s.awaitNotes(before, p.released) {
 			return
 		}
 		s.update(func(next *progress) { next.shown, next.anyShown = p.released, true })
@@ -50,13 +51,19 @@ func (s *session) awaitShown(ctx context.Context, v config.Version) (progress, e
 }
 
 // awaitNotes reports whether enough servers noted a version before the session ended.
-func (s *session) awaitNotes(servers []*config.Server, v config.Version) bool {
+func (s *session) awaitNotes(before *config.Config, v config.Version) bool {
 	defer s.problem.Store(nil)
-	noted := map[config.ServerID]bool{}
+	servers, noted, latest := before.Voters(), map[config.ServerID]bool{}, before
 	for began := time.Now(); ; {
 		enough, silent := s.askForNotes(servers, v, noted)
 		if enough {
 			return s.ctx.Err() == nil
+		}
+		latest = s.archive.contents().advance(latest, beyondAll)
+		for _, server := range servers {
+			if now := latest.Server(server.ID).Address; now != server.Address {
+				s.moved.Store(server.Name, now)
+			}
 		}
 		problem := "a control member is down or behind, so most servers must answer before the config changes; missing: " + describe(silent)
 		if time.Since(began) > quietWait && s.problem.Swap(&problem) == nil {
@@ -79,9 +86,7 @@ func (s *session) askForNotes(servers []*config.Server, v config.Version, noted 
 	ask := func(n int) {
 		for _, server := range unasked[:n] {
 			go func() {
-				held, _, err := note(s.net, server.Address, feed.Note{Epoch: uint64(s.epoch), Version: v})
-				s.heed(held)
-				answers <- answer[*config.Server]{label(server.Name, server.Address), server, err}
+				answers <- answer[*config.Server]{label(server.Name, server.Address), server, s.noteAt(server, v)}
 			}()
 		}
 		unasked, out = unasked[n:], out+n
@@ -100,7 +105,8 @@ func (s *session) askForNotes(servers []*config.Server, v config.Version, noted 
 		}
 		select {
 		case a := <-answers:
-			if out--; a.err == nil {
+			out--
+			if a.err == nil {
 				noted[a.value.ID] = true
 			} else {
 				silent = append(silent, a)
@@ -114,10 +120,23 @@ func (s *session) askForNotes(servers []*config.Server, v config.Version, noted 
 	return false, silent
 }
 
+// noteAt has one server note a version. If it has moved, that version may be the very one that gives its new address.
+func (s *session) noteAt(server *config.Server, v config.Version) error {
+	n := feed.Note{Epoch: uint64(s.epoch), Version: v}
+	held, _, err := note(s.net, server.Address, n)
+	moved, _ := s.moved.Load(server.Name)
+	if address, ok := moved.(string); ok && err != nil && address != server.Address {
+		held, _, err = note(s.net, address, n)
+	}
+	s.heed(held)
+	return err
+}
+
 // allBut reports whether only servers that were declared lost have yet to note a version.
 func (s *session) allBut(servers []*config.Server, has func(*config.Server) bool) bool {
+	lost := *s.lost.Load()
 	return !slices.ContainsFunc(servers, func(server *config.Server) bool {
-		return !has(server) && !slices.Contains(s.lost, server.Name) && !slices.Contains(s.lost, server.Address)
+		return !has(server) && !slices.Contains(lost, server.Name) && !slices.Contains(lost, server.Address)
 	})
 }
 
@@ -137,7 +156,7 @@ func (s *session) heed(n feed.Note) {
 }
 
 // isQuorum reports whether some servers outweigh the rest, so that any two quorums share a server. Each zone weighs the same,
-// so one of three may be down however large it is. The first server breaks a tie.
+// so one of three may be down however large it is. A tie goes to the greater number, and then to the first server.
 func isQuorum(servers []*config.Server, in func(*config.Server) bool) bool {
 	size, lead := map[string]int64{}, map[string]int64{}
 	for _, s := range servers {
@@ -149,10 +168,15 @@ func isQuorum(servers []*config.Server, in func(*config.Server) bool) bool {
 		}
 	}
 	var total big.Rat
+	var heads int64
 	for zone, n := range size {
+		heads += lead[zone]
 		total.Add(&total, big.NewRat(lead[zone], n))
 	}
-	return total.Sign() > 0 || total.Sign() == 0 && len(servers) > 0 && in(servers[0])
+	if ahead := cmp.Or(int64(total.Sign()), heads); ahead != 0 {
+		return ahead > 0
+	}
+	return len(servers) > 0 && in(servers[0])
 }
 
 // note has a server save a note, which may be empty. It returns all that the server has noted, and the version of its config.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/wire"
@@ -131,9 +132,27 @@ func TestAVersionThatAMemberLacksWaitsForAQuorumOfServers(t *testing.T) {
 	}
 }
 
+func TestServersMayMoveWhileAMemberIsDown(t *testing.T) {
+	p := runningPlane(t, 3)
+	p.stop(2)
+	port, release, err := local.FreePorts(len(p.servers))
+	must(0, err)
+	defer release()
+	for i, s := range p.servers {
+		s.stop()
+		s.address = fmt.Sprintf("127.0.0.1:%d", port+i)
+		p.startServer(i)
+		for _, m := range p.members[:2] {
+			must(call(p.client, m.address, &wire.Request{Watch: &wire.Watch{Name: fmt.Sprint("s", i+1), MovedTo: s.address}}, time.Minute))
+		}
+	}
+	p.append(1)
+	p.expectConfig(0, 1)
+}
+
 func TestAQuorumOfServersWeighsEachZoneTheSame(t *testing.T) {
 	// Each letter is a server's zone, and a capital one answers.
-	for fleet, want := range map[string]bool{"aaaaaBC": true, "AAAAAbc": false, "AAaa": true, "aaAA": false, "AaA": true, "Aaa": false, "AaBbCc": true, "aAbBcC": false} {
+	for fleet, want := range map[string]bool{"aBBB": true, "aaaaaBC": true, "AAAAAbc": false, "AAaa": true, "aaAA": false, "AaA": true, "Aaa": false, "AaBbCc": true, "aAbBcC": false} {
 		var servers []*config.Server
 		for _, zone := range strings.Split(fleet, "") {
 			servers = append(servers, &config.Server{Name: zone, Zone: strings.ToUpper(zone)})
